@@ -1,0 +1,2 @@
+/** Chassis controllers: universal rule changes in, OpenFlow bundles out. */
+package dev.tern.chassis;

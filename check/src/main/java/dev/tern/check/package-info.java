@@ -1,0 +1,2 @@
+/** The promise checker. */
+package dev.tern.check;

@@ -1,0 +1,2 @@
+/** The tern command. */
+package dev.tern.cli;

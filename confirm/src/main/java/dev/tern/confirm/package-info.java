@@ -1,0 +1,2 @@
+/** What chassis controllers tell input controllers about installs. */
+package dev.tern.confirm;

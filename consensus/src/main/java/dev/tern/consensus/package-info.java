@@ -1,0 +1,2 @@
+/** The Raft log, its storage and the restart gate. */
+package dev.tern.consensus;

@@ -1,0 +1,2 @@
+/** Input controllers: the HTTP API over the replicated configuration. */
+package dev.tern.input;

@@ -1,0 +1,2 @@
+/** Starts, stops and disturbs a cluster on one machine. */
+package dev.tern.launcher;

@@ -1,0 +1,96 @@
+package dev.tern.node;
+
+import dev.tern.node.Member.Service;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The description of a deployment, the same on every node. A layer of n nodes has n shards; shard i
+ * lives on node i and the node after it.
+ *
+ * @param operatorTokenSha256 the operator token's SHA-256, in hex
+ * @param tls the folder with {@code ca.pem} and each node's {@code NAME.pem} and {@code NAME.key}
+ * @param plaintext allows links off loopback without TLS
+ */
+public record ClusterFile(
+    int format,
+    String operatorTokenSha256,
+    @Nullable String tls,
+    boolean plaintext,
+    List<Member> inputs,
+    List<Member> logical,
+    List<Member> chassis,
+    Tuning tuning) {
+  public static final int FORMAT = 1;
+
+  public ClusterFile {
+    require(format == FORMAT, "format must be " + FORMAT);
+    require(operatorTokenSha256 != null, "operator_token_sha256 is missing");
+    tuning = tuning == null ? Tuning.DEFAULTS : tuning;
+    var names = new HashSet<String>();
+    for (List<Member> layer : Arrays.asList(inputs, logical, chassis)) {
+      require(layer != null && !layer.isEmpty(), "inputs, logical and chassis each need a node");
+      for (Member member : layer) {
+        require(member.name() != null && member.host() != null, "a node needs a name and a host");
+        require(names.add(member.name()), "two nodes are named " + member.name());
+        require(
+            member.port() > 0 && member.port() + Member.PORTS <= 65536,
+            member.name() + " needs a port from 1 to " + (65536 - Member.PORTS));
+      }
+    }
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+
+  public static ClusterFile read(Path file) {
+    return Json.MAPPER.readValue(file, ClusterFile.class);
+  }
+
+  /** Every controller, layer by layer. */
+  public List<Member> members() {
+    return Stream.of(inputs, logical, chassis).flatMap(List::stream).toList();
+  }
+
+  public Member member(String name) {
+    return members().stream()
+        .filter(member -> member.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster file has no node " + name));
+  }
+
+  public Endpoint endpoint(Member member, Service service) {
+    return new Endpoint(member.host(), member.port() + service.offset, tls != null);
+  }
+
+  /** The replicas of one shard of {@link #logical} or {@link #chassis}, the first one first. */
+  public List<Replica> replicas(List<Member> layer, int shardIndex) {
+    var shard = new Shard(shardIndex, layer.size());
+    return IntStream.range(0, Math.min(2, layer.size()))
+        .mapToObj(
+            copy -> {
+              Member member = layer.get((shardIndex + copy) % layer.size());
+              var service = copy == 0 ? Service.FIRST_REPLICA : Service.SECOND_REPLICA;
+              return new Replica(member, shard, copy == 0, endpoint(member, service));
+            })
+        .toList();
+  }
+
+  /** The replicas that one node of {@link #logical} or {@link #chassis} runs. */
+  public List<Replica> replicasOn(List<Member> layer, String name) {
+    require(layer.contains(member(name)), name + " belongs to another layer");
+    return IntStream.range(0, layer.size())
+        .mapToObj(shard -> replicas(layer, shard))
+        .flatMap(List::stream)
+        .filter(replica -> replica.member().name().equals(name))
+        .toList();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tern.node;
+
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends an empty frame on each tick, and closes a link that stays silent. Silence is counted in
+ * ticks, not time, so a process that was itself paused does not blame its peers.
+ */
+final class Heartbeats implements LinkHandler, Loop.Handle {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final int SILENT_TICKS = 6;
+
+  private final Loop loop;
+  private final LinkHandler handler;
+  private final Runnable afterClose;
+  private @Nullable Link link;
+  private Loop.@Nullable Handle timer;
+  private int silentTicks;
+  private boolean cancelled;
+
+  Heartbeats(Loop loop, LinkHandler handler, Runnable afterClose) {
+    this.loop = loop;
+    this.handler = handler;
+    this.afterClose = afterClose;
+  }
+
+  @Override
+  public void opened(Link link) {
+    this.link = link;
+    if (cancelled) {
+      cancel();
+      return;
+    }
+    timer = loop.every(TICK_NANOS, () -> tick(link));
+    handler.opened(link);
+  }
+
+  private void tick(Link link) {
+    if (++silentTicks > SILENT_TICKS) {
+      link.close("the peer is silent");
+    } else if (link.writable()) {
+      link.send(link.buffer(Integer.BYTES).writeInt(Integer.BYTES));
+    }
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    silentTicks = 0;
+    if (frame.skipBytes(Integer.BYTES).isReadable()) {
+      handler.frame(frame);
+    }
+  }
+
+  @Override
+  public void writable() {
+    handler.writable();
+  }
+
+  @Override
+  public void closed(String reason) {
+    if (timer != null) {
+      timer.cancel();
+    }
+    handler.closed(reason);
+    afterClose.run();
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    if (link != null) {
+      link.close("no longer needed");
+    }
+  }
+}

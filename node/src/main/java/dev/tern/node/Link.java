@@ -1,0 +1,18 @@
+package dev.tern.node;
+
+import io.netty.buffer.ByteBuf;
+
+/** One connection, used only from its loop. */
+public interface Link {
+  /** A growable buffer to fill with whole frames and pass to {@link #send}. */
+  ByteBuf buffer(int expectedBytes);
+
+  /** Takes the buffer and writes it at once. On a closed link it is dropped. */
+  void send(ByteBuf frames);
+
+  /** False while the link is closed or much is queued; {@link LinkHandler#writable} follows. */
+  boolean writable();
+
+  /** Closes the link. No frame is delivered after this; {@link LinkHandler#closed} comes later. */
+  void close(String reason);
+}

@@ -1,0 +1,29 @@
+package dev.tern.node;
+
+/** One controller in the cluster file. It uses {@link #PORTS} ports, from {@code port} up. */
+public record Member(String name, String host, int port) {
+  public static final int PORTS = 5;
+
+  /** What a controller listens for. */
+  public enum Service {
+    /** Every controller: metrics and health, and on input controllers the API. */
+    HTTP(0),
+    /** Input controllers: groups for logical controllers. */
+    GROUPS(1),
+    /** Input controllers: reports and questions from chassis controllers. */
+    CONFIRMATIONS(2),
+    RAFT(3),
+    /** Input controllers: forwarded changes and the restart gate. */
+    PEERS(4),
+    /** Logical and chassis controllers: the shard of which this node is the first replica. */
+    FIRST_REPLICA(1),
+    /** Logical and chassis controllers: the shard of which this node is the second replica. */
+    SECOND_REPLICA(2);
+
+    final int offset;
+
+    Service(int offset) {
+      this.offset = offset;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The forwarding pipeline: which rules a configuration means. */
+package dev.tern.pipeline;

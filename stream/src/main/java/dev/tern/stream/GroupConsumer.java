@@ -1,0 +1,31 @@
+package dev.tern.stream;
+
+import java.util.List;
+
+/**
+ * A controller's computation, fed whole groups in order on the receiver's loop. The calls go: any
+ * number of {@code load}, one {@code loaded}, any number of {@code group}. A {@code reset} may come
+ * at any point and starts over. An exception from any of them stops the process.
+ */
+public interface GroupConsumer {
+  /** Forget everything: this controller is cold again, and must release nothing. */
+  void reset();
+
+  /**
+   * Records of a verified snapshot, in pieces, or of a group that brings one stream level with the
+   * others. Each stream's records keep their order; streams interleave in any way.
+   */
+  void load(List<byte[]> records);
+
+  /** Every stream stands at this position. */
+  void loaded(Position position);
+
+  /**
+   * The next group with records, from all streams in stream order; or, with no records, word that
+   * every group up to the position was empty.
+   */
+  void group(Position position, List<byte[]> records);
+
+  /** No further group is ready just now: the moment to send what the last ones produced. */
+  default void idle() {}
+}

@@ -1,0 +1,13 @@
+package dev.tern.stream;
+
+import dev.tern.node.Shard;
+import java.util.List;
+
+/** What one group means for the next layer. It never changes once published. */
+public interface GroupOutput {
+  /** The records for one destination: the same bytes in the same order on every replica. */
+  List<byte[]> recordsFor(Shard destination);
+
+  /** About how much memory this holds, which bounds the history. */
+  long bytes();
+}

@@ -1,0 +1,21 @@
+package dev.tern.stream;
+
+import dev.tern.node.Shard;
+import java.util.Iterator;
+import java.util.function.Consumer;
+
+/** Gives a cold receiver the records that take it from nothing to a recent group. */
+public interface SnapshotSource {
+  /**
+   * The state at one position.
+   *
+   * @param records read bit by bit on the sender's loop, so later groups must not change them
+   */
+  record Snapshot(Position position, Iterator<byte[]> records) {}
+
+  /**
+   * Called on the sender's loop. {@code done} may be called from any thread, with the state at a
+   * position that was already passed to the sender.
+   */
+  void capture(Shard destination, Consumer<Snapshot> done);
+}

@@ -1,0 +1,2 @@
+/** Universal rules, their spans, and their translation for one switch. */
+package dev.tern.universal;
