@@ -1,0 +1,69 @@
+package dev.tern.consensus;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Host;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * One input controller's membership in the Raft group. Every method may be called from any thread.
+ * Callbacks and futures complete on the log's own threads, so they must not block. A future that
+ * fails does so with a {@link RefusedException}.
+ */
+public interface ReplicatedLog<R> extends AutoCloseable {
+  int MAX_COMMAND_BYTES = 8 << 20;
+
+  /**
+   * Opens the data folder and joins the other input controllers, without waiting for them.
+   *
+   * @param found permits founding a new cluster, which happens only if every input controller turns
+   *     out to have an empty data folder
+   */
+  static <R> ReplicatedLog<R> start(
+      Host host,
+      ClusterFile cluster,
+      String name,
+      Path data,
+      boolean found,
+      StateMachine<R> machine) {
+    throw new UnsupportedOperationException("not built yet");
+  }
+
+  /**
+   * Saves and applies a command, once at most. {@code done} is called once, within 10 seconds; with
+   * {@link Outcome.Applied}, on the apply thread just after the entry was applied.
+   */
+  void propose(byte[] command, Consumer<Outcome<R>> done);
+
+  /**
+   * Completes, on the apply thread, once this member has applied everything that any member had
+   * acknowledged before the call. Fails within 10 seconds otherwise.
+   */
+  CompletableFuture<Void> readBarrier();
+
+  /** Runs tasks on the apply thread, between entries. Callers bound what they queue. */
+  Executor applyThread();
+
+  /** Whether this member has passed the restart gate, has caught up and knows a leader. */
+  boolean ready();
+
+  LogStatus status();
+
+  /**
+   * Makes the voters exactly the input controllers of the given cluster file, one step at a time.
+   */
+  CompletableFuture<Void> changeMembers(ClusterFile wanted);
+
+  /** Writes a backup that holds every command acknowledged before the call. Blocks. */
+  void backUp(OutputStream out) throws IOException;
+
+  /** The operator vouches that this member's disk is good, so it may vote without proof. */
+  CompletableFuture<Void> trustDisk();
+
+  @Override
+  void close();
+}

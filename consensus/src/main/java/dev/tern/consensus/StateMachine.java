@@ -1,0 +1,42 @@
+package dev.tern.consensus;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+
+/**
+ * The state that the log replicates. Every call is made on the one apply thread, on every member,
+ * in log order, and must be deterministic. An exception from any of them stops the process.
+ *
+ * @param <R> what a command's proposer gets back; it never leaves the process
+ */
+public interface StateMachine<R> {
+  /** The state as it stood when it was captured. Later commands must not change it. */
+  interface Image {
+    /** Called once, on a background thread. */
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /**
+   * The cluster gets its id, which is never 0. This comes before the first command of a new
+   * cluster, and again, with another id, after the state of a backup has been restored. Images must
+   * keep the id.
+   */
+  void found(long clusterId);
+
+  /**
+   * Applies one log entry.
+   *
+   * @param timeMillis the leader's wall clock, never less than that of the entry before
+   * @param commands at least one, each applied for the first and only time
+   * @return one result for each command, in order
+   */
+  List<R> apply(long timeMillis, List<byte[]> commands);
+
+  /** Captures the state quickly: commits wait meanwhile. */
+  Image capture();
+
+  /** Replaces the state with an image: at start, and whenever this member has fallen far behind. */
+  void restore(InputStream image) throws IOException;
+}
