@@ -1,0 +1,31 @@
+package dev.tern.model;
+
+import java.util.HexFormat;
+
+/** IPv4 addresses are held as {@code int} and MACs as {@code long}; this spells them. */
+public final class Addresses {
+  /**
+   * MACs whose first three bytes are these, {@code 02:74:72}, belong to routers and never to ports.
+   */
+  public static final long RESERVED_MACS = 0x0274_7200_0000L;
+
+  private static final HexFormat MAC = HexFormat.ofDelimiter(":");
+
+  private Addresses() {}
+
+  public static boolean isReserved(long mac) {
+    return mac >>> 24 == RESERVED_MACS >>> 24;
+  }
+
+  public static String ip(int ip) {
+    return (ip >>> 24) + "." + (ip >>> 16 & 0xff) + "." + (ip >>> 8 & 0xff) + "." + (ip & 0xff);
+  }
+
+  public static String mac(long mac) {
+    byte[] bytes = new byte[6];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (mac >>> (40 - 8 * i));
+    }
+    return MAC.formatHex(bytes);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.tern.model;
+
+/**
+ * A saved resource: immutable, with every default filled in and every reference resolved to a key.
+ *
+ * <p>Keys are positive, unique in the cluster among resources of a kind, and given out in rising
+ * order. A name that is deleted and created again gets a new key. A key returns only after its
+ * space has wrapped and every switch has moved past its deletion.
+ */
+public sealed interface Resource
+    permits Switch, Tenant, Network, Router, Subnet, SecurityGroup, Port {
+  /** The tenant that owns the switches. */
+  int SYSTEM_TENANT = 0;
+
+  /** Stands for an optional reference that is not set. */
+  int NO_KEY = 0;
+
+  Kind kind();
+
+  /** The owner's key: a tenant's own key, or {@link #SYSTEM_TENANT} for a switch. */
+  int tenant();
+
+  int key();
+
+  String name();
+
+  /** Rises with every write to the resource, and never repeats for a name. */
+  long revision();
+}
