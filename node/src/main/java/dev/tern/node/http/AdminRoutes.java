@@ -1,0 +1,42 @@
+package dev.tern.node.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The routes of every controller: {@code /metrics}, {@code /healthz}, {@code /readyz} and {@code
+ * /status}. They need no token, so they must name no tenant and no resource. Both suppliers are
+ * called on the server's threads and must not block.
+ *
+ * @param status gives a value that can be written as JSON
+ */
+public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements RequestHandler {
+  @Override
+  public void handle(Request request, Consumer<Response> respond) {
+    respond.accept(
+        switch (request.path()) {
+          case "/metrics" -> metrics();
+          case "/healthz" -> Response.text(200, "alive");
+          case "/readyz" ->
+              ready.getAsBoolean() ? Response.text(200, "ready") : Response.text(503, "not ready");
+          case "/status" -> Response.json(status.get());
+          default -> Response.problem(404, "there is nothing at " + request.path());
+        });
+  }
+
+  private static Response metrics() {
+    var text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, PrometheusRegistry.defaultRegistry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Response.of(PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+}

@@ -1,0 +1,320 @@
+package dev.tern.node.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's connection, owned by its channel's thread. Requests are handled one at a time: while
+ * one awaits its answer, or the client does not read its answers, the rest of the last read is held
+ * and reading stops.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
+  private static final Gauge OPEN =
+      Gauge.builder().name("tern_http_connections").help("Open HTTP connections.").register();
+  private static final Counter RESPONSES =
+      Counter.builder()
+          .name("tern_http_responses_total")
+          .help("HTTP responses, by status code.")
+          .labelNames("code")
+          .withoutExemplars()
+          .register();
+  private static final byte[] EMPTY = {};
+
+  /** A body up to this size is neither screened nor counted against the shared bound. */
+  private static final int SHORT_BODY_BYTES = 8 << 10;
+
+  private final Channel channel;
+  private final HttpLimits limits;
+  private final Semaphore connections;
+  private final Semaphore bufferedBytes;
+  private final RequestHandler handler;
+  private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
+  private boolean admitted;
+  private @Nullable Future<?> idleTimer;
+  private long activeNanos = System.nanoTime();
+
+  /** The request whose body is being read; null while the body of a refused one is dropped. */
+  private @Nullable Request head;
+
+  private byte[] body = EMPTY;
+  private int bodyLength;
+  private int reservedBytes;
+  private boolean keepAlive;
+  private @Nullable Request unanswered;
+  private boolean closing;
+  private boolean draining;
+
+  HttpConnection(
+      Channel channel,
+      HttpLimits limits,
+      Semaphore connections,
+      Semaphore bufferedBytes,
+      RequestHandler handler) {
+    this.channel = channel;
+    this.limits = limits;
+    this.connections = connections;
+    this.bufferedBytes = bufferedBytes;
+    this.handler = handler;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    OPEN.inc();
+    admitted = connections.tryAcquire();
+    long idleNanos = admitted ? limits.idle().toNanos() : TimeUnit.SECONDS.toNanos(1);
+    idleTimer =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(
+                () -> closeIfIdle(idleNanos), idleNanos, idleNanos / 4, TimeUnit.NANOSECONDS);
+  }
+
+  private void closeIfIdle(long idleNanos) {
+    if (unanswered == null && System.nanoTime() - activeNanos >= idleNanos) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    OPEN.dec();
+    closing = true;
+    if (admitted) {
+      connections.release();
+    }
+    if (idleTimer != null) {
+      idleTimer.cancel(false);
+    }
+    held.forEach(ReferenceCountUtil::release);
+    held.clear();
+    if (unanswered == null) {
+      dropBody();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("closing the connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closing) {
+      ReferenceCountUtil.release(message);
+    } else {
+      held.add((HttpObject) message);
+      drain();
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    drain();
+  }
+
+  private void drain() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    try {
+      while (!held.isEmpty() && unanswered == null && !closing && channel.isWritable()) {
+        HttpObject next = held.remove();
+        try {
+          take(next);
+        } finally {
+          ReferenceCountUtil.release(next);
+        }
+      }
+    } finally {
+      draining = false;
+    }
+    channel.config().setAutoRead(held.isEmpty());
+  }
+
+  private void take(HttpObject message) {
+    if (message.decoderResult().isFailure()) {
+      refuseAndClose(
+          switch (message.decoderResult().cause()) {
+            case TooLongHttpLineException _ -> tooLong(414, "request line", limits.headBytes());
+            case TooLongHttpHeaderException _ -> tooLong(431, "header block", limits.headBytes());
+            default -> Response.problem(400, "this is not a well-formed HTTP request");
+          });
+      return;
+    }
+    if (message instanceof HttpRequest request) {
+      begin(request);
+    }
+    if (message instanceof HttpContent content && head != null) {
+      append(head, content.content());
+    }
+    if (message instanceof LastHttpContent && head != null) {
+      dispatch(head.withBody(body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength)));
+    }
+  }
+
+  private void begin(HttpRequest request) {
+    activeNanos = System.nanoTime();
+    keepAlive = HttpUtil.isKeepAlive(request);
+    if (!admitted) {
+      refuseAndClose(
+          Response.problem(503, "this node has its limit of " + limits.connections() + " clients"));
+      return;
+    }
+    Request parsed;
+    try {
+      var uri = new QueryStringDecoder(request.uri());
+      String method = request.method().name();
+      parsed =
+          new Request(method, uri.path(), uri.parameters(), request.headers(), EMPTY, activeNanos);
+    } catch (IllegalArgumentException e) {
+      refuseAndClose(Response.problem(400, "the URL has a bad percent escape"));
+      return;
+    }
+    Response refusal = makeRoom(parsed, HttpUtil.getContentLength(request, 0L));
+    boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
+    if (refusal == null) {
+      head = parsed;
+      if (awaitsContinue) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    } else if (awaitsContinue) {
+      refuseAndClose(refusal);
+    } else {
+      write(refusal);
+    }
+  }
+
+  private void append(Request request, ByteBuf piece) {
+    int length = piece.readableBytes();
+    Response refusal = makeRoom(request, (long) bodyLength + length);
+    if (refusal == null) {
+      piece.readBytes(body, bodyLength, length);
+      bodyLength += length;
+    } else {
+      dropBody();
+      write(refusal);
+    }
+  }
+
+  /** Grows the body to hold this many bytes, or says why not. */
+  private @Nullable Response makeRoom(Request request, long bytes) {
+    if (bytes <= body.length) {
+      return null;
+    }
+    if (bytes > limits.bodyBytes()) {
+      return tooLong(413, "body", limits.bodyBytes());
+    }
+    int capacity = Math.clamp(2L * body.length, (int) bytes, limits.bodyBytes());
+    if (capacity > SHORT_BODY_BYTES) {
+      Response refusal = reservedBytes == 0 ? handler.screen(request) : null;
+      if (refusal != null) {
+        return refusal;
+      }
+      if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
+        return Response.problem(429, "too many long requests are under way");
+      }
+      reservedBytes = capacity;
+    }
+    body = Arrays.copyOf(body, capacity);
+    return null;
+  }
+
+  private void dropBody() {
+    if (reservedBytes > 0) {
+      bufferedBytes.release(reservedBytes);
+    }
+    reservedBytes = 0;
+    bodyLength = 0;
+    body = EMPTY;
+    head = null;
+  }
+
+  private void dispatch(Request request) {
+    head = null;
+    unanswered = request;
+    try {
+      handler.handle(request, response -> answer(request, response));
+    } catch (RuntimeException e) {
+      LOG.error("a request failed", e);
+      answer(request, Response.problem(500, "an internal error; see this controller's log"));
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal requests on one connection are still two.
+  private void answer(Request request, Response response) {
+    if (!channel.eventLoop().inEventLoop()) {
+      try {
+        channel.eventLoop().execute(() -> answer(request, response));
+      } catch (RejectedExecutionException e) {
+        LOG.debug("an answer came after the server had closed");
+      }
+    } else if (unanswered == request) {
+      unanswered = null;
+      dropBody();
+      write(response);
+      drain();
+    }
+  }
+
+  private void refuseAndClose(Response refusal) {
+    keepAlive = false;
+    dropBody();
+    write(refusal);
+  }
+
+  private void write(Response response) {
+    var message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+    message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+    response.headers().forEach(message.headers()::set);
+    RESPONSES.labelValues(message.status().codeAsText().toString()).inc();
+    activeNanos = System.nanoTime();
+    if (keepAlive) {
+      channel.writeAndFlush(message, channel.voidPromise());
+    } else {
+      closing = true;
+      HttpUtil.setKeepAlive(message, false);
+      channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+    }
+  }
+
+  private static Response tooLong(int status, String what, int limit) {
+    return Response.problem(status, "the " + what + " is over the limit of " + limit + " bytes");
+  }
+}

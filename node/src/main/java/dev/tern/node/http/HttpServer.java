@@ -1,0 +1,87 @@
+package dev.tern.node.http;
+
+import dev.tern.node.Endpoint;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** An HTTP/1.1 server with keep-alive, on threads of its own and within {@link HttpLimits}. */
+public final class HttpServer implements AutoCloseable {
+  private final EventLoopGroup threads;
+  private final int port;
+
+  private HttpServer(EventLoopGroup threads, int port) {
+    this.threads = threads;
+    this.port = port;
+  }
+
+  /**
+   * Listens until closed.
+   *
+   * @param tls the server's TLS context, or null for plain HTTP
+   * @throws IllegalStateException if the address cannot be bound
+   */
+  public static HttpServer start(
+      Endpoint local, @Nullable SslContext tls, HttpLimits limits, RequestHandler handler) {
+    var threads =
+        new MultiThreadIoEventLoopGroup(
+            limits.threads(), new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
+    var connections = new Semaphore(limits.connections());
+    var bufferedBytes = new Semaphore(Math.toIntExact(limits.bufferedBytes()));
+    var decoding =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(limits.headBytes())
+            .setMaxHeaderSize(limits.headBytes())
+            .setMaxChunkSize(64 << 10);
+    var bound =
+        new ServerBootstrap()
+            .group(threads)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    if (tls != null) {
+                      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                    }
+                    channel
+                        .pipeline()
+                        .addLast(
+                            new HttpServerCodec(decoding),
+                            new HttpConnection(
+                                channel, limits, connections, bufferedBytes, handler));
+                  }
+                })
+            .bind(local.host(), local.port())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      threads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      throw new IllegalStateException(
+          "cannot listen on " + local + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    return new HttpServer(threads, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  public int port() {
+    return port;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tern.node.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One whole HTTP request. It may be read from any thread.
+ *
+ * @param path the decoded path, without the query
+ * @param arrivedNanos when its first line arrived, on {@link System#nanoTime}
+ */
+public record Request(
+    String method,
+    String path,
+    Map<String, List<String>> query,
+    HttpHeaders headers,
+    byte[] body,
+    long arrivedNanos) {
+
+  public @Nullable String header(CharSequence name) {
+    return headers.get(name);
+  }
+
+  /** The last value given for a query parameter. */
+  public @Nullable String parameter(String name) {
+    List<String> values = query.get(name);
+    return values == null ? null : values.getLast();
+  }
+
+  Request withBody(byte[] whole) {
+    return new Request(method, path, query, headers, whole, arrivedNanos);
+  }
+}
