@@ -1,0 +1,147 @@
+package dev.tern.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.node.Endpoint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class HttpServerTest {
+  private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
+
+  private final BlockingQueue<Consumer<Response>> parked = new LinkedBlockingQueue<>();
+  private final RequestHandler handler =
+      new RequestHandler() {
+        @Override
+        public void handle(Request request, Consumer<Response> respond) {
+          switch (request.path()) {
+            case "/park" -> parked.add(respond);
+            case "/throw" -> throw new IllegalStateException("a secret");
+            default ->
+                respond.accept(Response.text(200, request.path() + "=" + request.body().length));
+          }
+        }
+
+        @Override
+        public Response screen(Request head) {
+          return head.path().equals("/screened") ? Response.problem(401, "no token") : null;
+        }
+      };
+  private HttpServer server = start(0, 100, Duration.ofMinutes(1));
+
+  private HttpServer start(int port, int connections, Duration idle) {
+    var limits = new HttpLimits(1, connections, 1000, 100_000, 150_000, idle);
+    return HttpServer.start(new Endpoint("127.0.0.1", port, false), null, limits, handler);
+  }
+
+  @AfterEach
+  void stop() {
+    server.close();
+  }
+
+  private Socket send(String text) throws IOException {
+    var socket = new Socket(InetAddress.getLoopbackAddress(), server.port());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static String answers(Socket socket) throws IOException {
+    try (socket) {
+      return new String(socket.getInputStream().readAllBytes(), UTF_8);
+    }
+  }
+
+  private static String post(String path, int bytes) {
+    return "POST "
+        + path
+        + " HTTP/1.1\r\nContent-Length: "
+        + bytes
+        + "\r\n\r\n"
+        + "x".repeat(bytes);
+  }
+
+  private static String chunked(int chunks) {
+    return "POST /c HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n"
+        + ("3e8\r\n" + "x".repeat(1000) + "\r\n").repeat(chunks)
+        + "0\r\n\r\n";
+  }
+
+  @Test
+  void answersPipelinedRequestsInOrderAndOnceEach() throws Exception {
+    Socket socket = send(post("/park", 3) + post("/second", 50_000) + chunked(30) + LAST);
+    Consumer<Response> first = parked.take();
+    first.accept(Response.text(200, "first"));
+    first.accept(Response.text(200, "again"));
+    assertThat(answers(socket))
+        .containsSubsequence("first", "/second=50000", "/c=30000", "/last=0")
+        .doesNotContain("again");
+  }
+
+  @Test
+  void refusesLongBodiesAndKeepsTheConnection() throws Exception {
+    assertThat(answers(send(post("/a", 100_001) + chunked(101) + post("/screened", 9000) + LAST)))
+        .containsSubsequence("1.1 413", "100000 bytes", "1.1 413", "1.1 401", "/last=0");
+  }
+
+  @Test
+  void refusesBeforeTheBodyWhenTheClientAsksFirst() throws Exception {
+    String head = "POST /a HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: ";
+    assertThat(answers(send(head + "100001\r\n\r\n"))).startsWith("HTTP/1.1 413");
+    assertThat(answers(send(head + "1\r\n\r\nx" + LAST))).containsSubsequence("1.1 100", "/a=1");
+  }
+
+  @Test
+  void boundsTheBodiesHeldAtOnce() throws Exception {
+    Socket holder = send(post("/park", 100_000) + LAST);
+    Consumer<Response> first = parked.take();
+    assertThat(answers(send(post("/a", 60_000) + LAST))).contains("1.1 429", "Retry-After");
+    first.accept(Response.text(200, "done"));
+    assertThat(answers(holder)).contains("done");
+    assertThat(answers(send(post("/a", 60_000) + LAST))).contains("/a=60000");
+  }
+
+  @Test
+  void namesWhatIsWrongWithAHead() throws Exception {
+    String filler = "x".repeat(1001);
+    assertThat(answers(send("GET /" + filler + " HTTP/1.1\r\n\r\n"))).contains("1.1 414");
+    assertThat(answers(send("GET / HTTP/1.1\r\nA: " + filler + "\r\n\r\n"))).contains("1.1 431");
+    assertThat(answers(send("GET /%zz HTTP/1.1\r\n\r\n"))).contains("1.1 400", "percent");
+    assertThat(answers(send("hello there\r\n\r\n"))).contains("1.1 400");
+  }
+
+  @Test
+  void aFailingHandlerCostsOneRequest() throws Exception {
+    assertThat(answers(send(post("/throw", 0) + LAST)))
+        .containsSubsequence("1.1 500", "/last=0")
+        .doesNotContain("secret");
+  }
+
+  @Test
+  void refusesClientsPastTheLimitAndClosesOnlyIdleOnes() throws Exception {
+    server.close();
+    server = start(0, 1, Duration.ofMillis(500));
+    Socket waiting = send(post("/park", 0));
+    Consumer<Response> respond = parked.take();
+    assertThat(answers(send(LAST))).contains("1.1 503", "limit of 1 clients");
+    assertThat(answers(send("GET /unfinished"))).isEmpty();
+    respond.accept(Response.text(200, "late"));
+    assertThat(answers(waiting)).contains("late");
+  }
+
+  @Test
+  void saysWhichAddressIsTaken() {
+    assertThatThrownBy(() -> start(server.port(), 1, Duration.ofMinutes(1)))
+        .hasMessageContaining("cannot listen on 127.0.0.1:" + server.port());
+  }
+}
