@@ -1,0 +1,62 @@
+package dev.tern.cli;
+
+import dev.tern.client.RefusedException;
+import dev.tern.client.UnavailableException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.UnmatchedArgumentException;
+import tools.jackson.core.JacksonException;
+
+/**
+ * Turns a command's exception into one message and an exit code. Commands throw {@link
+ * IllegalArgumentException} for bad input and {@link IllegalStateException} for work that could not
+ * be done. Unforeseen exceptions, and all with {@code TERN_DEBUG} set, also print their stack.
+ */
+final class Failures {
+  private Failures() {}
+
+  static int reportUsage(ParameterException failure, String[] args) {
+    CommandLine command = failure.getCommandLine();
+    command.getErr().println("tern: " + failure.getMessage());
+    UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+    command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
+    return ExitCode.USAGE;
+  }
+
+  static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    PrintWriter err = command.getErr();
+    err.println("tern: " + describe(failure));
+    if (System.getenv("TERN_DEBUG") != null) {
+      failure.printStackTrace(err);
+    }
+    return switch (failure) {
+      case UnavailableException e ->
+          e.outcomeUnknown() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.UNAVAILABLE;
+      case IllegalArgumentException _, JacksonException _ -> ExitCode.USAGE;
+      case RefusedException _, IllegalStateException _, IOException _, UncheckedIOException _ ->
+          ExitCode.FAILED;
+      default -> {
+        failure.printStackTrace(err);
+        yield ExitCode.FAILED;
+      }
+    };
+  }
+
+  static String describe(Throwable failure) {
+    return switch (failure) {
+      case NoSuchFileException e -> e.getFile() + " does not exist";
+      case AccessDeniedException e -> e.getFile() + ": permission denied";
+      case UncheckedIOException e when e.getCause() != null -> describe(e.getCause());
+      case JacksonException e when e.getCause() != null -> describe(e.getCause());
+      case JacksonException e -> e.getOriginalMessage();
+      default -> Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    };
+  }
+}

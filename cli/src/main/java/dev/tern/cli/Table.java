@@ -1,0 +1,37 @@
+package dev.tern.cli;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Text in aligned columns. Control characters in a cell never reach the terminal. */
+final class Table {
+  private final List<List<String>> rows = new ArrayList<>();
+  private final int[] widths;
+
+  Table(String... headings) {
+    widths = new int[headings.length];
+    row((Object[]) headings);
+  }
+
+  Table row(Object... values) {
+    List<String> cells =
+        Arrays.stream(values).map(v -> String.valueOf(v).replaceAll("\\p{Cc}", "?")).toList();
+    for (int i = 0; i < cells.size(); i++) {
+      widths[i] = Math.max(widths[i], cells.get(i).length());
+    }
+    rows.add(cells);
+    return this;
+  }
+
+  void print(PrintWriter out) {
+    for (List<String> cells : rows) {
+      var line = new StringBuilder();
+      for (int i = 0; i < cells.size(); i++) {
+        line.append(cells.get(i)).repeat(' ', widths[i] - cells.get(i).length() + 2);
+      }
+      out.println(line.toString().stripTrailing());
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.tern.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.net.ConnectException;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request's tries at the input controllers, run on the caller's thread. A silent controller's
+ * try stays open while the next is asked, because a paused controller and a long wait look alike.
+ * At most one try is open at each controller, and the first final answer wins.
+ */
+final class Failover {
+  private static final long ASK_ANOTHER_NANOS = SECONDS.toNanos(1);
+  private static final long BETWEEN_ROUNDS_NANOS = MILLISECONDS.toNanos(100);
+
+  private record Ended(
+      int controller, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
+
+  private final HttpClient http;
+  private final List<HttpRequest> copies;
+  private final AtomicInteger lastAnswered;
+  private final @Nullable String writeKey;
+  private final BlockingQueue<Ended> ended;
+  private final Map<Integer, Future<?>> open = new HashMap<>();
+  private final Map<Integer, String> reasons = new TreeMap<>();
+  private int tries;
+  private long nextTryNanos = System.nanoTime();
+  private boolean mayHaveArrived;
+
+  /** {@code copies} has the request as addressed to each controller. */
+  Failover(
+      HttpClient http,
+      List<HttpRequest> copies,
+      AtomicInteger lastAnswered,
+      @Nullable String writeKey) {
+    this.http = http;
+    this.copies = copies;
+    this.lastAnswered = lastAnswered;
+    this.writeKey = writeKey;
+    this.ended = new ArrayBlockingQueue<>(copies.size());
+  }
+
+  Answer run(Duration patience) {
+    long deadline = System.nanoTime() + patience.toNanos();
+    int first = lastAnswered.get();
+    try {
+      for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
+        if (now - nextTryNanos >= 0) {
+          ask((first + tries++) % copies.size());
+        }
+        Ended next = ended.poll(Math.min(nextTryNanos - now, deadline - now), NANOSECONDS);
+        Answer answer = next == null ? null : finalAnswer(next);
+        if (answer != null) {
+          return answer;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      open.values().forEach(attempt -> attempt.cancel(true));
+    }
+    throw unavailable();
+  }
+
+  private void ask(int controller) {
+    if (open.containsKey(controller)) {
+      nextTryNanos = System.nanoTime() + BETWEEN_ROUNDS_NANOS;
+      return;
+    }
+    var attempt = http.sendAsync(copies.get(controller), BodyHandlers.ofByteArray());
+    open.put(controller, attempt);
+    reasons.putIfAbsent(controller, "no answer");
+    attempt.whenComplete((response, failure) -> ended.add(new Ended(controller, response, failure)));
+    nextTryNanos = System.nanoTime() + ASK_ANOTHER_NANOS;
+  }
+
+  /** The answer, or null after noting why the request must be sent again, and when. */
+  private @Nullable Answer finalAnswer(Ended attempt) {
+    open.remove(attempt.controller);
+    long pauseNanos = tries % copies.size() == 0 ? BETWEEN_ROUNDS_NANOS : 0;
+    if (attempt.response == null) {
+      reasons.put(attempt.controller, noteFailure(attempt.failure));
+    } else {
+      var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
+      if (answer.status() != 429 && answer.status() < 502) {
+        lastAnswered.set(attempt.controller);
+        return answer;
+      }
+      mayHaveArrived |= answer.status() != 429 && answer.status() != 503;
+      reasons.put(attempt.controller, answer.detail());
+      if (answer.status() == 429) {
+        pauseNanos =
+            SECONDS.toNanos(attempt.response.headers().firstValueAsLong("Retry-After").orElse(1));
+      }
+    }
+    nextTryNanos = System.nanoTime() + pauseNanos;
+    return null;
+  }
+
+  private String noteFailure(@Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException) {
+      return "cannot connect";
+    }
+    if (cause instanceof SSLHandshakeException) {
+      return "TLS failed: " + cause.getMessage();
+    }
+    mayHaveArrived = true;
+    return "the connection broke";
+  }
+
+  private UnavailableException unavailable() {
+    boolean unknown = writeKey != null && (mayHaveArrived || !open.isEmpty());
+    var message = new StringBuilder("no input controller could serve the request");
+    if (unknown) {
+      message.append("; it may have been applied, under idempotency key ").append(writeKey);
+    } else if (writeKey != null) {
+      message.append("; nothing was applied");
+    }
+    reasons.forEach(
+        (controller, reason) ->
+            message.append("\n  " + copies.get(controller).uri().getAuthority() + ": " + reason));
+    return new UnavailableException(message.toString(), unknown);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tern.client;
+
+import tools.jackson.databind.JsonNode;
+
+/** The cluster refused a request, and would refuse it again. */
+public final class RefusedException extends RuntimeException {
+  private final transient Answer answer;
+
+  RefusedException(Answer answer) {
+    super(answer.detail());
+    this.answer = answer;
+  }
+
+  public int status() {
+    return answer.status();
+  }
+
+  /** The RFC 9457 problem document. */
+  public JsonNode problem() {
+    return answer.json();
+  }
+}

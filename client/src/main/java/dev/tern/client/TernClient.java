@@ -1,0 +1,105 @@
+package dev.tern.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.node.Json;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A blocking, thread-safe client of the API. Every write carries an idempotency key, so a request
+ * can go to another input controller whenever one fails or is slow, and still applies once.
+ *
+ * <p>A path includes its query. A body is JSON text, as a {@code String} or {@code byte[]}, or any
+ * value that Jackson can write. Calls throw {@link UnavailableException} when patience runs out,
+ * and all but {@link #send} throw {@link RefusedException} on an error status.
+ */
+public final class TernClient implements AutoCloseable {
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+
+  private final ApiAccess access;
+  private final Duration patience;
+  private final HttpClient http;
+  private final AtomicInteger lastAnswered = new AtomicInteger();
+
+  public TernClient(ApiAccess access) {
+    this(access, DEFAULT_PATIENCE);
+  }
+
+  /** A client whose every call ends within {@code patience}, waits at the server included. */
+  public TernClient(ApiAccess access, Duration patience) {
+    this.access = access;
+    this.patience = patience;
+    this.http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .connectTimeout(Duration.ofSeconds(3))
+            .sslContext(access.sslContext())
+            .build();
+  }
+
+  public ApiAccess access() {
+    return access;
+  }
+
+  /** Escapes a name for use as one path segment or query value. */
+  public static String escape(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  public JsonNode get(String path) {
+    return call("GET", path, null);
+  }
+
+  /** Saves one change. */
+  public JsonNode change(List<?> ops) {
+    return call("POST", "/v1/changes", Map.of("ops", ops));
+  }
+
+  /** Saves one change and waits for its switches; the answer's {@code installed} tells. */
+  public JsonNode changeAndWait(List<?> ops) {
+    return call("POST", "/v1/changes?wait=installed", Map.of("ops", ops));
+  }
+
+  public JsonNode call(String method, String path, @Nullable Object body) {
+    return send(method, path, body, UUID.randomUUID().toString()).orThrow().json();
+  }
+
+  /** Sends a request under the caller's own idempotency key, and returns any final answer. */
+  public Answer send(String method, String path, @Nullable Object body, String idempotencyKey) {
+    byte[] bytes =
+        switch (body) {
+          case null -> new byte[0];
+          case byte[] raw -> raw;
+          case String text -> text.getBytes(UTF_8);
+          default -> Json.MAPPER.writeValueAsBytes(body);
+        };
+    boolean writes = !method.equals("GET");
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .method(method, BodyPublishers.ofByteArray(bytes))
+            .header("Authorization", "Bearer " + access.token());
+    if (writes) {
+      request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
+    }
+    List<HttpRequest> copies =
+        access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
+    return new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null).run(patience);
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
+  }
+}
