@@ -13,7 +13,8 @@ final class Durations {
   static Duration parse(String text) {
     var parts = FORM.matcher(text.strip());
     if (!parts.matches()) {
-      throw new TypeConversionException("'" + text + "' is not a duration such as 250ms, 10s or 5m");
+      throw new TypeConversionException(
+          "'" + text + "' is not a duration such as 250ms, 10s or 5m");
     }
     long unitMillis =
         switch (parts.group(2)) {

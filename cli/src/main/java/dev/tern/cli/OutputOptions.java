@@ -18,7 +18,6 @@ final class OutputOptions {
     YAML
   }
 
-  @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec(Spec.Target.MIXEE)
   CommandSpec command;
 

@@ -1,7 +1,6 @@
 package dev.tern.cli;
 
 import java.time.Duration;
-import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,7 +30,7 @@ import picocli.CommandLine.ScopeType;
 
       // Deploying.
 
-      AutoComplete.GenerateCompletion.class,
+      CompletionCommand.class,
     })
 public final class Tern {
   @Option(

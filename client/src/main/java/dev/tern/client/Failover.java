@@ -89,7 +89,8 @@ final class Failover {
     var attempt = http.sendAsync(copies.get(controller), BodyHandlers.ofByteArray());
     open.put(controller, attempt);
     reasons.putIfAbsent(controller, "no answer");
-    attempt.whenComplete((response, failure) -> ended.add(new Ended(controller, response, failure)));
+    attempt.whenComplete(
+        (response, failure) -> ended.add(new Ended(controller, response, failure)));
     nextTryNanos = System.nanoTime() + ASK_ANOTHER_NANOS;
   }
 
