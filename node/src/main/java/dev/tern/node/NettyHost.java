@@ -1,0 +1,46 @@
+package dev.tern.node;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** Real threads, the real clock, and TCP through epoll. */
+public final class NettyHost implements Host, AutoCloseable {
+  /** The TLS settings for each kind of link. */
+  record Contexts(SslContext listening, SslContext toController, SslContext toSwitch) {}
+
+  private final @Nullable Tls tls;
+  private final @Nullable Contexts contexts;
+  private final List<NettyLoop> loops = new CopyOnWriteArrayList<>();
+
+  public NettyHost(ClusterFile cluster, String name) {
+    this(Tls.of(cluster, name));
+  }
+
+  public NettyHost(@Nullable Tls tls) {
+    this.tls = tls;
+    this.contexts =
+        tls == null
+            ? null
+            : new Contexts(tls.server(ClientAuth.REQUIRE), tls.client(), tls.switchClient());
+  }
+
+  public @Nullable Tls tls() {
+    return tls;
+  }
+
+  @Override
+  public Loop newLoop(String name) {
+    var loop = new NettyLoop(name, contexts);
+    loops.add(loop);
+    return loop;
+  }
+
+  /** Closes every link and listener, and waits for the threads to end. */
+  @Override
+  public void close() {
+    loops.forEach(NettyLoop::stop);
+  }
+}

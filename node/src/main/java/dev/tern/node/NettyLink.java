@@ -1,0 +1,152 @@
+package dev.tern.node;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link Link} on a Netty channel. With TLS it opens only after the handshake. */
+final class NettyLink extends ByteToMessageDecoder implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
+
+  private final Loop loop;
+  private final Framing framing;
+  private final LinkHandler handler;
+
+  /** Set while the link is open. */
+  private @Nullable ChannelHandlerContext open;
+
+  private boolean ended;
+
+  NettyLink(Loop loop, Framing framing, LinkHandler handler) {
+    this.loop = loop;
+    this.framing = framing;
+    this.handler = handler;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (context.pipeline().get(SslHandler.class) == null) {
+      begin(context);
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake) {
+      if (handshake.isSuccess()) {
+        begin(context);
+      } else {
+        ended("TLS failed: " + describe(handshake.cause()));
+      }
+    }
+  }
+
+  private void begin(ChannelHandlerContext context) {
+    if (!ended && open == null) {
+      open = context;
+      Fatal.guard(() -> handler.opened(this));
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    try {
+      int length;
+      while (open != null && (length = framing.wholeFrame(in)) > 0) {
+        handler.frame(in.readSlice(length));
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("closing the link with {}: {}", context.channel().remoteAddress(), e.toString());
+      LOG.debug("the frame failed here", e);
+      close("bad frame: " + describe(e));
+    } catch (Error e) {
+      Fatal.stop(e);
+    }
+    if (ended) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  /** Netty's own version asks for another read whenever nothing was passed down the pipeline. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // As a task, because Netty also raises this from inside a send.
+    loop.execute(
+        () -> {
+          if (writable()) {
+            handler.writable();
+          }
+        });
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof Error) {
+      Fatal.stop(cause);
+    }
+    ended(describe(cause));
+    context.close();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    ended("closed by the other end");
+  }
+
+  @Override
+  public ByteBuf buffer(int expectedBytes) {
+    return ByteBufAllocator.DEFAULT.directBuffer(expectedBytes);
+  }
+
+  @Override
+  public void send(ByteBuf frames) {
+    if (open == null) {
+      frames.release();
+    } else {
+      open.writeAndFlush(frames, open.voidPromise());
+    }
+  }
+
+  @Override
+  public boolean writable() {
+    return open != null && open.channel().isWritable();
+  }
+
+  @Override
+  public void close(String reason) {
+    ChannelHandlerContext context = open;
+    ended(reason);
+    if (context != null) {
+      context.close();
+    }
+  }
+
+  void ended(String reason) {
+    open = null;
+    if (!ended) {
+      ended = true;
+      loop.execute(() -> handler.closed(reason));
+    }
+  }
+
+  static String describe(Throwable cause) {
+    Throwable inner = cause.getCause();
+    Throwable shown = cause instanceof DecoderException && inner != null ? inner : cause;
+    String message = shown.getMessage();
+    return message == null ? shown.getClass().getSimpleName() : message;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tern.node;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Loop} on one Netty epoll thread. */
+final class NettyLoop implements Loop {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+  private static final WriteBufferWaterMark QUEUE = new WriteBufferWaterMark(256 << 10, 1 << 20);
+
+  private final EventLoop thread;
+  private final NettyHost.@Nullable Contexts tls;
+
+  NettyLoop(String name, NettyHost.@Nullable Contexts tls) {
+    this.tls = tls;
+    this.thread =
+        new MultiThreadIoEventLoopGroup(
+                1, new DefaultThreadFactory(name), EpollIoHandler.newFactory())
+            .next();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      thread.execute(() -> Fatal.guard(task));
+    } catch (RejectedExecutionException e) {
+      if (!thread.isShuttingDown()) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public long nanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public Handle schedule(long delayNanos, Runnable task) {
+    if (thread.isShuttingDown()) {
+      return () -> {};
+    }
+    var timer = thread.schedule(() -> Fatal.guard(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
+    var link = new NettyLink(this, framing, handler);
+    if (remote.tls() && tls == null) {
+      link.ended("it needs TLS, and the cluster file names no certificates");
+      return;
+    }
+    SslContext context =
+        !remote.tls() || tls == null
+            ? null
+            : framing == Framing.TERN ? tls.toController() : tls.toSwitch();
+    ChannelFuture dial =
+        new Bootstrap()
+            .group(thread)
+            .channel(EpollSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            // A local port left in TIME_WAIT must not keep a restarted node from listening on it.
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(pipeline(context, remote, () -> link))
+            .connect(remote.host(), remote.port());
+    dial.addListener(
+        done -> {
+          if (!done.isSuccess()) {
+            link.ended(NettyLink.describe(done.cause()));
+          }
+        });
+  }
+
+  @Override
+  public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> handlers) {
+    if (local.tls() && tls == null) {
+      throw new IllegalStateException("no certificate to listen with on " + local);
+    }
+    SslContext context = local.tls() && tls != null ? tls.listening() : null;
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(thread)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                pipeline(context, local, () -> new NettyLink(this, framing, handlers.get())))
+            .bind(local.host(), local.port());
+    bound.addListener(
+        done -> {
+          if (!done.isSuccess() && !done.isCancelled() && !thread.isShuttingDown()) {
+            Fatal.stop(new IllegalStateException("cannot listen on " + local, done.cause()));
+          }
+        });
+    return () -> {
+      bound.cancel(false);
+      bound.channel().close();
+    };
+  }
+
+  private static ChannelInitializer<Channel> pipeline(
+      @Nullable SslContext context, Endpoint server, Supplier<NettyLink> links) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setWriteBufferWaterMark(QUEUE);
+        if (context != null) {
+          channel
+              .pipeline()
+              .addLast(
+                  context.isClient()
+                      ? context.newHandler(channel.alloc(), server.host(), server.port())
+                      : context.newHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(links.get());
+      }
+    };
+  }
+
+  void stop() {
+    thread.parent().shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.tern.node;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/** One node's PEM files: the cluster's authority, its certificate, and its PKCS #8 key. */
+public record Tls(Path authority, Path certificate, Path key) {
+  /** The named node's files, or null if the cluster runs without TLS. */
+  public static @Nullable Tls of(ClusterFile cluster, String name) {
+    String tls = cluster.tls();
+    if (tls == null) {
+      return null;
+    }
+    Path folder = Path.of(tls);
+    return new Tls(
+        folder.resolve("ca.pem"), folder.resolve(name + ".pem"), folder.resolve(name + ".key"));
+  }
+
+  /** For a listener: {@code REQUIRE} between controllers, {@code NONE} for the API. */
+  public SslContext server(ClientAuth clients) {
+    return build(
+        SslContextBuilder.forServer(certificate.toFile(), key.toFile()).clientAuth(clients));
+  }
+
+  /** For dialing a controller, whose certificate must name its host. */
+  public SslContext client() {
+    return build(dialer().endpointIdentificationAlgorithm("HTTPS"));
+  }
+
+  /** For dialing a switch, which is known by its datapath id and not by a host name. */
+  public SslContext switchClient() {
+    return build(dialer().endpointIdentificationAlgorithm(null));
+  }
+
+  private SslContextBuilder dialer() {
+    return SslContextBuilder.forClient().keyManager(certificate.toFile(), key.toFile());
+  }
+
+  private SslContext build(SslContextBuilder builder) {
+    try {
+      return builder.trustManager(authority.toFile()).build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot use " + certificate, e);
+    }
+  }
+}
