@@ -1,0 +1,32 @@
+package dev.tern.confirm;
+
+/** The frame types of the link that a chassis replica dials to each input controller. */
+final class Frames {
+  static final int FORMAT = 1;
+
+  /** Chassis: format, shard index, shard count, node name. */
+  static final int HELLO = 1;
+
+  /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
+  static final int LAGGING = 2;
+
+  /** Chassis: one {@link Progress}, then the keys of the switches that no longer lag. */
+  static final int PROGRESS = 3;
+
+  /** Chassis: a question's number. */
+  static final int ASK_COMMIT_POINT = 4;
+
+  /** Input: the question's number, cluster id, group. */
+  static final int COMMIT_POINT = 5;
+
+  /** Input: a switch's key. One at a time on a link. */
+  static final int ASK_RULES = 6;
+
+  /** Chassis: a list of rules as text. */
+  static final int SOME_RULES = 7;
+
+  /** Chassis: whether the switch exists, and the group. */
+  static final int END_OF_RULES = 8;
+
+  private Frames() {}
+}

@@ -1,0 +1,186 @@
+package dev.tern.confirm;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** A chassis replica's links to all input controllers. Everything here runs on the one loop. */
+public final class InputLinks {
+  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
+  private static final int RULES_PER_FRAME = 16;
+
+  /** What the links need from their replica. */
+  public interface Reporter {
+    Progress progress();
+
+    /** The live map; {@link #changed} is called for each change to it. */
+    Int2ObjectMap<LaggingSwitch> lagging();
+
+    /** Answers once, on the loop. */
+    void rules(int switchKey, Consumer<Optional<SwitchRules>> answer);
+  }
+
+  private final Loop loop;
+  private final String node;
+  private final Shard shard;
+  private final Reporter reporter;
+  private final List<ToInput> open = new ArrayList<>();
+
+  /** Those who asked before the current question was first sent, and those who asked since. */
+  private List<Consumer<CommitPoint>> asking = new ArrayList<>();
+
+  private List<Consumer<CommitPoint>> askingNext = new ArrayList<>();
+  private long question;
+
+  public InputLinks(Loop loop, String node, Shard shard, Reporter reporter) {
+    this.loop = loop;
+    this.node = node;
+    this.shard = shard;
+    this.reporter = reporter;
+  }
+
+  public void start(List<Endpoint> inputs) {
+    inputs.forEach(input -> Links.dial(loop, input, ToInput::new));
+    loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::ask));
+  }
+
+  public void changed(int switchKey) {
+    for (ToInput input : open) {
+      input.writer.changed(switchKey);
+    }
+  }
+
+  /** Sends a report on each link that can take one; the others get theirs when they drain. */
+  public void report() {
+    Progress progress = reporter.progress();
+    for (ToInput input : open) {
+      input.report(progress);
+    }
+  }
+
+  /**
+   * Gets a commit point from a question that is first sent after this call. Callers share
+   * questions, and wait for as long as there is no majority.
+   */
+  public void commitPoint(Consumer<CommitPoint> answer) {
+    askingNext.add(answer);
+    askNext();
+  }
+
+  private void askNext() {
+    if (asking.isEmpty() && !askingNext.isEmpty()) {
+      asking = askingNext;
+      askingNext = new ArrayList<>();
+      question++;
+      open.forEach(ToInput::ask);
+    }
+  }
+
+  private void answered(long number, CommitPoint point) {
+    if (number == question) {
+      var askers = asking;
+      asking = new ArrayList<>();
+      askNext();
+      askers.forEach(asker -> asker.accept(point));
+    }
+  }
+
+  private final class ToInput implements LinkHandler {
+    @SuppressWarnings("NullAway.Init") // Set by opened, before any use.
+    private Link link;
+
+    @SuppressWarnings("NullAway.Init")
+    private ReportWriter writer;
+
+    private boolean answeringRules;
+
+    @Override
+    public void opened(Link link) {
+      this.link = link;
+      this.writer = new ReportWriter(reporter.lagging());
+      Wire.send(
+          link,
+          Frames.HELLO,
+          out -> {
+            Wire.writeVarLong(out, Frames.FORMAT);
+            Wire.writeVarLong(out, shard.index());
+            Wire.writeVarLong(out, shard.count());
+            Wire.writeString(out, node);
+          });
+      open.add(this);
+      writable();
+      ask();
+    }
+
+    void report(Progress progress) {
+      if (link.writable()) {
+        link.send(writer.write(link.buffer(256), progress));
+      }
+    }
+
+    void ask() {
+      if (!asking.isEmpty() && link.writable()) {
+        Wire.send(link, Frames.ASK_COMMIT_POINT, out -> out.writeLong(question));
+      }
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      int type = frame.readByte();
+      switch (type) {
+        case Frames.COMMIT_POINT -> {
+          long number = frame.readLong();
+          var point = new CommitPoint(frame.readLong(), frame.readLong());
+          loop.execute(() -> answered(number, point));
+        }
+        case Frames.ASK_RULES -> {
+          if (answeringRules) {
+            throw new ProtocolException("two questions about rules at once");
+          }
+          answeringRules = true;
+          reporter.rules(Wire.readVarInt(frame), this::sendRules);
+        }
+        default -> throw new ProtocolException("unknown frame type " + type);
+      }
+    }
+
+    private void sendRules(Optional<SwitchRules> found) {
+      answeringRules = false;
+      List<String> rules = found.map(SwitchRules::rules).orElse(List.of());
+      ByteBuf out = link.buffer(rules.size() * 128);
+      for (int from = 0; from < rules.size(); from += RULES_PER_FRAME) {
+        List<String> some = rules.subList(from, Math.min(rules.size(), from + RULES_PER_FRAME));
+        Wire.frame(out, Frames.SOME_RULES, body -> Wire.writeList(body, some, Wire::writeString));
+      }
+      long group = found.map(SwitchRules::group).orElse(0L);
+      link.send(
+          Wire.frame(
+              out,
+              Frames.END_OF_RULES,
+              body -> body.writeBoolean(found.isPresent()).writeLong(group)));
+    }
+
+    @Override
+    public void writable() {
+      report(reporter.progress());
+    }
+
+    @Override
+    public void closed(String reason) {
+      open.remove(this);
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tern.confirm;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * An input controller's knowledge of what the switches have confirmed. Its methods may be called
+ * from any thread; all state lives on its loop, and answers come there.
+ *
+ * <p>A change counts as installed once every switch that carries one of its tenants, before or
+ * after it, has confirmed all that tenant's updates through the change's group.
+ */
+public final class Installs {
+  /** Past this many open waits, a wait is answered at once with what is known. */
+  private static final int MAX_WAITS = 500_000;
+
+  private static final int MAX_RULE_QUESTIONS = 256;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A wait older than this is held up by a lagging switch, and is checked only on each tick. */
+  private static final long YOUNG_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
+
+  private record Wait(
+      Change change, Tiers.Probe probe, long since, long timeoutNanos, Consumer<Pending> answer) {}
+
+  private final Loop loop;
+  private final Tiers tiers;
+  private final List<Wait> young = new ArrayList<>();
+  private final List<Wait> old = new ArrayList<>();
+  private final List<RulesQuestion> questions = new ArrayList<>();
+  private boolean sweepDue;
+  private volatile long installedThrough;
+
+  /**
+   * Starts listening for chassis controllers.
+   *
+   * @param cluster this cluster's id, or 0 while unknown; read often, on the loop
+   */
+  public Installs(
+      Loop loop, Endpoint local, LongSupplier cluster, CommitPoint.Source commitPoints) {
+    this.loop = loop;
+    this.tiers = new Tiers(cluster);
+    loop.execute(
+        () -> {
+          Links.serve(loop, local, () -> new ChassisLink(loop, tiers, commitPoints, this::heard));
+          loop.every(TICK_NANOS, this::tick);
+        });
+  }
+
+  /** Every switch has confirmed every group through this one. It never falls, and trails a tick. */
+  public long installedThrough() {
+    return installedThrough;
+  }
+
+  /**
+   * Answers once: when the change is installed, or when the time runs out. 0 asks how it stands.
+   */
+  public void await(Change change, long timeoutNanos, Consumer<Pending> answer) {
+    long since = loop.nanoTime();
+    loop.execute(
+        () -> {
+          var wait = new Wait(change, tiers.new Probe(change), since, timeoutNanos, answer);
+          if (settle(wait, since)) {
+            return;
+          }
+          if (young.size() + old.size() < MAX_WAITS) {
+            young.add(wait);
+          } else {
+            answer.accept(tiers.pending(change));
+          }
+        });
+  }
+
+  public void status(Consumer<InstallStatus> answer) {
+    loop.execute(
+        () -> {
+          raiseFrontier();
+          answer.accept(new InstallStatus(installedThrough, tiers.reporters(), tiers.lagging()));
+        });
+  }
+
+  /**
+   * Asks a chassis controller what a switch should hold, at the group or a later one. The answer is
+   * empty if there is no such switch then, or if no replica of its shard answers in 5 s.
+   */
+  public void rules(int switchKey, long group, Consumer<Optional<SwitchRules>> answer) {
+    loop.execute(
+        () -> {
+          if (questions.size() >= MAX_RULE_QUESTIONS) {
+            answer.accept(Optional.empty());
+          } else {
+            questions.add(new RulesQuestion(switchKey, group, answer));
+            questions.removeIf(RulesQuestion::pursue);
+          }
+        });
+  }
+
+  /** Reports that arrive together share one sweep. */
+  private void heard() {
+    if (!sweepDue && !young.isEmpty()) {
+      sweepDue = true;
+      loop.execute(
+          () -> {
+            sweepDue = false;
+            long now = loop.nanoTime();
+            young.removeIf(wait -> settle(wait, now));
+          });
+    }
+  }
+
+  private void tick() {
+    raiseFrontier();
+    long now = loop.nanoTime();
+    old.removeIf(wait -> settle(wait, now));
+    young.removeIf(wait -> settle(wait, now) || (now - wait.since > YOUNG_NANOS && old.add(wait)));
+    questions.removeIf(RulesQuestion::pursue);
+  }
+
+  private void raiseFrontier() {
+    installedThrough = Math.max(installedThrough, tiers.frontier());
+  }
+
+  /** Answers the wait and returns true, if it is over. */
+  private boolean settle(Wait wait, long now) {
+    if (wait.change.group() <= installedThrough || wait.probe.installed()) {
+      wait.answer.accept(Pending.NONE);
+      return true;
+    }
+    if (now - wait.since >= wait.timeoutNanos) {
+      wait.answer.accept(tiers.pending(wait.change));
+      return true;
+    }
+    return false;
+  }
+
+  private final class RulesQuestion {
+    private final int switchKey;
+    private final long group;
+    private final Consumer<Optional<SwitchRules>> answer;
+    private final long since = loop.nanoTime();
+    private long askedAt = since - RULES_RETRY_NANOS;
+    private boolean answered;
+
+    RulesQuestion(int switchKey, long group, Consumer<Optional<SwitchRules>> answer) {
+      this.switchKey = switchKey;
+      this.group = group;
+      this.answer = answer;
+    }
+
+    /** Asks a replica if none was asked lately. Returns true once the question is answered. */
+    boolean pursue() {
+      long now = loop.nanoTime();
+      if (now - since >= RULES_TIMEOUT_NANOS) {
+        finish(Optional.empty());
+      }
+      if (!answered && now - askedAt >= RULES_RETRY_NANOS) {
+        ChassisLink link = tiers.toAsk(switchKey, group);
+        if (link != null) {
+          askedAt = now;
+          link.askRules(switchKey, this::finish);
+        }
+      }
+      return answered;
+    }
+
+    private void finish(Optional<SwitchRules> rules) {
+      if (!answered) {
+        answered = true;
+        answer.accept(rules);
+      }
+    }
+  }
+}

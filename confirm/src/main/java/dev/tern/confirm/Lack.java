@@ -1,0 +1,17 @@
+package dev.tern.confirm;
+
+/**
+ * A run of groups in which changes to one tenant must wait for one switch. It starts at the first
+ * update that the switch has not confirmed, and ends where the tenant leaves the switch.
+ *
+ * @param tenant a tenant's key, or {@link #ANY_TENANT} where the reporter cannot know
+ * @param through the last such group, or {@link #OPEN} while the switch carries the tenant
+ */
+public record Lack(int tenant, long from, long through) {
+  public static final int ANY_TENANT = Integer.MAX_VALUE;
+  public static final long OPEN = Long.MAX_VALUE;
+
+  boolean covers(int changed, long group) {
+    return (tenant == changed || tenant == ANY_TENANT) && from <= group && group <= through;
+  }
+}

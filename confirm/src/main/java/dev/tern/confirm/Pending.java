@@ -1,0 +1,24 @@
+package dev.tern.confirm;
+
+import dev.tern.node.Shard;
+import java.util.List;
+
+/**
+ * Who has not confirmed a change.
+ *
+ * @param switches lagging switches that are known to hold it up
+ * @param undecided shards that have not finished with it, or cannot be heard; any switch of theirs
+ *     that carries one of its tenants may lack it
+ */
+public record Pending(List<LaggingSwitch> switches, List<Shard> undecided) {
+  static final Pending NONE = new Pending(List.of(), List.of());
+
+  public boolean installed() {
+    return switches.isEmpty() && undecided.isEmpty();
+  }
+
+  /** Whether the switch belongs to an undecided shard. */
+  public boolean undecided(int switchKey) {
+    return undecided.stream().anyMatch(shard -> shard.owns(switchKey));
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tern.confirm;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+
+/**
+ * Where the prompt switches of a shard stand; those that lag are reported one by one. Its size
+ * follows the tenants with updates under way, not the switches.
+ *
+ * @param cluster 0 while the replica is cold, and then nothing else here means anything
+ * @param head the last group that the replica has computed
+ * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm
+ */
+public record Progress(long cluster, long head, Int2LongMap inFlight) {
+  public static final Progress COLD = new Progress(0, 0, Int2LongMaps.EMPTY_MAP);
+
+  /** The group through which every prompt switch has confirmed. */
+  public long frontier() {
+    long frontier = head;
+    for (var groups = inFlight.values().iterator(); groups.hasNext(); ) {
+      frontier = Math.min(frontier, groups.nextLong() - 1);
+    }
+    return frontier;
+  }
+
+  void write(ByteBuf out) {
+    out.writeLong(cluster);
+    Wire.writeVarLong(out, head);
+    Wire.writeVarLong(out, inFlight.size());
+    for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
+      Wire.writeVarLong(out, entry.getIntKey());
+      Wire.writeVarLong(out, head - entry.getLongValue());
+    }
+  }
+
+  static Progress read(ByteBuf in) {
+    long cluster = in.readLong();
+    long head = Wire.readVarLong(in);
+    int count = Wire.readCount(in);
+    var inFlight = new Int2LongOpenHashMap(count);
+    for (int i = 0; i < count; i++) {
+      inFlight.put(Wire.readVarInt(in), head - Wire.readVarLong(in));
+    }
+    return new Progress(cluster, head, inFlight);
+  }
+}

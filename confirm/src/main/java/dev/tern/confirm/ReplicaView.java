@@ -1,0 +1,148 @@
+package dev.tern.confirm;
+
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one chassis replica has reported on one link. Whatever it calls confirmed is a fact that a
+ * switch proved, so an old view is late but never wrong, and views can be combined freely. That
+ * holds after each frame: a switch stops lagging only in the frame whose progress covers it.
+ */
+public final class ReplicaView {
+  private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>();
+  private Progress progress = Progress.COLD;
+  private long promptFrontier;
+
+  /** Takes one of the frames that a {@link ReportWriter} wrote. */
+  public void read(int type, ByteBuf body) {
+    switch (type) {
+      case Frames.LAGGING -> put(LaggingSwitch.read(body));
+      case Frames.PROGRESS -> {
+        Progress next = Progress.read(body);
+        List<Integer> recovered = Wire.readList(body, Wire::readVarInt);
+        progress = next;
+        promptFrontier = next.frontier();
+        recovered.forEach(this::remove);
+      }
+      default -> throw new ProtocolException("unknown frame type " + type);
+    }
+  }
+
+  private void put(LaggingSwitch entry) {
+    remove(entry.key());
+    lagging.put(entry.key(), entry);
+    for (Lack lack : entry.lacks()) {
+      laggingByTenant.computeIfAbsent(lack.tenant(), _ -> new IntOpenHashSet()).add(entry.key());
+    }
+  }
+
+  private void remove(int switchKey) {
+    LaggingSwitch old = lagging.remove(switchKey);
+    for (Lack lack : old == null ? List.<Lack>of() : old.lacks()) {
+      IntSet keys = laggingByTenant.get(lack.tenant());
+      if (keys != null && keys.remove(switchKey) && keys.isEmpty()) {
+        laggingByTenant.remove(lack.tenant());
+      }
+    }
+  }
+
+  /** The cluster whose groups the replica has loaded, or 0. */
+  public long cluster() {
+    return progress.cluster();
+  }
+
+  public long head() {
+    return progress.head();
+  }
+
+  public @Nullable LaggingSwitch lagging(int switchKey) {
+    return lagging.get(switchKey);
+  }
+
+  Collection<LaggingSwitch> lagging() {
+    return lagging.values();
+  }
+
+  /** The group through which one switch has confirmed every update. */
+  public long confirmedThrough(int switchKey) {
+    LaggingSwitch entry = lagging.get(switchKey);
+    return entry == null ? promptFrontier : Math.min(head(), entry.firstLacking() - 1);
+  }
+
+  /** The group through which every switch of the shard has confirmed every update. */
+  long frontier() {
+    long frontier = promptFrontier;
+    for (LaggingSwitch entry : lagging.values()) {
+      frontier = Math.min(frontier, entry.firstLacking() - 1);
+    }
+    return frontier;
+  }
+
+  boolean installed(Change change) {
+    return promptSwitchesHave(change) && !anyHoldingUp(change, _ -> true);
+  }
+
+  boolean promptSwitchesHave(Change change) {
+    if (change.group() <= promptFrontier) {
+      return true;
+    }
+    if (change.group() > head()) {
+      return false;
+    }
+    for (int tenant : change.tenants()) {
+      if (progress.inFlight().getOrDefault(tenant, Long.MAX_VALUE) <= change.group()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The lagging switches that the change must wait for. */
+  IntSet holdingUp(Change change) {
+    var keys = new IntOpenHashSet();
+    anyHoldingUp(
+        change,
+        key -> {
+          keys.add(key);
+          return false;
+        });
+    return keys;
+  }
+
+  private boolean anyHoldingUp(Change change, IntPredicate stopAt) {
+    if (laggingByTenant.isEmpty()) {
+      return false;
+    }
+    for (int tenant : change.tenants()) {
+      if (anyHoldingUp(tenant, change.group(), stopAt)) {
+        return true;
+      }
+    }
+    return change.tenants().length > 0 && anyHoldingUp(Lack.ANY_TENANT, change.group(), stopAt);
+  }
+
+  private boolean anyHoldingUp(int tenant, long group, IntPredicate stopAt) {
+    IntSet candidates = laggingByTenant.get(tenant);
+    if (candidates == null) {
+      return false;
+    }
+    for (var keys = candidates.iterator(); keys.hasNext(); ) {
+      int key = keys.nextInt();
+      if (lagging.get(key).holdsUp(tenant, group) && stopAt.test(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tern.confirm;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+
+/**
+ * Writes a replica's reports for one link, to be read by a {@link ReplicaView}. A lagging switch is
+ * sent when it changes, so a dead switch costs nothing per report. A link that skips reports owes
+ * at most one entry for each switch.
+ */
+public final class ReportWriter {
+  private final Int2ObjectMap<LaggingSwitch> lagging;
+  private final IntSet changed;
+
+  /** The map is the replica's own, read at each {@link #write}. */
+  public ReportWriter(Int2ObjectMap<LaggingSwitch> lagging) {
+    this.lagging = lagging;
+    this.changed = new IntLinkedOpenHashSet(lagging.keySet());
+  }
+
+  /** The map's entry for this switch was put or removed. */
+  public void changed(int switchKey) {
+    changed.add(switchKey);
+  }
+
+  /** Appends one report. The progress must cover every switch that the map does not. */
+  public ByteBuf write(ByteBuf out, Progress progress) {
+    var recovered = new IntArrayList();
+    for (var keys = changed.iterator(); keys.hasNext(); ) {
+      int key = keys.nextInt();
+      LaggingSwitch entry = lagging.get(key);
+      if (entry == null) {
+        recovered.add(key);
+      } else {
+        Wire.frame(out, Frames.LAGGING, entry::write);
+      }
+    }
+    if (!changed.isEmpty()) {
+      changed.clear();
+    }
+    return Wire.frame(
+        out,
+        Frames.PROGRESS,
+        body -> {
+          progress.write(body);
+          Wire.writeList(body, recovered, (to, key) -> Wire.writeVarLong(to, key));
+        });
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tern.confirm;
+
+import dev.tern.node.Shard;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chassis replicas that an input controller hears, by tier and shard. A tier is all replicas
+ * with the same shard count; two run side by side during a resize. A change is installed when, in
+ * some tier, some replica of each shard says so.
+ */
+final class Tiers {
+  /** Every replica heard for one shard. */
+  final class Replicas {
+    private final Shard shard;
+    private final List<ChassisLink> links = new ArrayList<>();
+
+    private Replicas(Shard shard) {
+      this.shard = shard;
+    }
+
+    boolean installed(Change change) {
+      for (ChassisLink link : links) {
+        if (ours(link.view()) && link.view().installed(change)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private Stream<ReplicaView> views() {
+      return links.stream().map(ChassisLink::view).filter(Tiers.this::ours);
+    }
+  }
+
+  private final Map<Integer, List<Replicas>> byShardCount = new TreeMap<>();
+  private final LongSupplier cluster;
+
+  Tiers(LongSupplier cluster) {
+    this.cluster = cluster;
+  }
+
+  private boolean ours(ReplicaView view) {
+    return view.cluster() != 0 && view.cluster() == cluster.getAsLong();
+  }
+
+  void add(Shard shard, ChassisLink link) {
+    List<Replicas> tier = byShardCount.computeIfAbsent(shard.count(), _ -> new ArrayList<>());
+    while (tier.size() < shard.count()) {
+      tier.add(new Replicas(new Shard(tier.size(), shard.count())));
+    }
+    tier.get(shard.index()).links.add(link);
+  }
+
+  void remove(Shard shard, ChassisLink link) {
+    List<Replicas> tier = Objects.requireNonNull(byShardCount.get(shard.count()));
+    tier.get(shard.index()).links.remove(link);
+    if (tier.stream().allMatch(replicas -> replicas.links.isEmpty())) {
+      byShardCount.remove(shard.count());
+    }
+  }
+
+  /** Checks one change again and again, starting at the shard that held it up last time. */
+  final class Probe {
+    private final Change change;
+    private int blocker;
+
+    Probe(Change change) {
+      this.change = change;
+    }
+
+    boolean installed() {
+      for (List<Replicas> tier : byShardCount.values()) {
+        int passed = 0;
+        while (passed < tier.size() && tier.get(blocker % tier.size()).installed(change)) {
+          blocker = (blocker + 1) % tier.size();
+          passed++;
+        }
+        if (passed == tier.size()) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Who holds the change up, according to the tier that knows most. */
+  Pending pending(Change change) {
+    return byShardCount.values().stream()
+        .map(tier -> pending(tier, change))
+        .min(
+            Comparator.<Pending>comparingInt(pending -> pending.undecided().size())
+                .thenComparingInt(pending -> pending.switches().size()))
+        .orElse(new Pending(List.of(), List.of(new Shard(0, 1))));
+  }
+
+  private static Pending pending(List<Replicas> tier, Change change) {
+    var switches = new ArrayList<LaggingSwitch>();
+    var undecided = new ArrayList<Shard>();
+    for (Replicas replicas : tier) {
+      List<ReplicaView> decided =
+          replicas.views().filter(view -> view.promptSwitchesHave(change)).toList();
+      if (decided.isEmpty()) {
+        undecided.add(replicas.shard);
+        continue;
+      }
+      IntSet keys = decided.getFirst().holdingUp(change);
+      decided.forEach(view -> keys.retainAll(view.holdingUp(change)));
+      keys.intStream().mapToObj(decided.getFirst()::lagging).forEach(switches::add);
+    }
+    switches.sort(Comparator.comparingInt(LaggingSwitch::key));
+    return new Pending(switches, undecided);
+  }
+
+  /** The group through which every switch has confirmed, or 0 if no tier is heard whole. */
+  long frontier() {
+    long best = 0;
+    for (List<Replicas> tier : byShardCount.values()) {
+      long slowest = Long.MAX_VALUE;
+      for (Replicas replicas : tier) {
+        slowest =
+            Math.min(slowest, replicas.views().mapToLong(ReplicaView::frontier).max().orElse(0));
+      }
+      best = Math.max(best, slowest);
+    }
+    return best;
+  }
+
+  /** The switches that lag according to the replica that drives them, or to all replicas. */
+  List<LaggingSwitch> lagging() {
+    var lagging = new TreeMap<Integer, LaggingSwitch>();
+    for (Replicas replicas : all().toList()) {
+      List<ReplicaView> views = replicas.views().toList();
+      for (ReplicaView view : views) {
+        for (LaggingSwitch entry : view.lagging()) {
+          if (entry.driven()) {
+            lagging.put(entry.key(), entry);
+          } else if (views.stream().allMatch(other -> other.lagging(entry.key()) != null)) {
+            lagging.putIfAbsent(entry.key(), entry);
+          }
+        }
+      }
+    }
+    return List.copyOf(lagging.values());
+  }
+
+  List<InstallStatus.Reporter> reporters() {
+    return all()
+        .flatMap(replicas -> replicas.links.stream().map(link -> reporter(replicas.shard, link)))
+        .toList();
+  }
+
+  private InstallStatus.Reporter reporter(Shard shard, ChassisLink link) {
+    ReplicaView view = link.view();
+    return new InstallStatus.Reporter(
+        link.node(),
+        shard.index(),
+        shard.count(),
+        ours(view),
+        view.head(),
+        Math.max(0, view.frontier()));
+  }
+
+  /** An idle link to the switch's most advanced replica, if that has computed the group. */
+  @Nullable ChassisLink toAsk(int switchKey, long group) {
+    return all()
+        .filter(replicas -> replicas.shard.owns(switchKey))
+        .flatMap(replicas -> replicas.links.stream())
+        .filter(link -> ours(link.view()) && link.view().head() >= group && link.idle())
+        .max(Comparator.comparingLong(link -> link.view().head()))
+        .orElse(null);
+  }
+
+  private Stream<Replicas> all() {
+    return byShardCount.values().stream().flatMap(List::stream);
+  }
+}
