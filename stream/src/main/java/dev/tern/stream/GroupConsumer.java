@@ -12,8 +12,8 @@ public interface GroupConsumer {
   void reset();
 
   /**
-   * Records of a verified snapshot, in pieces, or of a group that brings one stream level with the
-   * others. Each stream's records keep their order; streams interleave in any way.
+   * Records of a verified snapshot, or of a group that brings one stream level with the others.
+   * Each stream's records keep their order; streams interleave in any way.
    */
   void load(List<byte[]> records);
 

@@ -1,0 +1,88 @@
+package dev.tern.stream;
+
+import dev.tern.node.Tuning;
+import dev.tern.stream.Message.Verdict;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A sender's groups from {@code base} (exclusive) to {@code head}. Groups that are not listed were
+ * empty. Past its budget it drops the oldest, but spares those of the last few seconds up to a
+ * larger bound, so that one huge group does not force every receiver to reload.
+ */
+final class History {
+  record Entry(Position position, GroupOutput output, long bytes, long addedNanos) {}
+
+  private static final long ENTRY_BYTES = 160;
+  private static final int BURST_FACTOR = 8;
+
+  private final long budgetBytes;
+  private final long sparedNanos;
+  private final TreeMap<Long, Entry> entries = new TreeMap<>();
+  private Position base;
+  private Position head;
+  private long bytes;
+
+  History(Position base, Tuning tuning) {
+    this.base = base;
+    this.head = base;
+    this.budgetBytes = tuning.get("stream_history_kb", 32 << 10) << 10;
+    this.sparedNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get("stream_history_min_ms", 10_000));
+  }
+
+  Position head() {
+    return head;
+  }
+
+  void advance(Position position) {
+    if (position.cluster() != head.cluster() || position.group() <= head.group()) {
+      throw new IllegalStateException(position + " does not follow " + head);
+    }
+    head = position;
+  }
+
+  void add(Position position, GroupOutput output, long nowNanos) {
+    advance(position);
+    var entry = new Entry(position, output, ENTRY_BYTES + output.bytes(), nowNanos);
+    entries.put(position.group(), entry);
+    bytes += entry.bytes;
+    while (bytes > budgetBytes && entries.size() > 1) {
+      Entry oldest = entries.firstEntry().getValue();
+      if (nowNanos - oldest.addedNanos < sparedNanos && bytes <= BURST_FACTOR * budgetBytes) {
+        break;
+      }
+      entries.pollFirstEntry();
+      bytes -= oldest.bytes;
+      base = oldest.position;
+    }
+  }
+
+  /** Whether a receiver at this position can be served from here, now or once we reach it. */
+  Verdict judge(Position receiver) {
+    if (receiver.cluster() != head.cluster()) {
+      return Verdict.OTHER_CLUSTER;
+    }
+    if (receiver.group() < base.group()) {
+      return Verdict.TOO_OLD;
+    }
+    Position ours = positionOf(receiver.group());
+    return ours == null || ours.equals(receiver) ? Verdict.ACCEPTED : Verdict.FORKED;
+  }
+
+  private @Nullable Position positionOf(long group) {
+    if (group == base.group()) {
+      return base;
+    }
+    if (group == head.group()) {
+      return head;
+    }
+    Entry entry = entries.get(group);
+    return entry == null ? null : entry.position;
+  }
+
+  Collection<Entry> after(long group) {
+    return entries.tailMap(group, false).values();
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.stream;
+
+import dev.tern.node.Link;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
+/** The frames of a group stream, and their bytes. */
+public sealed interface Message {
+  /** The wire format. A receiver names it in each request, and a sender refuses any other. */
+  int FORMAT = 1;
+
+  /** Receiver to sender: send every group after this position, and keep sending. */
+  record Subscribe(Shard destination, Position after) implements Message {}
+
+  /** Receiver to sender: send one snapshot. */
+  record SnapshotRequest(Shard destination) implements Message {}
+
+  /** Sender to receiver: whether it can serve the last request, and the newest group it has. */
+  record Answer(Verdict verdict, long head) implements Message {}
+
+  /** Some records of a group or snapshot. A record is known by its group and sequence number. */
+  record Records(
+      boolean snapshot, long cluster, long group, int firstSequence, List<byte[]> records)
+      implements Message {}
+
+  /**
+   * Closes a group or snapshot.
+   *
+   * @param after the stream has no record in the groups between this one and the marker's
+   */
+  record Marker(boolean snapshot, Position position, long after, int count, long digest)
+      implements Message {}
+
+  enum Verdict {
+    ACCEPTED,
+    /** The sender has not loaded yet. */
+    COLD,
+    /** The sender's history starts after the receiver's position. */
+    TOO_OLD,
+    OTHER_CLUSTER,
+    /** The sender has another chain at the receiver's group. */
+    FORKED
+  }
+
+  /** Appends this message as one frame. */
+  default ByteBuf writeTo(ByteBuf out) {
+    return switch (this) {
+      case Subscribe m ->
+          Wire.frame(out, 1, _ -> writePosition(writeRequest(out, m.destination), m.after));
+      case SnapshotRequest m -> Wire.frame(out, 2, _ -> writeRequest(out, m.destination));
+      case Answer m ->
+          Wire.frame(out, 3, _ -> out.writeByte(m.verdict.name().charAt(0)).writeLong(m.head));
+      case Records m ->
+          Wire.frame(
+              out,
+              4,
+              _ -> {
+                out.writeBoolean(m.snapshot).writeLong(m.cluster).writeLong(m.group);
+                Wire.writeVarLong(out, m.firstSequence);
+                Wire.writeList(out, m.records, Wire::writeBytes);
+              });
+      case Marker m ->
+          Wire.frame(
+              out,
+              5,
+              _ -> {
+                writePosition(out.writeBoolean(m.snapshot), m.position).writeLong(m.after);
+                Wire.writeVarLong(out, m.count);
+                out.writeLong(m.digest);
+              });
+    };
+  }
+
+  default void sendOn(Link link) {
+    link.send(writeTo(link.buffer(64)));
+  }
+
+  /** Reads a frame from its type byte on. */
+  static Message read(ByteBuf in) {
+    int type = in.readByte();
+    Message message =
+        switch (type) {
+          case 1 -> new Subscribe(readRequest(in), readPosition(in));
+          case 2 -> new SnapshotRequest(readRequest(in));
+          case 3 -> new Answer(readVerdict(in), in.readLong());
+          case 4 ->
+              new Records(
+                  in.readBoolean(),
+                  in.readLong(),
+                  in.readLong(),
+                  Wire.readVarInt(in),
+                  Wire.readList(in, Wire::readBytes));
+          case 5 ->
+              new Marker(
+                  in.readBoolean(),
+                  readPosition(in),
+                  in.readLong(),
+                  Wire.readVarInt(in),
+                  in.readLong());
+          default -> throw new ProtocolException("unknown stream frame " + type);
+        };
+    if (in.isReadable()) {
+      throw new ProtocolException("bytes follow stream frame " + type);
+    }
+    return message;
+  }
+
+  private static Verdict readVerdict(ByteBuf in) {
+    int initial = in.readByte();
+    for (Verdict verdict : Verdict.values()) {
+      if (verdict.name().charAt(0) == initial) {
+        return verdict;
+      }
+    }
+    throw new ProtocolException("unknown verdict " + initial);
+  }
+
+  private static ByteBuf writeRequest(ByteBuf out, Shard destination) {
+    return out.writeByte(FORMAT).writeShort(destination.index()).writeShort(destination.count());
+  }
+
+  private static Shard readRequest(ByteBuf in) {
+    int format = in.readByte();
+    if (format != FORMAT) {
+      throw new ProtocolException("stream format " + format + " was asked for; this is " + FORMAT);
+    }
+    return new Shard(in.readUnsignedShort(), in.readUnsignedShort());
+  }
+
+  private static ByteBuf writePosition(ByteBuf out, Position position) {
+    return out.writeLong(position.cluster())
+        .writeLong(position.group())
+        .writeLong(position.chain());
+  }
+
+  private static Position readPosition(ByteBuf in) {
+    return new Position(in.readLong(), in.readLong(), in.readLong());
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tern.stream;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.stream.Message.Answer;
+import dev.tern.stream.Message.Verdict;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** A receiver's link to one sender, across redials, and that sender's latest answer. */
+final class SenderLink implements LinkHandler {
+  final int index;
+  final Endpoint endpoint;
+  private final Subscription subscription;
+  private @Nullable Link link;
+  private @Nullable Answer answer;
+
+  SenderLink(Subscription subscription, int index, Endpoint endpoint) {
+    this.subscription = subscription;
+    this.index = index;
+    this.endpoint = endpoint;
+  }
+
+  @Override
+  public void opened(Link link) {
+    this.link = link;
+    subscription.connected(this);
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    Message message = Message.read(frame);
+    if (message instanceof Answer latest) {
+      answer = latest;
+    }
+    subscription.received(this, message);
+  }
+
+  @Override
+  public void closed(String reason) {
+    link = null;
+    answer = null;
+  }
+
+  void send(Message request) {
+    if (link != null && link.writable()) {
+      request.sendOn(link);
+    }
+  }
+
+  /** Ends whatever this sender is sending. The link is dialed again. */
+  void hangUp(String reason) {
+    answer = null;
+    if (link != null) {
+      link.close(reason);
+      link = null;
+    }
+  }
+
+  boolean connected() {
+    return link != null;
+  }
+
+  boolean said(Verdict verdict) {
+    return answer != null && answer.verdict() == verdict;
+  }
+
+  /** Whether this sender is loaded, but cannot continue from the receiver's position. */
+  boolean refused() {
+    return said(Verdict.TOO_OLD) || said(Verdict.OTHER_CLUSTER) || said(Verdict.FORKED);
+  }
+}

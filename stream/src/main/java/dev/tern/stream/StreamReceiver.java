@@ -1,0 +1,203 @@
+package dev.tern.stream;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Shard;
+import dev.tern.node.Tuning;
+import dev.tern.stream.Assembler.WholeGroup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds a controller from all its streams. A group is released only when every stream is complete
+ * through it, and nothing is released until the streams' snapshots stand at the same group.
+ */
+public final class StreamReceiver {
+  /**
+   * What the receiver had at its last tick.
+   *
+   * @param group the last group released
+   * @param sendersConnected for each stream, how many of its senders have a link
+   */
+  public record Status(boolean loaded, long group, List<Integer> sendersConnected) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(StreamReceiver.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final Loop loop;
+  private final Shard self;
+  private final GroupConsumer consumer;
+  private final List<Subscription> streams;
+
+  /** The newest snapshot so far, which all streams must reach. */
+  private @Nullable Position level;
+
+  /** Null until loaded. */
+  private @Nullable Position released;
+
+  private boolean drainQueued;
+  private volatile Status status = new Status(false, 0, List.of());
+
+  public StreamReceiver(
+      Loop loop,
+      Shard self,
+      List<List<Endpoint>> sendersByStream,
+      GroupConsumer consumer,
+      Tuning tuning) {
+    this.loop = loop;
+    this.self = self;
+    this.consumer = consumer;
+    this.streams =
+        sendersByStream.stream()
+            .map(senders -> new Subscription(self, senders, tuning, this::queueDrain))
+            .toList();
+  }
+
+  /** Dials the senders. Any thread may call this. */
+  public void start() {
+    loop.execute(
+        () -> {
+          streams.forEach(stream -> stream.start(loop));
+          loop.every(TICK_NANOS, this::tick);
+        });
+  }
+
+  /** Any thread may call this. */
+  public Status status() {
+    return status;
+  }
+
+  private void tick() {
+    if (!streams.stream().allMatch(Subscription::tick)) {
+      reload("no sender can continue from here");
+    }
+    status =
+        new Status(
+            released != null,
+            released == null ? 0 : released.group(),
+            streams.stream().map(Subscription::connectedSenders).toList());
+  }
+
+  private void reload(String reason) {
+    LOG.warn("shard {} loads again from snapshots: {}", self, reason);
+    StreamMetrics.RELOADS.inc();
+    streams.forEach(Subscription::reset);
+    level = null;
+    released = null;
+    consumer.reset();
+  }
+
+  /** As a task, so that all frames read in this turn of the loop are handled together. */
+  private void queueDrain() {
+    if (!drainQueued) {
+      drainQueued = true;
+      loop.execute(
+          () -> {
+            drainQueued = false;
+            try {
+              drain();
+            } catch (Mismatch e) {
+              StreamMetrics.MISMATCHES.inc();
+              reload(String.valueOf(e.getMessage()));
+            }
+          });
+    }
+  }
+
+  private void drain() throws Mismatch {
+    if (released == null && !loadSnapshots()) {
+      reload("the snapshots come from different clusters");
+      return;
+    }
+    List<Assembler> queues = new ArrayList<>(streams.size());
+    Position frontier = null;
+    for (Subscription stream : streams) {
+      Assembler queue = stream.assembler();
+      if (queue == null) {
+        return;
+      }
+      queues.add(queue);
+      if (frontier == null || queue.complete().group() < frontier.group()) {
+        frontier = queue.complete();
+      }
+    }
+    if (frontier == null || level == null || frontier.group() < level.group()) {
+      return;
+    }
+    if (released == null) {
+      finishLoading(queues, level);
+    } else if (frontier.group() == released.group()) {
+      return;
+    }
+    release(queues, frontier);
+    consumer.idle();
+  }
+
+  private boolean loadSnapshots() {
+    for (Subscription stream : streams) {
+      WholeGroup snapshot = stream.takeSnapshot();
+      if (snapshot != null) {
+        Position position = snapshot.position();
+        if (level != null && level.cluster() != position.cluster()) {
+          return false;
+        }
+        if (level == null || position.group() > level.group()) {
+          level = position;
+        }
+        consumer.load(snapshot.records());
+      }
+    }
+    return true;
+  }
+
+  private void finishLoading(List<Assembler> queues, Position at) {
+    for (Assembler queue : queues) {
+      while (queue.nextGroup() <= at.group()) {
+        consumer.load(queue.take().records());
+      }
+    }
+    released = at;
+    consumer.loaded(at);
+  }
+
+  private void release(List<Assembler> queues, Position frontier) throws Mismatch {
+    while (true) {
+      long next = Long.MAX_VALUE;
+      for (Assembler queue : queues) {
+        next = Math.min(next, queue.nextGroup());
+      }
+      if (next > frontier.group()) {
+        break;
+      }
+      releaseGroup(queues, next);
+    }
+    if (released != null && frontier.group() > released.group()) {
+      released = frontier;
+      consumer.group(frontier, List.of());
+    }
+  }
+
+  private void releaseGroup(List<Assembler> queues, long group) throws Mismatch {
+    WholeGroup first = null;
+    for (Assembler queue : queues) {
+      if (queue.nextGroup() == group) {
+        WholeGroup part = queue.take();
+        if (first == null) {
+          first = part;
+        } else if (first.position().equals(part.position())) {
+          first.records().addAll(part.records());
+        } else {
+          throw new Mismatch(group, "two streams follow different histories");
+        }
+      }
+    }
+    if (first != null) {
+      released = first.position();
+      consumer.group(first.position(), first.records());
+    }
+  }
+}

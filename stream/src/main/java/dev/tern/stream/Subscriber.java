@@ -1,0 +1,185 @@
+package dev.tern.stream;
+
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.stream.Message.Answer;
+import dev.tern.stream.Message.Verdict;
+import dev.tern.stream.SnapshotSource.Snapshot;
+import io.netty.buffer.ByteBuf;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A sender's side of one receiver's link: its latest request, and how far it has been served. */
+final class Subscriber implements LinkHandler {
+  /** The most that one turn writes, so that a snapshot does not hold up live groups. */
+  private static final int TURN_BYTES = 128 << 10;
+
+  private final StreamSender sender;
+  private final Loop loop;
+  private final SnapshotSource snapshots;
+  private @Nullable Link link;
+  private Shard destination = new Shard(0, 1);
+
+  /** Where the receiver will stand once {@link #writer} is done; null when not subscribed. */
+  private @Nullable Position cursor;
+
+  private @Nullable GroupWriter writer;
+
+  /** Counts requests, so that a snapshot captured for an earlier one is dropped. */
+  private int request;
+
+  private boolean turnQueued;
+
+  Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
+    this.sender = sender;
+    this.loop = loop;
+    this.snapshots = snapshots;
+  }
+
+  @Override
+  public void opened(Link link) {
+    this.link = link;
+    sender.joined(this);
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    switch (Message.read(frame)) {
+      case Message.Subscribe subscribe -> {
+        forget();
+        destination = subscribe.destination();
+        cursor = subscribe.after();
+        judge();
+        queueTurn();
+      }
+      case Message.SnapshotRequest asked -> {
+        forget();
+        int wanted = request;
+        loop.execute(() -> capture(asked.destination(), wanted));
+      }
+      default -> throw new ProtocolException("a receiver sent a sender's frame");
+    }
+  }
+
+  private void capture(Shard shard, int wanted) {
+    if (wanted != request) {
+      return;
+    }
+    if (sender.history() == null) {
+      answer(Verdict.COLD);
+    } else {
+      snapshots.capture(shard, snapshot -> loop.execute(() -> captured(snapshot, wanted)));
+    }
+  }
+
+  private void captured(Snapshot snapshot, int wanted) {
+    if (wanted == request) {
+      writer = new GroupWriter(true, snapshot.position(), 0, snapshot.records());
+      pump();
+    }
+  }
+
+  /** Tells the receiver whether its subscription stands. A cold sender keeps it for later. */
+  private void judge() {
+    History history = sender.history();
+    if (cursor != null) {
+      answer(history == null ? Verdict.COLD : history.judge(cursor));
+    }
+  }
+
+  private void answer(Verdict verdict) {
+    if (verdict != Verdict.ACCEPTED && verdict != Verdict.COLD) {
+      forget();
+    }
+    History history = sender.history();
+    if (link != null) {
+      new Answer(verdict, history == null ? 0 : history.head().group()).sendOn(link);
+    }
+  }
+
+  private void forget() {
+    request++;
+    cursor = null;
+    writer = null;
+  }
+
+  void historyReplaced() {
+    judge();
+    queueTurn();
+  }
+
+  @Override
+  public void writable() {
+    pump();
+  }
+
+  /** Writes one turn's worth of what the receiver lacks. */
+  void pump() {
+    if (link == null || !link.writable() || (writer == null && !nextGroup())) {
+      return;
+    }
+    ByteBuf out = link.buffer(1024);
+    boolean more = true;
+    while (more && writer != null && out.readableBytes() < TURN_BYTES) {
+      if (writer.writeFrame(out)) {
+        writer = null;
+        more = nextGroup();
+      }
+    }
+    StreamMetrics.BYTES_SENT.inc(out.readableBytes());
+    StreamMetrics.WRITES.inc();
+    link.send(out);
+    if (more) {
+      queueTurn();
+    }
+  }
+
+  /** Starts on the next group that has records for the receiver, or else on a cumulative marker. */
+  private boolean nextGroup() {
+    History history = sender.history();
+    Position from = cursor;
+    if (history == null || from == null || from.group() >= history.head().group()) {
+      return false;
+    }
+    Verdict verdict = history.judge(from);
+    if (verdict != Verdict.ACCEPTED) {
+      answer(verdict);
+      return false;
+    }
+    for (History.Entry entry : history.after(from.group())) {
+      List<byte[]> records = entry.output().recordsFor(destination);
+      if (!records.isEmpty()) {
+        cursor = entry.position();
+        writer = new GroupWriter(false, entry.position(), from.group(), records.iterator());
+        return true;
+      }
+    }
+    cursor = history.head();
+    writer = new GroupWriter(false, history.head(), from.group(), Collections.emptyIterator());
+    return true;
+  }
+
+  private void queueTurn() {
+    if (!turnQueued) {
+      turnQueued = true;
+      // A timer and not a task, so that the loop reads its sockets between turns.
+      loop.schedule(
+          1,
+          () -> {
+            turnQueued = false;
+            pump();
+          });
+    }
+  }
+
+  @Override
+  public void closed(String reason) {
+    forget();
+    link = null;
+    sender.left(this);
+  }
+}

@@ -1,0 +1,228 @@
+package dev.tern.stream;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Tuning;
+import dev.tern.stream.Assembler.WholeGroup;
+import dev.tern.stream.Message.Marker;
+import dev.tern.stream.Message.Records;
+import dev.tern.stream.Message.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One stream, heard from all its senders at once. It takes a snapshot from one of them, so that the
+ * others stay free, and then takes each record from whichever has it first. Its timers only decide
+ * when to ask again.
+ */
+final class Subscription {
+  private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+
+  /** Ticks without progress before asking again, or asking another sender for the snapshot. */
+  private static final int PATIENCE_TICKS = 20;
+
+  /** Ticks without progress before reloading, when no sender can continue the stream. */
+  private static final int REFUSED_TICKS = 4;
+
+  private static final long MAX_PARTIAL_BYTES = 1L << 30;
+
+  private final Shard self;
+  private final Runnable onProgress;
+  private final long maxQueuedBytes;
+  private final List<SenderLink> senders = new ArrayList<>();
+  private @Nullable SnapshotFetch fetch;
+  private @Nullable WholeGroup snapshot;
+  private @Nullable Assembler assembler;
+  private int nextSnapshotSender;
+  private int quietTicks;
+  private boolean full;
+
+  Subscription(Shard self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
+    this.self = self;
+    this.onProgress = onProgress;
+    this.maxQueuedBytes = tuning.get("stream_queue_kb", 64 << 10) << 10;
+    this.nextSnapshotSender = self.index();
+    endpoints.forEach(endpoint -> senders.add(new SenderLink(this, senders.size(), endpoint)));
+  }
+
+  void start(Loop loop) {
+    senders.forEach(sender -> Links.dial(loop, sender.endpoint, () -> sender));
+  }
+
+  /** Null until the snapshot is whole. */
+  @Nullable Assembler assembler() {
+    return assembler;
+  }
+
+  /** Returns the snapshot once, when it is whole. */
+  @Nullable WholeGroup takeSnapshot() {
+    WholeGroup taken = snapshot;
+    snapshot = null;
+    return taken;
+  }
+
+  void reset() {
+    fetch = null;
+    snapshot = null;
+    assembler = null;
+    full = false;
+    senders.forEach(sender -> sender.hangUp("reloading"));
+  }
+
+  void connected(SenderLink sender) {
+    if (assembler != null) {
+      subscribe(sender);
+    } else if (fetch != null && fetch.sender().equals(sender)) {
+      fetchSnapshot();
+    }
+  }
+
+  private void subscribe(SenderLink sender) {
+    if (assembler != null && !full) {
+      sender.send(new Message.Subscribe(self, assembler.complete()));
+    }
+  }
+
+  private void fetchSnapshot() {
+    fetch = null;
+    quietTicks = 0;
+    for (int tried = 0; tried < senders.size() && fetch == null; tried++) {
+      nextSnapshotSender = (nextSnapshotSender + 1) % senders.size();
+      SenderLink sender = senders.get(nextSnapshotSender);
+      if (sender.connected()) {
+        fetch = new SnapshotFetch(sender);
+        sender.send(new Message.SnapshotRequest(self));
+      }
+    }
+  }
+
+  void received(SenderLink sender, Message message) {
+    try {
+      switch (message) {
+        case Message.Answer answer -> answered(sender, answer.verdict());
+        case Records records when records.snapshot() -> snapshotPart(sender, records);
+        case Marker marker when marker.snapshot() -> snapshotPart(sender, marker);
+        case Records _, Marker _ -> groupPart(sender, message);
+        default -> throw new ProtocolException("a sender sent a receiver's frame");
+      }
+    } catch (Mismatch e) {
+      StreamMetrics.MISMATCHES.inc();
+      LOG.error("{} (noticed on {}); fetching it again", e.getMessage(), sender.endpoint);
+      refetch("mismatch");
+    }
+  }
+
+  private void answered(SenderLink sender, Verdict verdict) {
+    if (verdict == Verdict.FORKED) {
+      StreamMetrics.MISMATCHES.inc();
+      LOG.error("{} holds another history than the one followed so far", sender.endpoint);
+    } else if (verdict == Verdict.COLD && fetch != null && fetch.sender().equals(sender)) {
+      fetch = null;
+    }
+  }
+
+  private void snapshotPart(SenderLink sender, Message part) throws Mismatch {
+    if (fetch == null || !fetch.sender().equals(sender)) {
+      return;
+    }
+    quietTicks = 0;
+    Position position = fetch.add(part);
+    if (position != null) {
+      snapshot = new WholeGroup(position, fetch.records(), 0);
+      fetch = null;
+      assembler = new Assembler(position);
+      senders.forEach(this::subscribe);
+      onProgress.run();
+    }
+  }
+
+  private void groupPart(SenderLink sender, Message part) throws Mismatch {
+    if (assembler == null) {
+      return;
+    }
+    long before = assembler.complete().group();
+    try {
+      if (part instanceof Marker marker) {
+        assembler.add(marker);
+      } else if (part instanceof Records records && assembler.add(sender.index, records)) {
+        quietTicks = 0;
+      }
+    } finally {
+      if (assembler.complete().group() > before) {
+        quietTicks = 0;
+        onProgress.run();
+      }
+    }
+    if (assembler.partialBytes() > MAX_PARTIAL_BYTES) {
+      refetch("too many groups are incomplete");
+    }
+  }
+
+  private void refetch(String reason) {
+    fetch = null;
+    if (assembler != null) {
+      assembler.dropPartial();
+    }
+    senders.forEach(sender -> sender.hangUp(reason));
+  }
+
+  /** Asks again where needed. Returns false if the stream can only go on from a new snapshot. */
+  boolean tick() {
+    quietTicks++;
+    if (assembler == null) {
+      if (fetch != null && quietTicks >= PATIENCE_TICKS) {
+        fetch.sender().hangUp("no snapshot came");
+      }
+      if (fetch == null || !fetch.sender().connected()) {
+        fetchSnapshot();
+      }
+      return true;
+    }
+    if (holdBack(assembler)) {
+      return true;
+    }
+    if (senders.stream().anyMatch(SenderLink::refused) && isStuck()) {
+      return false;
+    }
+    for (SenderLink sender : senders) {
+      if (sender.said(Verdict.TOO_OLD) || quietTicks % PATIENCE_TICKS == 0) {
+        subscribe(sender);
+      }
+    }
+    return true;
+  }
+
+  /**
+   * A sender that accepted may be only late, or may itself be stuck behind the one that refused.
+   */
+  private boolean isStuck() {
+    if (senders.stream().noneMatch(sender -> sender.said(Verdict.ACCEPTED))) {
+      return quietTicks >= REFUSED_TICKS;
+    }
+    return quietTicks >= 2 * PATIENCE_TICKS
+        && senders.stream().anyMatch(sender -> sender.said(Verdict.TOO_OLD));
+  }
+
+  /** While another stream is stalled, leaves this one's groups in the senders' history. */
+  private boolean holdBack(Assembler queue) {
+    boolean wasFull = full;
+    full = queue.wholeBytes() > maxQueuedBytes;
+    if (full && !wasFull) {
+      refetch("waiting for another stream");
+    } else if (wasFull && !full) {
+      quietTicks = 0;
+      senders.forEach(this::subscribe);
+    }
+    return full;
+  }
+
+  int connectedSenders() {
+    return (int) senders.stream().filter(SenderLink::connected).count();
+  }
+}
