@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       // The client.
 
       // Testing.
+      LoadCommand.class,
 
       // Deploying.
 

@@ -1,0 +1,111 @@
+package dev.tern.load;
+
+import dev.tern.client.ApiAccess;
+import dev.tern.client.RefusedException;
+import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
+import dev.tern.node.Json;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Copies the committed groups from the API to a record, going on from where the record ends. */
+public final class CommittedOrder implements AutoCloseable {
+  private static final int GROUPS_PER_CALL = 1000;
+
+  private final TernClient client;
+  private final BufferedWriter out;
+  private long last;
+
+  public CommittedOrder(ApiAccess access, RecordFolder folder) throws IOException {
+    if (Files.exists(folder.groups())) {
+      try (Stream<String> lines = RecordFolder.lines(folder.groups())) {
+        last =
+            lines
+                .reduce((_, next) -> next)
+                .map(line -> number(Json.MAPPER.readTree(line)))
+                .orElse(0L);
+      }
+      out = Files.newBufferedWriter(folder.groups(), StandardOpenOption.APPEND);
+    } else {
+      out = folder.create(folder.groups());
+    }
+    client = new TernClient(access, Duration.ofSeconds(5));
+  }
+
+  /** Copies groups until the thread is interrupted, riding out any outage. */
+  void follow() {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        if (copySome() < GROUPS_PER_CALL / 2) {
+          Thread.sleep(100);
+        }
+      } catch (UnavailableException _) {
+        // The client has already paced its tries; the groups will still be there afterwards.
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  /** Copies every group that is committed now. */
+  public void catchUp() {
+    long committed = lastCommitted(client);
+    if (committed < last) {
+      throw new IllegalStateException(
+          "the record ends at group "
+              + last
+              + " but the cluster at "
+              + committed
+              + ": it is another cluster's record, or saved groups were lost");
+    }
+    while (last < committed) {
+      copySome();
+    }
+  }
+
+  static long lastCommitted(TernClient client) {
+    // A node answers a read only once it has every acknowledged change, so its status is current.
+    client.get("/v1/switches?limit=1");
+    return client.get("/v1/status").path("committed").asLong();
+  }
+
+  private int copySome() {
+    JsonNode groups;
+    try {
+      groups =
+          client.get("/v1/groups?from=" + (last + 1) + "&limit=" + GROUPS_PER_CALL).path("groups");
+    } catch (RefusedException e) {
+      throw new IllegalStateException(
+          "cannot record the committed order from group " + (last + 1) + ": " + e.getMessage(), e);
+    }
+    try {
+      for (JsonNode group : groups) {
+        if (number(group) != last + 1) {
+          throw new IllegalStateException("the API gave group " + number(group) + " after " + last);
+        }
+        RecordFolder.append(out, group);
+        last++;
+      }
+      out.flush();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return groups.size();
+  }
+
+  private static long number(JsonNode group) {
+    return group.path("group").asLong();
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    out.close();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tern.load;
+
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** What load to make. Commands take these options as a mixin; code sets the fields. */
+public final class LoadOptions {
+  @Option(
+      names = "--scale",
+      description = "1 is 4,000 switches, 3,000 tenants and 60,000 ports (default: 1).")
+  public double scale = 1;
+
+  @Option(
+      names = "--rate",
+      description = "Changes a second, of all generators together (default: 2,000 times scale).")
+  public double rate;
+
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      description = "How long to measure (default: 60s).")
+  public Duration duration = Duration.ofSeconds(60);
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      description = "Load before that, checked but not measured (default: 10s).")
+  public Duration warmUp = Duration.ofSeconds(10);
+
+  @Option(names = "--seed", description = "The same seed gives the same changes (default: 1).")
+  public long seed = 1;
+
+  @Option(names = "--wait", description = "Send every change with wait=installed.")
+  public boolean waitForAll;
+
+  @Option(
+      names = "--sample",
+      paramLabel = "SHARE",
+      description = "The share of changes that wait, and the share read back (default: 0.01).")
+  public double sample = 0.01;
+
+  @Option(names = "--wide-tenant", description = "Add one very wide tenant, under churn.")
+  public boolean wideTenant;
+
+  @Option(names = "--wide-ports", description = "That tenant's ports (default: 5000).")
+  public int widePorts = 5000;
+
+  @Option(names = "--wide-switches", description = "That tenant's switches (default: 1000).")
+  public int wideSwitches = 1000;
+
+  @Option(
+      names = "--surges",
+      description = "The widest tenant adds 500 ports every 4 seconds and drops them 2 later.")
+  public boolean surges;
+
+  @Option(names = "--parts", description = "How many generators share the tenants (default: 1).")
+  public int parts = 1;
+
+  @Option(names = "--part", description = "Which of them this is, from 0 (default: 0).")
+  public int part;
+
+  @Option(
+      names = "--retry-for",
+      paramLabel = "TIME",
+      description = "How long to retry a change; 0 never retries a refusal (default: 30s).")
+  public Duration retryFor = Duration.ofSeconds(30);
+
+  /** How many switches this scale is meant for. The load uses all that the cluster has. */
+  public int switches() {
+    return (int) Math.max(2, Math.round(4000 * scale));
+  }
+
+  public double rate() {
+    return rate != 0 ? rate : Math.max(20, 2000 * scale);
+  }
+
+  double warmUpSeconds() {
+    return warmUp.toMillis() / 1e3;
+  }
+
+  double measuredSeconds() {
+    return duration.toMillis() / 1e3;
+  }
+
+  /** Throws {@link IllegalArgumentException} naming the first option that is out of range. */
+  public void validate() {
+    require(scale > 0 && scale <= 100, "--scale must be above 0 and at most 100");
+    require(rate() > 0 && rate() <= 1e6, "--rate must be above 0 and at most 1000000");
+    require(duration.isPositive(), "--duration must be above 0");
+    require(sample >= 0 && sample <= 1, "--sample must be from 0 to 1");
+    require(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");
+    require(
+        wideSwitches > 0 && widePorts > wideSwitches,
+        "--wide-ports must be above --wide-switches, and that above 0");
+  }
+
+  private static void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalArgumentException(otherwise);
+    }
+  }
+}
