@@ -129,7 +129,8 @@ public final class StreamReceiver {
       return;
     }
     if (released == null) {
-      finishLoading(queues, level);
+      released = level;
+      consumer.loaded(level);
     } else if (frontier.group() == released.group()) {
       return;
     }
@@ -151,17 +152,14 @@ public final class StreamReceiver {
         consumer.load(snapshot.records());
       }
     }
-    return true;
-  }
-
-  private void finishLoading(List<Assembler> queues, Position at) {
-    for (Assembler queue : queues) {
-      while (queue.nextGroup() <= at.group()) {
+    // At once and not when all are level: the groups in between may not fit in a stream's queue.
+    for (Subscription stream : streams) {
+      Assembler queue = stream.assembler();
+      while (queue != null && level != null && queue.nextGroup() <= level.group()) {
         consumer.load(queue.take().records());
       }
     }
-    released = at;
-    consumer.loaded(at);
+    return true;
   }
 
   private void release(List<Assembler> queues, Position frontier) throws Mismatch {

@@ -1,0 +1,40 @@
+# The group stream protocol
+
+## Problem
+
+A receiver must compute from whole groups only, whichever replica sends them, and an empty group
+must cost almost nothing: most groups touch one tenant, so most streams have nothing in most groups.
+The senders have different pasts. A replica that loaded a snapshot a second ago does not know which
+of its stream's groups was the last with records.
+
+## Options
+
+| What a marker says about the groups before it | Result |
+| --- | --- |
+| The stream's previous non-empty group (the starting design) | The number must then be part of every snapshot, for every destination. The input layer cannot know its destinations: a second tier with another shard count may subscribe at any time. |
+| One marker for every group, empty or not | Needs no such number, but a receiver that is 2,000 groups behind reads 2,000 markers for nothing, and a logical controller would have to hear of each group to pass it on. |
+| `after`: any group since which this stream is known to be empty | The sender uses the receiver's own cursor. Two senders may name different values, and both are true. |
+
+None of these was timed; the choice followed from what a restored replica can know.
+
+## Choice
+
+`after`. A marker can be applied when `after` is at or before the receiver's position. Count, digest
+and chain must still be equal between senders.
+
+Three smaller choices came with it:
+
+- **A slow receiver is a cursor, not a queue.** The sender keeps one bounded history, and writes from
+  it while the socket takes bytes. Memory does not grow with the number of slow receivers.
+- **A snapshot comes from one sender.** Its twin keeps serving live groups, so a loading controller
+  does not delay the running ones.
+- **Falling out of the history means starting cold.** There is one recovery path, the one that every
+  start uses, and no code that compares an old state with a snapshot.
+
+## What failed
+
+The first receiver deadlocked while loading, in seed 10 of `StreamSimulationTest`. It kept each
+stream's groups queued until all streams had reached the newest snapshot. When two snapshots were far
+apart, the older stream's queue filled first, the receiver stopped reading it, and it never got
+level. The guess behind it was that the queue bound only matters once loaded. Groups up to the newest
+snapshot are now handed over as they arrive. 10,000 seeds passed after that.
