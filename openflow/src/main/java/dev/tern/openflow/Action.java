@@ -1,0 +1,152 @@
+package dev.tern.openflow;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a rule. A rule with no actions drops the packet. */
+public sealed interface Action {
+  /** Sends the packet back where it came from, which a plain output to that port will not do. */
+  Output IN_PORT = new Output(Output.IN_PORT_NUMBER);
+
+  DecTtl DEC_TTL = new DecTtl();
+  CtClear CT_CLEAR = new CtClear();
+
+  static Output output(int port) {
+    return new Output(port);
+  }
+
+  /** The value is unsigned: widen an int address without its sign. */
+  static SetField set(Field field, long value) {
+    return new SetField(field, value, field.fullMask());
+  }
+
+  static SetField set(Slice slice, long value) {
+    return new SetField(slice.field(), slice.place(value), slice.mask());
+  }
+
+  static Move move(Field from, Field to) {
+    return new Move(from.all(), to.all());
+  }
+
+  static Move move(Slice from, Slice to) {
+    return new Move(from, to);
+  }
+
+  static Resubmit resubmit(int table) {
+    return new Resubmit(table);
+  }
+
+  static GotoTable gotoTable(int table) {
+    return new GotoTable(table);
+  }
+
+  /** Tracks the packet in the zone that 16 bits of a field name, and goes on in a table. */
+  static Ct track(Slice zone, int table) {
+    return new Ct(false, zone, 0, table, List.of());
+  }
+
+  /** Commits the connection, with actions that set its mark or label. */
+  static Ct commit(Slice zone, Action... exec) {
+    return new Ct(true, zone, 0, Ct.NO_TABLE, List.of(exec));
+  }
+
+  record Output(int port) implements Action {
+    static final int IN_PORT_NUMBER = 0xffff_fff8;
+
+    public Output {
+      require((port >= 0 && port < 0xff00) || port == IN_PORT_NUMBER, "no such port", port);
+    }
+  }
+
+  /** Outputs to the port whose number is in a field. */
+  record OutputField(Slice port) implements Action {
+    public OutputField {
+      require(port.bits() <= 32, "too many bits for a port", port.bits());
+    }
+  }
+
+  record SetField(Field field, long value, long mask) implements Action {
+    public SetField {
+      field.check(value, mask);
+      require(mask != 0, "a mask sets nothing", 0);
+      require(field != Field.IP_FRAG && field != Field.CT_STATE, "a field is read-only", field.id);
+    }
+  }
+
+  record Move(Slice from, Slice to) implements Action {
+    public Move {
+      require(from.bits() == to.bits(), "a move's destination has another width", to.bits());
+    }
+  }
+
+  /** Pushes bits onto the packet's stack. */
+  record Push(Slice from) implements Action {}
+
+  record Pop(Slice to) implements Action {}
+
+  /** Runs another table's matching rule, then carries on. */
+  record Resubmit(int table) implements Action {
+    public Resubmit {
+      Rule.checkTable(table);
+    }
+  }
+
+  /** Only as a rule's last action, and only to a later table. */
+  record GotoTable(int table) implements Action {
+    public GotoTable {
+      Rule.checkTable(table);
+    }
+  }
+
+  record DecTtl() implements Action {}
+
+  /**
+   * Connection tracking.
+   *
+   * @param zoneField 16 bits that hold the zone, or null for the fixed {@code zone}
+   * @param table where a tracked copy of the packet goes on, or {@link #NO_TABLE}
+   */
+  record Ct(boolean commit, @Nullable Slice zoneField, int zone, int table, List<Action> exec)
+      implements Action {
+    public static final int NO_TABLE = 0xff;
+
+    public Ct {
+      require(zone >>> 16 == 0 && (zoneField == null || zone == 0), "no such zone", zone);
+      require(zoneField == null || zoneField.bits() == 16, "a zone's width must be", 16);
+      require(table >>> 8 == 0, "no such table", table);
+      exec = nested(exec);
+    }
+  }
+
+  record CtClear() implements Action {}
+
+  /** Meets one clause, counted from 1, of the conjunctive match with this CONJ_ID. */
+  record Conjunction(int id, int clause, int clauses) implements Action {
+    public Conjunction {
+      require(clauses >= 2 && clauses <= 64, "impossible number of clauses", clauses);
+      require(clause >= 1 && clause <= clauses, "no such clause", clause);
+    }
+  }
+
+  /** Runs actions on a copy of the packet and its fields. */
+  record Clone(List<Action> actions) implements Action {
+    public Clone {
+      actions = nested(actions);
+    }
+  }
+
+  private static List<Action> nested(List<Action> actions) {
+    for (Action action : actions) {
+      if (action instanceof GotoTable(int table)) {
+        require(false, "goto_table cannot be nested; resubmit to table", table);
+      }
+    }
+    return List.copyOf(actions);
+  }
+
+  private static void require(boolean condition, String problem, int number) {
+    if (!condition) {
+      throw new IllegalArgumentException(problem + ": " + number);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.tern.openflow;
+
+import static dev.tern.openflow.OpenFlowException.unless;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Actions on the wire: a 16-bit type, a 16-bit length and a body padded to 8 bytes. The Open
+ * vSwitch extensions share one type, and follow it with a vendor and a subtype. The reader refuses
+ * every option that {@link Action} cannot express, so that a foreign rule never passes for one of
+ * ours.
+ */
+final class ActionCodec {
+  private static final int OUTPUT = 0;
+  private static final int DEC_TTL = 24;
+  private static final int SET_FIELD = 25;
+  private static final int COPY_FIELD = 28;
+  private static final int EXTENSION = 0xffff;
+
+  private static final int NICIRA = 0x2320;
+  private static final int RESUBMIT = 14;
+  private static final int OUTPUT_FIELD = 15;
+  private static final int PUSH = 27;
+  private static final int POP = 28;
+  private static final int CONJUNCTION = 34;
+  private static final int CT = 35;
+  private static final int CLONE = 42;
+  private static final int CT_CLEAR = 43;
+
+  private static final int SAME_IN_PORT = 0xfff8;
+  private static final int MAX_DEPTH = 16;
+
+  private ActionCodec() {}
+
+  static void write(ByteBuf out, List<Action> actions) {
+    for (Action action : actions) {
+      int start = out.writerIndex();
+      writeUnpadded(out, action);
+      out.writeZero((start - out.writerIndex()) & 7);
+      out.setShort(start + 2, out.writerIndex() - start);
+    }
+  }
+
+  private static void writeUnpadded(ByteBuf out, Action action) {
+    switch (action) {
+      case Action.SetField(Field field, long value, long mask) ->
+          Oxm.write(begin(out, SET_FIELD), field, value, mask);
+      case Action.Output(int port) -> begin(out, OUTPUT).writeInt(port).writeLong(0);
+      case Action.Resubmit(int table) ->
+          extension(out, RESUBMIT).writeShort(SAME_IN_PORT).writeByte(table);
+      case Action.Move(Slice from, Slice to) -> {
+        begin(out, COPY_FIELD).writeShort(from.bits());
+        out.writeShort(from.offset()).writeShort(to.offset()).writeShort(0);
+        out.writeInt(Oxm.header(from.field())).writeInt(Oxm.header(to.field()));
+      }
+      case Action.Conjunction(int id, int clause, int clauses) ->
+          extension(out, CONJUNCTION).writeByte(clause - 1).writeByte(clauses).writeInt(id);
+      case Action.Ct ct -> writeCt(out, ct);
+      case Action.OutputField(Slice port) -> {
+        extension(out, OUTPUT_FIELD).writeShort(packed(port));
+        out.writeInt(Oxm.header(port.field())).writeShort(0xffff);
+      }
+      case Action.Push(Slice from) -> writeStack(extension(out, PUSH), from);
+      case Action.Pop(Slice to) -> writeStack(extension(out, POP), to);
+      case Action.DecTtl _ -> begin(out, DEC_TTL);
+      case Action.CtClear _ -> extension(out, CT_CLEAR);
+      case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
+      case Action.GotoTable _ -> throw new IllegalStateException("goto_table is an instruction");
+    }
+  }
+
+  private static void writeCt(ByteBuf out, Action.Ct ct) {
+    extension(out, CT).writeShort(ct.commit() ? 1 : 0);
+    Slice zone = ct.zoneField();
+    if (zone == null) {
+      out.writeInt(0).writeShort(ct.zone());
+    } else {
+      out.writeInt(Oxm.header(zone.field())).writeShort(packed(zone));
+    }
+    write(out.writeByte(ct.table()).writeZero(5), ct.exec());
+  }
+
+  private static void writeStack(ByteBuf out, Slice slice) {
+    out.writeShort(slice.offset()).writeInt(Oxm.header(slice.field())).writeShort(slice.bits());
+  }
+
+  private static ByteBuf begin(ByteBuf out, int type) {
+    return out.writeInt(type << 16);
+  }
+
+  private static ByteBuf extension(ByteBuf out, int subtype) {
+    return begin(out, EXTENSION).writeInt(NICIRA).writeShort(subtype);
+  }
+
+  private static int packed(Slice slice) {
+    return slice.offset() << 6 | (slice.bits() - 1);
+  }
+
+  private static Slice unpacked(int header, int packed) {
+    return Oxm.field(header).slice(packed >>> 6, (packed & 63) + 1);
+  }
+
+  /** Reads to the end of the buffer. */
+  static List<Action> read(ByteBuf in, int depth) {
+    unless(depth <= MAX_DEPTH, "actions are nested too deeply");
+    List<Action> actions = new ArrayList<>();
+    while (in.isReadable()) {
+      int type = in.readUnsignedShort();
+      int length = in.readUnsignedShort();
+      unless(length >= 8 && length % 8 == 0, "an action has an impossible length");
+      actions.add(readBody(type, in.readSlice(length - 4), depth));
+    }
+    return actions;
+  }
+
+  private static Action readBody(int type, ByteBuf in, int depth) {
+    return switch (type) {
+      case OUTPUT -> new Action.Output(in.readInt());
+      case DEC_TTL -> Action.DEC_TTL;
+      case SET_FIELD -> {
+        Match.Term term = Oxm.read(in);
+        yield new Action.SetField(term.field(), term.value(), term.mask());
+      }
+      case COPY_FIELD -> {
+        int bits = in.readUnsignedShort();
+        int fromOffset = in.readUnsignedShort();
+        int toOffset = in.readUnsignedShort();
+        Slice from = Oxm.field(in.skipBytes(2).readInt()).slice(fromOffset, bits);
+        yield new Action.Move(from, Oxm.field(in.readInt()).slice(toOffset, bits));
+      }
+      case EXTENSION -> readExtension(in, depth);
+      default -> throw new OpenFlowException("unknown action " + type);
+    };
+  }
+
+  private static Action readExtension(ByteBuf in, int depth) {
+    unless(in.readInt() == NICIRA, "an action of an unknown vendor");
+    int subtype = in.readUnsignedShort();
+    return switch (subtype) {
+      case RESUBMIT -> {
+        unless(in.readUnsignedShort() == SAME_IN_PORT, "a resubmit names a port");
+        yield new Action.Resubmit(in.readUnsignedByte());
+      }
+      case OUTPUT_FIELD -> {
+        int packed = in.readUnsignedShort();
+        yield new Action.OutputField(unpacked(in.readInt(), packed));
+      }
+      case PUSH -> new Action.Push(readStack(in));
+      case POP -> new Action.Pop(readStack(in));
+      case CONJUNCTION -> {
+        int clause = in.readUnsignedByte() + 1;
+        int clauses = in.readUnsignedByte();
+        yield new Action.Conjunction(in.readInt(), clause, clauses);
+      }
+      case CT -> readCt(in, depth);
+      case CLONE -> new Action.Clone(read(in.skipBytes(6), depth + 1));
+      case CT_CLEAR -> Action.CT_CLEAR;
+      default -> throw new OpenFlowException("unknown extension action " + subtype);
+    };
+  }
+
+  private static Slice readStack(ByteBuf in) {
+    int offset = in.readUnsignedShort();
+    return Oxm.field(in.readInt()).slice(offset, in.readUnsignedShort());
+  }
+
+  private static Action readCt(ByteBuf in, int depth) {
+    int flags = in.readUnsignedShort();
+    int zoneHeader = in.readInt();
+    int zone = in.readUnsignedShort();
+    int table = in.readUnsignedByte();
+    int helper = in.skipBytes(3).readUnsignedShort();
+    unless(flags <= 1 && helper == 0, "ct has unknown options");
+    List<Action> exec = read(in, depth + 1);
+    return zoneHeader == 0
+        ? new Action.Ct(flags == 1, null, zone, table, exec)
+        : new Action.Ct(flags == 1, unpacked(zoneHeader, zone), 0, table, exec);
+  }
+}

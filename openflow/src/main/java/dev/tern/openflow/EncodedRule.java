@@ -1,0 +1,147 @@
+package dev.tern.openflow;
+
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A rule as immutable bytes, which {@link Messages} copies into any number of bundles. It can also
+ * hold a foreign rule from a dump: that one does not {@link #decode}, but can be deleted.
+ *
+ * <pre>
+ * 0       8            10           12     14        16
+ * cookie  idle timeout hard timeout table  priority  ofp_match (padded)  instructions
+ *                                   |------------ the key ------------|
+ * </pre>
+ */
+public final class EncodedRule {
+  /** What is left of a message's 65,535 bytes by the headers of a bundle or of a dump. */
+  public static final int MAX_BYTES = 65_000;
+
+  private static final int KEY = 12;
+  private static final int MATCH = 16;
+
+  private final byte[] bytes;
+
+  EncodedRule(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Takes over an array that {@link #bytes} gave, here or in another process. */
+  public static EncodedRule wrap(byte[] bytes) {
+    EncodedRule rule = new EncodedRule(bytes);
+    OpenFlowException.unless(
+        bytes.length >= MATCH + 8 && bytes.length <= MAX_BYTES && rule.keyEnd() <= bytes.length,
+        "a rule has an impossible length");
+    return rule;
+  }
+
+  /** The array itself, for digests and for other controllers. Never change it. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int table() {
+    return unsignedShort(KEY);
+  }
+
+  public int priority() {
+    return unsignedShort(KEY + 2);
+  }
+
+  /** The rule's table, priority and match, as a value to look it up by. */
+  public Key key() {
+    return new Key(this);
+  }
+
+  /** The rule, unless it is a foreign one that {@link Rule} cannot express. */
+  public Optional<Rule> decode() {
+    try {
+      return Optional.of(OpenFlowException.decoding(() -> RuleCodec.decode(bytes)));
+    } catch (OpenFlowException foreign) {
+      return Optional.empty();
+    }
+  }
+
+  /** Appends the body of a flow-mod. Deletions carry the key alone. */
+  void writeFlowMod(ByteBuf out, FlowCommand command) {
+    boolean add = command != FlowCommand.DELETE_STRICT;
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    long timeouts = add ? Integer.toUnsignedLong(view.getInt(8)) : 0;
+    out.writeLong(add ? view.getLong(0) : 0).writeLong(0);
+    out.writeLong((long) table() << 56 | (long) command.code << 48 | timeouts << 16 | priority());
+    out.writeLong(-1); // No buffer, any port.
+    out.writeLong(-1L << 32 | (long) command.flags << 16); // Any group, no importance.
+    out.writeBytes(bytes, MATCH, tailBytes(command));
+  }
+
+  /** The length of the match and whatever follows it in a flow-mod. */
+  int tailBytes(FlowCommand command) {
+    return (command == FlowCommand.DELETE_STRICT ? keyEnd() : bytes.length) - MATCH;
+  }
+
+  private int keyEnd() {
+    return MATCH + ((unsignedShort(MATCH + 2) + 7) & ~7);
+  }
+
+  private int unsignedShort(int at) {
+    return (bytes[at] & 0xff) << 8 | (bytes[at + 1] & 0xff);
+  }
+
+  /**
+   * Mixes eight bytes at a time: rules differ in few bytes, and a sum by 31s makes them collide.
+   */
+  private int hash(int from, int to) {
+    ByteBuffer view = ByteBuffer.wrap(bytes);
+    long hash = 0;
+    for (int at = from; at + Long.BYTES <= to; at += Long.BYTES) {
+      hash = (hash + view.getLong(at)) * 0x9e3779b97f4a7c15L;
+      hash ^= hash >>> 29;
+    }
+    return Long.hashCode(hash);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof EncodedRule rule && Arrays.equals(bytes, rule.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash(0, bytes.length);
+  }
+
+  /** The text of {@link Rule}; a foreign rule shows its bytes. */
+  @Override
+  public String toString() {
+    return decode()
+        .map(Rule::toString)
+        .orElseGet(
+            () ->
+                "table=%d,priority=%d foreign=%s"
+                    .formatted(table(), priority(), HexFormat.of().formatHex(bytes)));
+  }
+
+  /** Equal for two rules of which a switch can hold only one. */
+  public static final class Key {
+    private final EncodedRule rule;
+
+    private Key(EncodedRule rule) {
+      this.rule = rule;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key
+          && Arrays.equals(rule.bytes, KEY, rule.keyEnd(), key.rule.bytes, KEY, key.rule.keyEnd());
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * rule.hash(MATCH, rule.keyEnd()) + (rule.table() << 16 | rule.priority());
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.tern.openflow;
+
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of conditions on fields, always in {@link Field} order, so matches that mean the
+ * same are equal however they were built. Prerequisites (ETH_TYPE for IP_DST, IP_PROTO for TCP_DST)
+ * are the caller's to add.
+ */
+public final class Match {
+  /** Matches every packet. Every match is built from it. */
+  public static final Match ANY = new Match(new Term[0]);
+
+  /** The field's bits under the mask equal the value. */
+  public record Term(Field field, long value, long mask) {
+    public Term {
+      field.check(value, mask);
+    }
+  }
+
+  final Term[] terms;
+
+  private Match(Term[] terms) {
+    this.terms = terms;
+  }
+
+  /** Adds an exact condition. The value is unsigned: widen an int address without its sign. */
+  public Match with(Field field, long value) {
+    return with(new Term(field, value, field.fullMask()));
+  }
+
+  /** Adds a condition on some bits. The value's other bits are ignored. */
+  public Match with(Field field, long value, long mask) {
+    return with(new Term(field, value & mask, mask));
+  }
+
+  public Match with(Slice slice, long value) {
+    return with(new Term(slice.field(), slice.place(value), slice.mask()));
+  }
+
+  public Match with(Fragment fragment) {
+    return with(new Term(Field.IP_FRAG, fragment.value, fragment.mask));
+  }
+
+  /**
+   * Adds a condition, merging it with one on other bits of the same field.
+   *
+   * @throws IllegalArgumentException if no packet could meet both
+   */
+  public Match with(Term term) {
+    Field field = term.field();
+    int register = field.firstOverlaidRegister();
+    if (register >= 0) {
+      return with(Field.register(register), term.value() >>> 32, term.mask() >>> 32)
+          .with(Field.register(register + 1), term.value(), term.mask() & 0xffff_ffffL);
+    }
+    if (term.mask() == 0) {
+      return this;
+    }
+    int at = terms.length;
+    while (at > 0 && terms[at - 1].field().compareTo(field) >= 0) {
+      at--;
+    }
+    boolean merging = at < terms.length && terms[at].field() == field;
+    Term[] next = Arrays.copyOf(terms, terms.length + (merging ? 0 : 1));
+    if (!merging) {
+      System.arraycopy(terms, at, next, at + 1, terms.length - at);
+    }
+    next[at] = checked(merging ? merge(terms[at], term) : term);
+    return new Match(next);
+  }
+
+  /** Adds an IPv4 prefix. A length of 0 adds nothing. */
+  public Match withPrefix(Field field, int address, int prefixLength) {
+    return with(field, address, (0xffff_ffffL << (32 - prefixLength)) & 0xffff_ffffL);
+  }
+
+  /** Adds a condition on {@link CtState} bits: these are set, and those are clear. */
+  public Match withCtState(int set, int clear) {
+    return with(Field.CT_STATE, set, set | clear);
+  }
+
+  /** The conditions of both matches. */
+  public Match and(Match other) {
+    Match both = this;
+    for (Term term : other.terms) {
+      both = both.with(term);
+    }
+    return both;
+  }
+
+  public List<Term> terms() {
+    return List.of(terms);
+  }
+
+  /** The condition on a field, if there is one. Ask for registers, not for XREG fields. */
+  public @Nullable Term term(Field field) {
+    for (Term term : terms) {
+      if (term.field() == field) {
+        return term;
+      }
+    }
+    return null;
+  }
+
+  /** The value that a field must have, with 0 for the bits that are free. */
+  public long value(Field field) {
+    int register = field.firstOverlaidRegister();
+    if (register >= 0) {
+      return value(Field.register(register)) << 32 | value(Field.register(register + 1));
+    }
+    Term term = term(field);
+    return term == null ? 0 : term.value();
+  }
+
+  private static Term merge(Term one, Term other) {
+    if (((one.value() ^ other.value()) & one.mask() & other.mask()) != 0) {
+      throw new IllegalArgumentException(one + " contradicts " + other);
+    }
+    return new Term(one.field(), one.value() | other.value(), one.mask() | other.mask());
+  }
+
+  private static Term checked(Term term) {
+    Field field = term.field();
+    if (field == Field.IP_FRAG) {
+      Fragment.of(term.value(), term.mask());
+    } else if (field == Field.CT_STATE && term.mask() >>> 8 != 0) {
+      throw new IllegalArgumentException("ct_state has only 8 flags; use withCtState");
+    } else if (term.mask() != field.fullMask() && !field.maskable()) {
+      throw new IllegalArgumentException(field.text + " cannot be matched under a mask");
+    }
+    return term;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Match match && Arrays.equals(terms, match.terms);
+  }
+
+  /** The same in every process, unlike the hash of an enum. */
+  @Override
+  public int hashCode() {
+    long hash = 0;
+    for (Term term : terms) {
+      hash = (hash + term.field().id + term.value() + 31 * term.mask()) * 0x9e3779b97f4a7c15L;
+      hash ^= hash >>> 29;
+    }
+    return Long.hashCode(hash);
+  }
+
+  @Override
+  public String toString() {
+    return terms.length == 0 ? "" : RuleText.match(new StringBuilder(), this).substring(1);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tern.openflow;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Appends the OpenFlow 1.5 messages that a controller sends. Each starts with a version, a type, a
+ * 16-bit length and an xid, which the switch repeats in its {@link Reply} or error.
+ */
+public final class Messages {
+  /** Stands for every table in {@link #dumpFlows}. */
+  public static final int ALL_TABLES = 0xff;
+
+  static final int VERSION = 6;
+  static final int HELLO = 0;
+  static final int ERROR = 1;
+  static final int ECHO_REQUEST = 2;
+  static final int ECHO_REPLY = 3;
+  static final int FEATURES_REQUEST = 5;
+  static final int FEATURES_REPLY = 6;
+  static final int FLOW_MOD = 14;
+  static final int MULTIPART_REQUEST = 18;
+  static final int MULTIPART_REPLY = 19;
+  static final int BARRIER_REQUEST = 20;
+  static final int BARRIER_REPLY = 21;
+  static final int BUNDLE_CONTROL = 33;
+  static final int BUNDLE_ADD = 34;
+
+  static final int VERSION_BITMAP = 1;
+  static final int FLOW_DESCRIPTIONS = 1;
+
+  private static final int HEADER_BYTES = 8;
+  private static final int FLOW_MOD_BYTES = 48;
+  private static final int BUNDLE_BYTES = 16;
+  private static final int ATOMIC_AND_ORDERED = 3;
+
+  private Messages() {}
+
+  /** Offers OpenFlow 1.5 and nothing else. */
+  public static ByteBuf hello(ByteBuf out) {
+    return header(out, HELLO, 16, 0)
+        .writeShort(VERSION_BITMAP)
+        .writeShort(8)
+        .writeInt(1 << VERSION);
+  }
+
+  public static ByteBuf echoRequest(ByteBuf out, int xid) {
+    return header(out, ECHO_REQUEST, HEADER_BYTES, xid);
+  }
+
+  public static ByteBuf echoReply(ByteBuf out, Reply.EchoRequest request) {
+    byte[] payload = request.payload();
+    return header(out, ECHO_REPLY, HEADER_BYTES + payload.length, request.xid())
+        .writeBytes(payload);
+  }
+
+  public static ByteBuf featuresRequest(ByteBuf out, int xid) {
+    return header(out, FEATURES_REQUEST, HEADER_BYTES, xid);
+  }
+
+  public static ByteBuf barrier(ByteBuf out, int xid) {
+    return header(out, BARRIER_REQUEST, HEADER_BYTES, xid);
+  }
+
+  /** Asks for the rules of one table, or of {@link #ALL_TABLES}. */
+  public static ByteBuf dumpFlows(ByteBuf out, int xid, int table) {
+    header(out, MULTIPART_REQUEST, 56, xid).writeShort(FLOW_DESCRIPTIONS).writeZero(6);
+    out.writeInt(table << 24).writeLong(-1).writeZero(20); // Any port, group and cookie.
+    RuleCodec.writeMatch(out, Match.ANY);
+    return out;
+  }
+
+  /** Opens, commits or discards an atomic, ordered bundle. */
+  public static ByteBuf bundleControl(ByteBuf out, int xid, int bundle, BundleControl request) {
+    header(out, BUNDLE_CONTROL, BUNDLE_BYTES, xid).writeInt(bundle);
+    return out.writeShort(request.code).writeShort(ATOMIC_AND_ORDERED);
+  }
+
+  /** Puts a flow-mod in a bundle, opening it if need be. Only a failure is answered. */
+  public static ByteBuf bundleAdd(
+      ByteBuf out, int xid, int bundle, FlowCommand command, EncodedRule rule) {
+    header(out, BUNDLE_ADD, bundleAddBytes(command, rule), xid);
+    return flowMod(out.writeLong((long) bundle << 32 | ATOMIC_AND_ORDERED), xid, command, rule);
+  }
+
+  /** How much {@link #bundleAdd} appends. */
+  public static int bundleAddBytes(FlowCommand command, EncodedRule rule) {
+    return BUNDLE_BYTES + FLOW_MOD_BYTES + rule.tailBytes(command);
+  }
+
+  /** A flow-mod outside any bundle. Only a failure is answered. */
+  public static ByteBuf flowMod(ByteBuf out, int xid, FlowCommand command, EncodedRule rule) {
+    rule.writeFlowMod(
+        header(out, FLOW_MOD, FLOW_MOD_BYTES + rule.tailBytes(command), xid), command);
+    return out;
+  }
+
+  private static ByteBuf header(ByteBuf out, int type, int length, int xid) {
+    long start = VERSION << 24 | type << 16 | length;
+    return out.writeLong(start << 32 | Integer.toUnsignedLong(xid));
+  }
+}

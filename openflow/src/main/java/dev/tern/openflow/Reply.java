@@ -1,0 +1,96 @@
+package dev.tern.openflow;
+
+import static dev.tern.openflow.OpenFlowException.unless;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A message from a switch. None refers to the buffer that it was read from. */
+public sealed interface Reply {
+  /** The xid of the request that this answers. */
+  int xid();
+
+  /** The switch's first message. */
+  record Hello(int xid, boolean speaksOpenFlow15) implements Reply {}
+
+  /** The switch's probe, to be answered with {@link Messages#echoReply}. */
+  record EchoRequest(int xid, byte[] payload) implements Reply {}
+
+  record Echo(int xid) implements Reply {}
+
+  record Features(int xid, long datapathId) implements Reply {}
+
+  record Barrier(int xid) implements Reply {}
+
+  /** A bundle was opened, committed or discarded. */
+  record Bundle(int xid, int bundle, BundleControl done) implements Reply {}
+
+  /** A part of a dump. A rule that was written from a {@link Rule} equals what was written. */
+  record Flows(int xid, List<EncodedRule> rules, boolean more) implements Reply {}
+
+  /**
+   * A request failed. A commit that fails gives two: one for the flow-mod at fault, with its xid,
+   * and then one for the commit. A bundle that expires gives one with the xid that opened it.
+   */
+  record Failure(int xid, ErrorCode error) implements Reply {}
+
+  /** A message that a controller may ignore, such as a port's status. */
+  record Other(int xid, int type) implements Reply {}
+
+  /**
+   * Reads one whole message, without moving the buffer's reader index.
+   *
+   * @throws OpenFlowException if it is malformed
+   */
+  static Reply read(ByteBuf message) {
+    return OpenFlowException.decoding(() -> readWhole(message.slice()));
+  }
+
+  private static Reply readWhole(ByteBuf in) {
+    int version = in.readUnsignedByte();
+    int type = in.readUnsignedByte();
+    unless(in.readUnsignedShort() == in.writerIndex(), "a message has the wrong length");
+    int xid = in.readInt();
+    unless(version == Messages.VERSION || type <= Messages.ERROR, "a message is not OpenFlow 1.5");
+    return switch (type) {
+      case Messages.BARRIER_REPLY -> new Barrier(xid);
+      case Messages.BUNDLE_CONTROL ->
+          new Bundle(xid, in.readInt(), BundleControl.answeredBy(in.readUnsignedShort()));
+      case Messages.ECHO_REPLY -> new Echo(xid);
+      case Messages.ECHO_REQUEST -> new EchoRequest(xid, ByteBufUtil.getBytes(in));
+      case Messages.ERROR ->
+          new Failure(xid, new ErrorCode(in.readUnsignedShort(), in.readUnsignedShort()));
+      case Messages.HELLO -> new Hello(xid, offersOurVersion(version, in));
+      case Messages.FEATURES_REPLY -> new Features(xid, in.readLong());
+      case Messages.MULTIPART_REPLY ->
+          in.readUnsignedShort() == Messages.FLOW_DESCRIPTIONS
+              ? readFlows(xid, in)
+              : new Other(xid, type);
+      default -> new Other(xid, type);
+    };
+  }
+
+  private static boolean offersOurVersion(int highest, ByteBuf elements) {
+    while (elements.isReadable()) {
+      int type = elements.readUnsignedShort();
+      int length = elements.readUnsignedShort();
+      if (type == Messages.VERSION_BITMAP) {
+        return (elements.readInt() >>> Messages.VERSION & 1) != 0;
+      }
+      elements.skipBytes(((length + 7) & ~7) - 4);
+    }
+    return highest >= Messages.VERSION;
+  }
+
+  private static Flows readFlows(int xid, ByteBuf in) {
+    boolean more = (in.readUnsignedShort() & 1) != 0;
+    in.skipBytes(4);
+    List<EncodedRule> rules = new ArrayList<>();
+    while (in.isReadable()) {
+      rules.add(RuleCodec.readDumped(in));
+    }
+    return new Flows(xid, rules, more);
+  }
+}
