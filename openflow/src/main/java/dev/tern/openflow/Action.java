@@ -42,12 +42,17 @@ public sealed interface Action {
 
   /** Tracks the packet in the zone that 16 bits of a field name, and goes on in a table. */
   static Ct track(Slice zone, int table) {
-    return new Ct(false, zone, 0, table, List.of());
+    return new Ct(false, false, zone, 0, table, List.of());
   }
 
   /** Commits the connection, with actions that set its mark or label. */
   static Ct commit(Slice zone, Action... exec) {
-    return new Ct(true, zone, 0, Ct.NO_TABLE, List.of(exec));
+    return new Ct(true, false, zone, 0, Ct.NO_TABLE, List.of(exec));
+  }
+
+  /** Like {@link #commit}, but first ends a connection that was begun from the other side. */
+  static Ct forceCommit(Slice zone, Action... exec) {
+    return new Ct(true, true, zone, 0, Ct.NO_TABLE, List.of(exec));
   }
 
   record Output(int port) implements Action {
@@ -106,7 +111,13 @@ public sealed interface Action {
    * @param zoneField 16 bits that hold the zone, or null for the fixed {@code zone}
    * @param table where a tracked copy of the packet goes on, or {@link #NO_TABLE}
    */
-  record Ct(boolean commit, @Nullable Slice zoneField, int zone, int table, List<Action> exec)
+  record Ct(
+      boolean commit,
+      boolean force,
+      @Nullable Slice zoneField,
+      int zone,
+      int table,
+      List<Action> exec)
       implements Action {
     public static final int NO_TABLE = 0xff;
 
@@ -114,6 +125,7 @@ public sealed interface Action {
       require(zone >>> 16 == 0 && (zoneField == null || zone == 0), "no such zone", zone);
       require(zoneField == null || zoneField.bits() == 16, "a zone's width must be", 16);
       require(table >>> 8 == 0, "no such table", table);
+      require(commit || !force, "force needs commit in zone", zone);
       exec = nested(exec);
     }
   }

@@ -29,6 +29,8 @@ final class ActionCodec {
   private static final int CLONE = 42;
   private static final int CT_CLEAR = 43;
 
+  private static final int COMMIT = 1;
+  private static final int FORCE = 2;
   private static final int SAME_IN_PORT = 0xfff8;
   private static final int MAX_DEPTH = 16;
 
@@ -72,7 +74,7 @@ final class ActionCodec {
   }
 
   private static void writeCt(ByteBuf out, Action.Ct ct) {
-    extension(out, CT).writeShort(ct.commit() ? 1 : 0);
+    extension(out, CT).writeShort((ct.commit() ? COMMIT : 0) | (ct.force() ? FORCE : 0));
     Slice zone = ct.zoneField();
     if (zone == null) {
       out.writeInt(0).writeShort(ct.zone());
@@ -172,10 +174,12 @@ final class ActionCodec {
     int zone = in.readUnsignedShort();
     int table = in.readUnsignedByte();
     int helper = in.skipBytes(3).readUnsignedShort();
-    unless(flags <= 1 && helper == 0, "ct has unknown options");
+    unless(flags <= (COMMIT | FORCE) && helper == 0, "ct has unknown options");
+    boolean commit = (flags & COMMIT) != 0;
+    boolean force = (flags & FORCE) != 0;
     List<Action> exec = read(in, depth + 1);
     return zoneHeader == 0
-        ? new Action.Ct(flags == 1, null, zone, table, exec)
-        : new Action.Ct(flags == 1, unpacked(zoneHeader, zone), 0, table, exec);
+        ? new Action.Ct(commit, force, null, zone, table, exec)
+        : new Action.Ct(commit, force, unpacked(zoneHeader, zone), 0, table, exec);
   }
 }

@@ -64,7 +64,7 @@ final class RuleText {
   }
 
   private static StringBuilder ct(StringBuilder out, Action.Ct ct) {
-    out.append(ct.commit() ? "ct(commit," : "ct(");
+    out.append(ct.commit() ? "ct(commit," : "ct(").append(ct.force() ? "force," : "");
     if (ct.table() != Action.Ct.NO_TABLE) {
       out.append("table=").append(ct.table()).append(',');
     }
