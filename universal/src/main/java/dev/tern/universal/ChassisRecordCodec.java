@@ -1,0 +1,118 @@
+package dev.tern.universal;
+
+import dev.tern.node.Digests;
+import dev.tern.node.Endpoint;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.ChassisRecord.RuleAdd;
+import dev.tern.universal.ChassisRecord.RuleRemove;
+import dev.tern.universal.ChassisRecord.SpanJoin;
+import dev.tern.universal.ChassisRecord.SpanLeave;
+import dev.tern.universal.ChassisRecord.SwitchDrop;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.UniversalRule.Local;
+import dev.tern.universal.UniversalRule.Located;
+import dev.tern.universal.UniversalRule.Shared;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/**
+ * Every record starts with a type byte, a tenant's key and a switch's key. A changed layout takes a
+ * new type, so the type is also the format's version.
+ */
+final class ChassisRecordCodec {
+  private static final int ADD_SHARED = 1;
+  private static final int ADD_LOCAL = 2;
+  private static final int ADD_LOCATED = 3;
+  private static final int REMOVE = 4;
+  private static final int JOIN = 5;
+  private static final int LEAVE = 6;
+  private static final int PUT_SWITCH = 7;
+  private static final int DROP_SWITCH = 8;
+
+  private ChassisRecordCodec() {}
+
+  static byte[] encode(ChassisRecord record) {
+    return Wire.toBytes(out -> write(out, record));
+  }
+
+  private static void write(ByteBuf out, ChassisRecord record) {
+    switch (record) {
+      case RuleAdd(Shared shared) ->
+          writeRule(
+              begin(out, ADD_SHARED, shared.tenant(), ChassisRecord.WHOLE_SPAN), shared.rule());
+      case RuleAdd(Local local) ->
+          writeRule(begin(out, ADD_LOCAL, local.tenant(), local.switchKey()), local.rule());
+      case RuleAdd(Located located) -> {
+        begin(out, ADD_LOCATED, located.tenant(), located.homeSwitch());
+        writeRule(out, located.atHome());
+        writeRule(out, located.elsewhere());
+      }
+      case RuleRemove(int tenant, int switchKey, long id) ->
+          begin(out, REMOVE, tenant, switchKey).writeLong(id);
+      case SpanJoin(int tenant, int switchKey) -> begin(out, JOIN, tenant, switchKey);
+      case SpanLeave(int tenant, int switchKey) -> begin(out, LEAVE, tenant, switchKey);
+      case SwitchDrop(int key) -> begin(out, DROP_SWITCH, UniversalRule.SYSTEM_TENANT, key);
+      case SwitchPut put -> {
+        begin(out, PUT_SWITCH, UniversalRule.SYSTEM_TENANT, put.key());
+        Wire.writeString(out, put.name());
+        Wire.writeString(out, put.address().host());
+        out.writeShort(put.address().port()).writeBoolean(put.address().tls());
+        out.writeLong(put.datapathId()).writeLong(put.createdGroup());
+        out.writeLong(put.adoptFrom()).writeBoolean(put.deleted());
+      }
+    }
+  }
+
+  static ChassisRecord decode(byte[] record) {
+    ByteBuf in = Unpooled.wrappedBuffer(record);
+    int type = in.readByte();
+    int tenant = Wire.readVarInt(in);
+    int switchKey = Wire.readVarInt(in);
+    return switch (type) {
+      case ADD_SHARED -> new RuleAdd(new Shared(tenant, readRule(in)));
+      case ADD_LOCAL -> new RuleAdd(new Local(tenant, switchKey, readRule(in)));
+      case ADD_LOCATED -> new RuleAdd(new Located(tenant, switchKey, readRule(in), readRule(in)));
+      case REMOVE -> new RuleRemove(tenant, switchKey, in.readLong());
+      case JOIN -> new SpanJoin(tenant, switchKey);
+      case LEAVE -> new SpanLeave(tenant, switchKey);
+      case DROP_SWITCH -> new SwitchDrop(switchKey);
+      case PUT_SWITCH ->
+          new SwitchPut(
+              switchKey,
+              Wire.readString(in),
+              new Endpoint(Wire.readString(in), in.readUnsignedShort(), in.readBoolean()),
+              in.readLong(),
+              in.readLong(),
+              in.readLong(),
+              in.readBoolean());
+      default -> throw new ProtocolException("unknown chassis record type " + type);
+    };
+  }
+
+  static byte[] removalOf(byte[] addRecord) {
+    ByteBuf in = Unpooled.wrappedBuffer(addRecord);
+    int type = in.readByte();
+    if (type != ADD_SHARED && type != ADD_LOCAL && type != ADD_LOCATED) {
+      throw new IllegalArgumentException("a record of type " + type + " adds no rule");
+    }
+    int tenant = Wire.readVarInt(in);
+    int switchKey = type == ADD_LOCAL ? Wire.readVarInt(in) : ChassisRecord.WHOLE_SPAN;
+    return encode(new RuleRemove(tenant, switchKey, Digests.of(addRecord)));
+  }
+
+  private static ByteBuf begin(ByteBuf out, int type, int tenant, int switchKey) {
+    Wire.writeVarLong(out.writeByte(type), tenant);
+    Wire.writeVarLong(out, switchKey);
+    return out;
+  }
+
+  private static void writeRule(ByteBuf out, EncodedRule rule) {
+    Wire.writeBytes(out, rule.bytes());
+  }
+
+  private static EncodedRule readRule(ByteBuf in) {
+    return EncodedRule.wrap(Wire.readBytes(in));
+  }
+}
