@@ -8,10 +8,12 @@ import java.net.URLEncoder;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -86,16 +88,28 @@ public final class TernClient implements AutoCloseable {
           default -> Json.MAPPER.writeValueAsBytes(body);
         };
     boolean writes = !method.equals("GET");
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .method(method, BodyPublishers.ofByteArray(bytes))
-            .header("Authorization", "Bearer " + access.token());
+    HttpRequest.Builder request = authorized().method(method, BodyPublishers.ofByteArray(bytes));
     if (writes) {
       request.header("Content-Type", "application/json").header("Idempotency-Key", idempotencyKey);
     }
     List<HttpRequest> copies =
         access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
     return new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null).run(patience);
+  }
+
+  /** One GET at the first controller, with no second try, as a health check needs. */
+  public Answer once(String path) {
+    var request = authorized().uri(access.api().getFirst().resolve(path)).timeout(patience).build();
+    try {
+      var response = http.sendAsync(request, BodyHandlers.ofByteArray()).join();
+      return new Answer(response.statusCode(), response.body());
+    } catch (CompletionException e) {
+      throw new UnavailableException(request.uri() + ": " + e.getCause(), false);
+    }
+  }
+
+  private HttpRequest.Builder authorized() {
+    return HttpRequest.newBuilder().header("Authorization", "Bearer " + access.token());
   }
 
   @Override

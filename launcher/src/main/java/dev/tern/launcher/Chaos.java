@@ -1,0 +1,162 @@
+package dev.tern.launcher;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.util.stream.Collectors.joining;
+
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Inflicts faults on a local cluster, and notes each step in its {@code chaos.jsonl}. */
+public final class Chaos {
+  /** One step, timed by the wall clock as switch logs are. */
+  public record Event(long timeUs, String action, List<String> nodes) {}
+
+  private static final String EVERYONE = "all";
+
+  private final LocalCluster cluster;
+  private final Consumer<String> progress;
+
+  public Chaos(LocalCluster cluster, Consumer<String> progress) {
+    this.cluster = cluster;
+    this.progress = progress;
+  }
+
+  /** Inflicts a fault that stays until {@link #mend}. */
+  public void inflict(Fault fault, List<Node> nodes) {
+    if (fault.cuts()) {
+      requireCuttable(nodes);
+    }
+    if (fault == Fault.SLOW) {
+      throw new IllegalArgumentException("slow needs a time: give --for");
+    }
+    List<Node> running = Processes.running(nodes);
+    note(fault.toString(), nodes);
+    switch (fault) {
+      case KILL -> Processes.kill(running);
+      case WIPE -> {
+        Processes.kill(running);
+        nodes.stream().filter(Node::isController).forEach(n -> Folders.delete(Path.of(n.data())));
+      }
+      case PAUSE -> Processes.signal("STOP", running);
+      case CUT -> cut(nodes, EVERYONE);
+      case CUT_OUT -> nodes.forEach(node -> network().drop(node.host(), EVERYONE));
+      case CUT_IN -> nodes.forEach(node -> network().drop(EVERYONE, node.host()));
+      case CUT_SWITCHES -> cut(nodes, network().switchAddress());
+      case SLOW -> throw new AssertionError();
+    }
+  }
+
+  /** Inflicts a fault for a time and then mends it, also at Ctrl-C. */
+  public void inflict(Fault fault, List<Node> nodes, Duration time) {
+    if (fault.cuts()) {
+      requireCuttable(nodes);
+    }
+    try (var _ = new Cleanup(() -> mend(nodes))) {
+      if (fault == Fault.SLOW) {
+        slow(nodes, time);
+      } else {
+        inflict(fault, nodes);
+        Waiting.sleep(time);
+      }
+    }
+  }
+
+  /** Drops the packets between two sets of controllers, both ways, until {@link #mend}. */
+  public void cutBetween(List<Node> side, List<Node> otherSide) {
+    requireCuttable(side);
+    requireCuttable(otherSide);
+    note("cut from " + Words.nodes(otherSide), side);
+    otherSide.forEach(other -> cut(side, other.host()));
+  }
+
+  /** Ends the nodes' cuts, wakes those that are paused, and starts those that are stopped. */
+  public void mend(List<Node> nodes) {
+    if (cluster.isDown()) {
+      return;
+    }
+    note("mend", nodes);
+    if (cluster.spec().partitionable()) {
+      nodes.stream().filter(Node::isController).forEach(node -> network().heal(node.host()));
+    }
+    Processes.signal("CONT", nodes);
+    cluster.start(nodes);
+  }
+
+  /** Kills the nodes all at once, starts them, and waits until they are ready. */
+  public void restart(List<Node> nodes) {
+    inflict(Fault.KILL, nodes, Duration.ZERO);
+    cluster.awaitReady(nodes);
+    note("ready", nodes);
+  }
+
+  /** Restarts the nodes in turn, as an upgrade does: each is ready before the next one stops. */
+  public void roll(List<Node> nodes) {
+    for (Node node : nodes) {
+      cluster.awaitReady(cluster.controllers());
+      restart(List.of(node));
+    }
+  }
+
+  private void slow(List<Node> nodes, Duration time) {
+    String pids = Processes.running(nodes).stream().map(n -> " " + n.pid()).collect(joining());
+    note(Fault.SLOW.toString(), nodes);
+    // Each round ends awake, so nothing stays paused if this process dies.
+    String round =
+        "kill -s STOP%1$s 2>&1 || :\nsleep 0.09\nkill -s CONT%1$s 2>&1 || :".formatted(pids);
+    for (long end = System.nanoTime() + time.toNanos(); System.nanoTime() - end < 0; ) {
+      Shell.run(round);
+      Waiting.sleep(Duration.ofMillis(8));
+    }
+  }
+
+  private void cut(List<Node> nodes, String other) {
+    for (Node node : nodes) {
+      network().drop(node.host(), other);
+      network().drop(other, node.host());
+    }
+  }
+
+  private void requireCuttable(List<Node> nodes) {
+    if (!cluster.spec().partitionable()) {
+      throw new IllegalArgumentException("cuts need a cluster made by 'tern up --partitionable'");
+    }
+    if (!nodes.stream().allMatch(Node::isController)) {
+      throw new IllegalArgumentException("only controllers can be cut off; pause a switch instead");
+    }
+  }
+
+  private Namespaces network() {
+    return cluster.layout().namespaces();
+  }
+
+  void note(String action, List<Node> nodes) {
+    long now = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    var event = new Event(now, action, nodes.stream().map(Node::name).toList());
+    try {
+      Files.writeString(journal(), Json.MAPPER.writeValueAsString(event) + "\n", CREATE, APPEND);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    progress.accept(action + ": " + Words.nodes(nodes));
+  }
+
+  /** Every step so far, by any process. */
+  public List<Event> events() {
+    return Files.exists(journal())
+        ? Json.MAPPER.readerFor(Event.class).<Event>readValues(journal()).readAll()
+        : List.of();
+  }
+
+  private Path journal() {
+    return cluster.dir().resolve("chaos.jsonl");
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tern.launcher;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a local cluster is made of.
+ *
+ * @param switchLogs the folder for the switches' logs, or null for one in the cluster's folder
+ * @param small gives controllers the JVM profile that starts quickest, in place of the fastest
+ * @param jvmOptions options added to the profile's, by role
+ * @param tuning the cluster file's tuning
+ */
+public record ClusterSpec(
+    int switches,
+    int inputs,
+    int logical,
+    int chassis,
+    int basePort,
+    boolean tls,
+    boolean partitionable,
+    @Nullable String switchLogs,
+    boolean small,
+    Map<Role, List<String>> jvmOptions,
+    Map<String, Long> tuning) {
+  public ClusterSpec {
+    if (inputs < 1 || logical < 1 || chassis < 1 || switches < 0) {
+      throw new IllegalArgumentException(
+          "each layer needs at least one controller, and --switches cannot be negative");
+    }
+    if (inputs % 2 == 0) {
+      throw new IllegalArgumentException("--inputs must be odd: 3 or 5, or 1 for a trial");
+    }
+  }
+
+  /** How many ports the cluster takes, from {@link #basePort} up. */
+  public int ports() {
+    return Layout.CONTROLLER_PORTS + switches;
+  }
+
+  int count(Role role) {
+    return switch (role) {
+      case INPUT -> inputs;
+      case LOGICAL -> logical;
+      case CHASSIS -> chassis;
+      case SWITCH -> switches;
+    };
+  }
+
+  public ClusterSpec at(int port) {
+    return new ClusterSpec(
+        switches,
+        inputs,
+        logical,
+        chassis,
+        port,
+        tls,
+        partitionable,
+        switchLogs,
+        small,
+        jvmOptions,
+        tuning);
+  }
+
+  ClusterSpec resized(int newLogical, int newChassis) {
+    return new ClusterSpec(
+        switches,
+        inputs,
+        newLogical,
+        newChassis,
+        basePort,
+        tls,
+        partitionable,
+        switchLogs,
+        small,
+        jvmOptions,
+        tuning);
+  }
+}

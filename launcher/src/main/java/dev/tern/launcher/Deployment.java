@@ -1,0 +1,71 @@
+package dev.tern.launcher;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.client.ApiAccess;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/** Writes what a cluster starts from: its cluster file, operator token and certificates. */
+public final class Deployment {
+  /** The cluster file's name in a folder that Tern lays out. */
+  public static final String FILE = "deployment.json";
+
+  public static final String TLS_FOLDER = "tls";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Deployment() {}
+
+  public static String newToken() {
+    byte[] secret = new byte[24];
+    RANDOM.nextBytes(secret);
+    return HexFormat.of().formatHex(secret);
+  }
+
+  public static String sha256(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Writes the cluster file, which holds no secret, and the certificates that its nodes lack. */
+  public static void write(Path file, ClusterFile cluster) {
+    String tls = cluster.tls();
+    if (tls != null) {
+      var authority = Authority.open(file.resolveSibling(tls));
+      cluster.members().forEach(authority::issueIfMissing);
+    }
+    Folders.writeJson(file, cluster);
+    try {
+      Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static ApiAccess access(ClusterFile cluster, String token) {
+    String tls = cluster.tls();
+    return new ApiAccess(
+        cluster.inputs().stream().map(input -> address(input, tls != null)).toList(),
+        token,
+        tls == null ? null : Path.of(tls, Authority.CERTIFICATE).toString());
+  }
+
+  static URI address(Member controller, boolean tls) {
+    return URI.create((tls ? "https://" : "http://") + controller.host() + ":" + controller.port());
+  }
+}

@@ -1,0 +1,32 @@
+package dev.tern.launcher;
+
+import java.util.Locale;
+
+/** What can be done to a node. Each lasts until {@link Chaos#mend} or until its time is up. */
+public enum Fault {
+  /** SIGKILL; mended by a start. */
+  KILL,
+  /** SIGKILL, and a controller's folder is emptied. */
+  WIPE,
+  /** SIGSTOP. */
+  PAUSE,
+  /** The node runs for only 10 ms in every 100. */
+  SLOW,
+  /** Every packet to or from a controller is dropped. */
+  CUT,
+  /** Only what it sends. */
+  CUT_OUT,
+  /** Only what is sent to it. */
+  CUT_IN,
+  /** Only packets between it and the switches. */
+  CUT_SWITCHES;
+
+  public boolean cuts() {
+    return name().startsWith("CUT");
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,34 @@
+package dev.tern.launcher;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Where Tern's programs are. {@code bin/tern} sets the system property {@code tern.home}; a build
+ * that has no such layout also sets {@code tern.classpath} and {@code tern.switch}.
+ */
+final class Installation {
+  private Installation() {}
+
+  private static Path home() {
+    return Path.of(System.getProperty("tern.home"));
+  }
+
+  static String switchProgram() {
+    return System.getProperty("tern.switch", home() + "/libexec/tern-switch");
+  }
+
+  /** The command line that runs {@code tern} with one of the JVM profiles in {@code jvm/}. */
+  static List<String> tern(String profile, List<String> jvmOptions, List<String> arguments) {
+    var command = new ArrayList<String>();
+    command.add(System.getProperty("java.home") + "/bin/java");
+    command.add("@" + home() + "/jvm/common.options");
+    command.add("@" + home() + "/jvm/" + profile + ".options");
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/*")));
+    command.add("dev.tern.cli.Tern");
+    command.addAll(arguments);
+    return command;
+  }
+}

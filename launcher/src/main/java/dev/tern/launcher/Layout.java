@@ -1,0 +1,120 @@
+package dev.tern.launcher;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import dev.tern.node.Tuning;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Where each node of a local cluster has its files and ports. Controllers take the first ports, in
+ * slots of {@link Member#PORTS}, with room for a second tier during a resize. Switches follow.
+ */
+record Layout(Path dir, ClusterSpec spec) {
+  static final int CONTROLLER_PORTS = 400;
+  private static final String LOOPBACK = "127.0.0.1";
+
+  Path clusterFile() {
+    return dir.resolve(Deployment.FILE);
+  }
+
+  Namespaces namespaces() {
+    return new Namespaces(spec.basePort());
+  }
+
+  SwitchRange switches() {
+    String logs = spec.switchLogs();
+    return new SwitchRange(
+        0,
+        spec.switches(),
+        spec.partitionable() ? namespaces().switchAddress() : LOOPBACK,
+        spec.basePort() + CONTROLLER_PORTS,
+        logs == null ? dir.resolve("switches") : Path.of(logs));
+  }
+
+  /** New controllers for these layers, whose names and ports none of {@code present} has. */
+  List<Node> controllers(List<Role> layers, List<Node> present) {
+    var taken = new ArrayList<>(present);
+    for (Role role : layers) {
+      int first =
+          present.stream()
+              .filter(node -> node.role() == role)
+              .mapToInt(node -> Integer.parseInt(node.name().substring((role + "-").length())) + 1)
+              .max()
+              .orElse(0);
+      for (int i = 0; i < spec.count(role); i++) {
+        taken.add(controller(role + "-" + (first + i), role, freeSlot(taken)));
+      }
+    }
+    return List.copyOf(taken.subList(present.size(), taken.size()));
+  }
+
+  private int freeSlot(List<Node> taken) {
+    int slots = CONTROLLER_PORTS / Member.PORTS;
+    return IntStream.range(0, slots)
+        .filter(slot -> taken.stream().noneMatch(node -> node.port() == port(slot)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "one machine takes " + slots + " controllers at most"));
+  }
+
+  private int port(int slot) {
+    return spec.basePort() + slot * Member.PORTS;
+  }
+
+  private Node controller(String name, Role role, int slot) {
+    String host =
+        spec.partitionable() ? namespaces().address(Namespaces.FIRST_CONTROLLER + slot) : LOOPBACK;
+    String data = dir.resolve(name).toString();
+    String output = dir.resolve("logs").resolve(name + ".log").toString();
+    return withCurrentCommand(
+        new Node(name, role, 0, host, port(slot), data, output, null, List.of()));
+  }
+
+  /** The controller as this installation, JDK and spec would run it. */
+  Node withCurrentCommand(Node node) {
+    var arguments = new ArrayList<String>();
+    arguments.add(node.role().toString());
+    arguments.addAll(List.of("--cluster", clusterFile().toString(), "--name", node.name()));
+    if (node.role() == Role.INPUT) {
+      arguments.addAll(List.of("--data", node.data()));
+    }
+    var command = new ArrayList<String>();
+    if (spec.partitionable()) {
+      command.addAll(namespaces().enter(node.name()));
+    }
+    List<String> jvmOptions =
+        spec.jvmOptions().getOrDefault(node.role(), List.of()).stream()
+            .map(option -> option.replace("{name}", node.name()))
+            .toList();
+    command.addAll(Installation.tern(spec.small() ? "brief" : "controller", jvmOptions, arguments));
+    return node.withCommand(command);
+  }
+
+  /** Writes the cluster file for these controllers, and the certificates that they lack. */
+  ClusterFile writeClusterFile(String token, List<Node> nodes) {
+    var cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            Deployment.sha256(token),
+            spec.tls() ? dir.resolve(Deployment.TLS_FOLDER).toString() : null,
+            false,
+            members(nodes, Role.INPUT),
+            members(nodes, Role.LOGICAL),
+            members(nodes, Role.CHASSIS),
+            new Tuning(spec.tuning()));
+    Deployment.write(clusterFile(), cluster);
+    return cluster;
+  }
+
+  private static List<Member> members(List<Node> nodes, Role role) {
+    return nodes.stream()
+        .filter(node -> node.role() == role)
+        .map(node -> new Member(node.name(), node.host(), node.port()))
+        .toList();
+  }
+}

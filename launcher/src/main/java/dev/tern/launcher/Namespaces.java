@@ -1,0 +1,163 @@
+package dev.tern.launcher;
+
+import dev.tern.node.Json;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A network in which controllers can be cut off. Each controller has a network namespace, joined to
+ * a router namespace that drops packets on request. Clients and switches stay in the machine's own
+ * namespace, which gains one interface and no rule. Making it needs root.
+ *
+ * <p>All addresses are in one /24 of the loopback range, so no packet can leave the machine, even
+ * after the namespaces are gone. Names and addresses follow from the cluster's first port.
+ */
+public record Namespaces(int basePort) {
+  private static final int CLIENTS = 1;
+  private static final int SWITCHES = 2;
+  private static final int ROUTER = 254;
+  static final int FIRST_CONTROLLER = 10;
+
+  /** Lets loopback addresses cross the interfaces that the namespace gets afterwards. */
+  private static final String ROUTE_LOOPBACK = "echo 1 >/proc/sys/net/ipv4/conf/%s/route_localnet";
+
+  /** Whether this process may make namespaces. */
+  public static boolean permitted() {
+    return Shell.run("command -v ip >/dev/null && unshare -n true 2>/dev/null && echo yes || :")
+        .contains("yes");
+  }
+
+  String address(int host) {
+    if (host > ROUTER) {
+      throw new IllegalArgumentException("too many controllers for a partitionable cluster");
+    }
+    return "127.%d.%d.%d".formatted(1 + basePort / 256 % 254, basePort % 256, host);
+  }
+
+  public String switchAddress() {
+    return address(SWITCHES);
+  }
+
+  /** What goes before a controller's command. */
+  List<String> enter(String node) {
+    return List.of("ip", "netns", "exec", router() + "-" + node);
+  }
+
+  /** Makes whatever is missing for these controllers. */
+  void create(List<Node> controllers) {
+    var script = new StringBuilder(":\n");
+    if (!exists(router())) {
+      if (!permitted()) {
+        throw new IllegalStateException("a partitionable cluster needs root, and iproute2's ip");
+      }
+      script.append(routerScript());
+    }
+    for (Node node : controllers) {
+      if (!exists(router() + "-" + node.name())) {
+        script.append(controllerScript(node));
+      }
+    }
+    Shell.run(script.toString());
+  }
+
+  private String routerScript() {
+    // The route goes in the local table, where it is more specific than the one for 127.0.0.0/8.
+    return """
+        ip netns add ROUTER
+        ip netns exec ROUTER sh -ec '%s; echo 1 >/proc/sys/net/ipv4/ip_forward'
+        ip link add ROUTER type veth peer name machine netns ROUTER
+        %s
+        ip addr add CLIENTS/32 dev ROUTER
+        ip addr add SWITCHES/32 dev ROUTER
+        ip link set ROUTER up
+        ip route add table local GATEWAY dev ROUTER scope link
+        ip route add table local SUBNET via GATEWAY dev ROUTER onlink src CLIENTS
+        ip -n ROUTER addr add GATEWAY/32 dev machine
+        ip -n ROUTER link set machine up
+        ip -n ROUTER route add SUBNET dev machine
+        """
+        .formatted(ROUTE_LOOPBACK.formatted("all"), ROUTE_LOOPBACK.formatted(router()))
+        .replace("ROUTER", router())
+        .replace("CLIENTS", address(CLIENTS))
+        .replace("SWITCHES", address(SWITCHES))
+        .replace("GATEWAY", address(ROUTER))
+        .replace("SUBNET", address(0) + "/24");
+  }
+
+  private String controllerScript(Node node) {
+    return """
+        ip netns add INSIDE
+        ip netns exec INSIDE sh -ec '%s'
+        ip -n INSIDE link set lo up
+        ip -n INSIDE addr add 127.0.0.1/32 dev lo
+        ip -n INSIDE addr del 127.0.0.1/8 dev lo
+        ip -n ROUTER link add LINK type veth peer name eth0 netns INSIDE
+        ip -n ROUTER addr add GATEWAY peer HOST dev LINK
+        ip -n ROUTER link set LINK up
+        ip -n INSIDE addr add HOST peer GATEWAY dev eth0
+        ip -n INSIDE link set eth0 up
+        ip -n INSIDE route add SUBNET via GATEWAY dev eth0 onlink
+        """
+        .formatted(ROUTE_LOOPBACK.formatted("all"))
+        .replace("INSIDE", router() + "-" + node.name())
+        .replace("ROUTER", router())
+        .replace("LINK", "to" + node.port())
+        .replace("HOST", node.host())
+        .replace("GATEWAY", address(ROUTER))
+        .replace("SUBNET", address(0) + "/24");
+  }
+
+  /** Silently drops every packet from one address to another; either may be "all". */
+  void drop(String from, String to) {
+    Shell.run("ip -n %s rule add from %s to %s blackhole".formatted(router(), from, to));
+  }
+
+  /** Ends every cut that names an address. */
+  void heal(String address) {
+    if (exists(router())) {
+      cuts()
+          .filter(cut -> cut.from.equals(address) || cut.to.equals(address))
+          .forEach(
+              cut -> Shell.run("ip -n %s rule del priority %d".formatted(router(), cut.priority)));
+    }
+  }
+
+  private record Cut(int priority, String from, String to) {}
+
+  private Stream<Cut> cuts() {
+    return Json.MAPPER
+        .readTree(Shell.run("ip -json -n " + router() + " rule"))
+        .valueStream()
+        .filter(rule -> rule.path("action").asString("").equals("blackhole"))
+        .map(
+            rule ->
+                new Cut(
+                    rule.path("priority").asInt(),
+                    rule.path("src").asString("all"),
+                    rule.path("dst").asString("all")));
+  }
+
+  void remove(List<Node> controllers) {
+    controllers.stream()
+        .map(node -> router() + "-" + node.name())
+        .filter(Namespaces::exists)
+        .forEach(name -> Shell.run("ip netns del " + name));
+  }
+
+  void removeRouter() {
+    if (exists(router())) {
+      // The kernel would remove the link too, but some time later.
+      Shell.run("ip link del %1$s 2>/dev/null || :\nip netns del %1$s".formatted(router()));
+    }
+  }
+
+  private String router() {
+    return "tern" + basePort;
+  }
+
+  private static boolean exists(String namespace) {
+    return Files.exists(Path.of("/run/netns", namespace));
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tern.launcher;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process of a cluster on this machine.
+ *
+ * @param pid the process as last started, or 0; only a hint, since anyone may rerun {@code command}
+ * @param port a controller's HTTP port, or a switch's OpenFlow port
+ * @param data the node's folder
+ * @param output the file that takes its standard output and error
+ * @param log a simulated switch's log of bundles
+ */
+public record Node(
+    String name,
+    Role role,
+    long pid,
+    String host,
+    int port,
+    String data,
+    String output,
+    @Nullable String log,
+    List<String> command) {
+  Node withPid(long newPid) {
+    return new Node(name, role, newPid, host, port, data, output, log, command);
+  }
+
+  Node withCommand(List<String> newCommand) {
+    return new Node(name, role, pid, host, port, data, output, log, newCommand);
+  }
+
+  public boolean isController() {
+    return role != Role.SWITCH;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

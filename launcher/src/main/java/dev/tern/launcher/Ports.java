@@ -1,0 +1,89 @@
+package dev.tern.launcher;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A run of free TCP ports below the ephemeral range. Ports come in blocks, and holding the UDP port
+ * at a block's start keeps other Tern processes off the block until {@link #close}.
+ */
+public final class Ports implements AutoCloseable {
+  private static final int FIRST = 2000;
+  private static final int END = 32_768;
+  private static final int BLOCK = 200;
+
+  private final int base;
+  private final List<DatagramSocket> held = new ArrayList<>();
+
+  private Ports(int base) {
+    this.base = base;
+  }
+
+  public static Ports reserve(int count) {
+    for (int base = FIRST; base + count <= END; base += BLOCK) {
+      var ports = new Ports(base);
+      if (ports.hold(count)) {
+        return ports;
+      }
+      ports.close();
+    }
+    throw new IllegalStateException("found no " + count + " free ports in a row below " + END);
+  }
+
+  /** Throws, naming the node, unless it could listen on each of its ports. */
+  static void requireFree(Node node, int count) {
+    for (int port = node.port(); port < node.port() + count; port++) {
+      try {
+        probe(node.host(), port);
+      } catch (IOException e) {
+        throw new IllegalStateException(
+            "%s cannot listen on %s:%d (%s); free the port, or choose another --base-port"
+                .formatted(node, node.host(), port, e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  private boolean hold(int count) {
+    try {
+      for (int block = base; block < base + count; block += BLOCK) {
+        held.add(new DatagramSocket(block, InetAddress.getLoopbackAddress()));
+      }
+    } catch (SocketException _) {
+      return false;
+    }
+    return IntStream.range(base, base + count).allMatch(Ports::free);
+  }
+
+  private static boolean free(int port) {
+    try {
+      probe(InetAddress.getLoopbackAddress().getHostAddress(), port);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static void probe(String host, int port) throws IOException {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(new InetSocketAddress(host, port));
+    }
+  }
+
+  public int base() {
+    return base;
+  }
+
+  @Override
+  public void close() {
+    held.forEach(DatagramSocket::close);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.tern.launcher;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Changes how many logical and chassis controllers a running cluster has. A second tier starts
+ * beside the first and catches up, and then the first stops. Both may write to a switch meanwhile,
+ * since it fences every writer.
+ */
+public final class Resize {
+  private Resize() {}
+
+  public static void run(LocalCluster cluster, Chaos chaos, int logical, int chassis) {
+    cluster.awaitReady(cluster.controllers());
+    ClusterSpec spec = cluster.spec().resized(logical, chassis);
+    var layout = new Layout(cluster.dir(), spec);
+    List<Node> oldTier = join(cluster.nodes(Role.LOGICAL), cluster.nodes(Role.CHASSIS));
+    List<Node> newTier = layout.controllers(List.of(Role.LOGICAL, Role.CHASSIS), cluster.nodes());
+    try (var undo = new Cleanup(() -> retire(cluster, newTier))) {
+      cluster.update(manifest -> manifest.withNodes(join(manifest.nodes(), newTier)));
+      layout.writeClusterFile(cluster.access().token(), join(cluster.nodes(Role.INPUT), newTier));
+      chaos.note("start", newTier);
+      cluster.start(newTier);
+      cluster.awaitReady(newTier);
+      undo.cancel();
+    }
+    cluster.update(manifest -> manifest.withSpec(spec));
+    chaos.note("retire", oldTier);
+    retire(cluster, oldTier);
+    // Input controllers read the cluster file at start, for the nodes that their status lists.
+    chaos.roll(cluster.nodes(Role.INPUT));
+  }
+
+  private static void retire(LocalCluster cluster, List<Node> tier) {
+    List<String> names = tier.stream().map(Node::name).toList();
+    List<Node> rest = cluster.nodes().stream().filter(n -> !names.contains(n.name())).toList();
+    Processes.stop(tier);
+    if (cluster.spec().partitionable()) {
+      cluster.layout().namespaces().remove(tier);
+    }
+    cluster.layout().writeClusterFile(cluster.access().token(), rest);
+    cluster.update(manifest -> manifest.withNodes(rest));
+  }
+
+  private static List<Node> join(List<Node> first, List<Node> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tern.launcher;
+
+import dev.tern.client.TernClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Brings a local cluster up, new or resumed. If that fails, what it started is stopped again. */
+public final class Startup {
+  private static final Duration INSTALL_LIMIT = Duration.ofMinutes(3);
+
+  private Startup() {}
+
+  /** Returns once every controller is ready and every switch holds its rules. */
+  public static void run(LocalCluster cluster, Consumer<String> progress) {
+    List<Node> starting = LocalCluster.stopped(cluster.nodes());
+    try (var undo = new Cleanup(() -> cluster.abandon(starting));
+        var client = new TernClient(cluster.access())) {
+      progress.accept("Starting " + Words.nodes(starting));
+      // Controllers first: their JVMs start while the switches do.
+      cluster.start(starting.stream().filter(Node::isController).toList());
+      cluster.start(starting.stream().filter(node -> !node.isController()).toList());
+      cluster.awaitReady(cluster.nodes());
+      if (!cluster.founded()) {
+        cluster.layout().switches().register(client);
+        cluster.update(Manifest::asFounded);
+      }
+      awaitInstalled(client, progress);
+      undo.cancel();
+    }
+  }
+
+  /**
+   * Gives a cluster's controllers other JVM options and tuning, and this installation's programs.
+   * Each takes them when it next starts.
+   */
+  public static void reconfigure(LocalCluster cluster, ClusterSpec spec) {
+    var layout = new Layout(cluster.dir(), spec);
+    var nodes = new ArrayList<Node>();
+    cluster.controllers().forEach(node -> nodes.add(layout.withCurrentCommand(node)));
+    nodes.addAll(cluster.nodes(Role.SWITCH));
+    layout.writeClusterFile(cluster.access().token(), nodes);
+    cluster.update(manifest -> manifest.withSpec(spec).withNodes(nodes));
+  }
+
+  /** Waits until every switch has confirmed all that was committed when the wait began. */
+  public static void awaitInstalled(TernClient client, Consumer<String> progress) {
+    long committed = client.get("/v1/status").path("committed").asLong();
+    var report = new Progress(progress);
+    boolean installed =
+        Waiting.until(
+            INSTALL_LIMIT,
+            () -> {
+              long reached = client.get("/v1/status").path("installed").asLong();
+              report.sometimes("Switches are at group " + reached + " of " + committed);
+              return reached >= committed;
+            });
+    if (!installed) {
+      throw new IllegalStateException(
+          "the switches did not reach group " + committed + ": " + client.get("/v1/status"));
+    }
+  }
+}

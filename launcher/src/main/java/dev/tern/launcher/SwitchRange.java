@@ -1,0 +1,85 @@
+package dev.tern.launcher;
+
+import dev.tern.client.TernClient;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/**
+ * The simulated switches {@code hv-first} onwards, on one machine, at consecutive ports. A switch's
+ * datapath id and tunnel address follow from its number, so ranges on other machines never clash.
+ */
+public record SwitchRange(int first, int count, String host, int firstPort, Path logs) {
+  private static final int MOST_SWITCHES = 4_000_000;
+  private static final int REGISTERED_AT_ONCE = 1000;
+
+  public SwitchRange {
+    if (first < 0 || count < 0 || (long) first + count > MOST_SWITCHES) {
+      throw new IllegalArgumentException("switch numbers go from 0 to " + (MOST_SWITCHES - 1));
+    }
+    if (firstPort < 1 || firstPort + count > 65_536) {
+      throw new IllegalArgumentException(count + " switches do not fit from port " + firstPort);
+    }
+  }
+
+  public List<Node> nodes() {
+    return IntStream.range(first, first + count).mapToObj(this::node).toList();
+  }
+
+  private Node node(int number) {
+    String name = "hv-" + number;
+    int port = firstPort + number - first;
+    String log = logs.resolve(name + ".jsonl").toString();
+    var command =
+        List.of(
+            Installation.switchProgram(),
+            "--listen",
+            host + ":" + port,
+            "--datapath-id",
+            datapathId(number),
+            "--log",
+            log);
+    String output = logs.resolve("switches.out").toString();
+    return new Node(name, Role.SWITCH, 0, host, port, logs.toString(), output, log, command);
+  }
+
+  /** Starts the switches, and returns them with their pids. */
+  public List<Node> start() {
+    Folders.create(logs);
+    List<Node> nodes = nodes();
+    nodes.forEach(node -> Ports.requireFree(node, 1));
+    return Processes.start(nodes);
+  }
+
+  /** Saves the switches as resources. Doing so again changes nothing. */
+  public void register(TernClient client) {
+    IntStream.range(first, first + count)
+        .mapToObj(this::put)
+        .gather(Gatherers.windowFixed(REGISTERED_AT_ONCE))
+        .forEach(client::change);
+  }
+
+  private Map<String, String> put(int number) {
+    Node node = node(number);
+    int tunnel = number + 1; // Within 100.64.0.0/10. A simulated switch sends no packets.
+    return Map.of(
+        "op",
+        "put",
+        "kind",
+        "switch",
+        "name",
+        node.name(),
+        "address",
+        "tcp:" + host + ":" + node.port(),
+        "datapath_id",
+        datapathId(number),
+        "tunnel_ip",
+        "100.%d.%d.%d".formatted(64 + (tunnel >> 16), (tunnel >> 8) & 255, tunnel & 255));
+  }
+
+  private static String datapathId(int number) {
+    return "%016x".formatted(number + 1);
+  }
+}
