@@ -1,0 +1,106 @@
+package dev.tern.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tern.client.ApiAccess;
+import dev.tern.load.Exchange.Attempt;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Three stand-in nodes answer by a script, which is given the number of the attempt. */
+class CourierTest {
+  private static final int HANG_UP = -1;
+
+  private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> keysSeen = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> decided = new CompletableFuture<>();
+
+  @AfterEach
+  void stop() {
+    decided.complete(null);
+    loops.shutdownGracefully(0, 1, SECONDS);
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void aSilentNodesRequestGoesToAnotherAndBothAnswersAreRecorded() throws Exception {
+    Exchange exchange =
+        send(
+            30,
+            attempt -> {
+              if (attempt == 0) {
+                decided.join();
+              }
+              return 200;
+            });
+    assertThat(exchange.attempts()).hasSizeGreaterThan(1).allMatch(a -> a.status() == 200);
+    assertThat(exchange.attempts()).extracting(Attempt::node).doesNotHaveDuplicates();
+    assertThat(keysSeen).containsOnly("the-key");
+  }
+
+  @Test
+  void failuresAndOverloadAreRetriedWithTheSameKey() throws Exception {
+    int[] script = {HANG_UP, 503, 504, 429};
+    Exchange exchange = send(30, attempt -> attempt < script.length ? script[attempt] : 200);
+    assertThat(exchange.attempts()).extracting(Attempt::status).contains(0, 503, 504, 429, 200);
+    assertThat(keysSeen).containsOnly("the-key");
+  }
+
+  @Test
+  void aRefusalIsFinal() throws Exception {
+    assertThat(send(30, _ -> 409).attempts()).extracting(Attempt::status).containsOnly(409);
+  }
+
+  @Test
+  void withoutPatienceOverloadIsFinalToo() throws Exception {
+    assertThat(send(0, _ -> 429).attempts()).extracting(Attempt::status).containsExactly(429);
+  }
+
+  private Exchange send(long patienceSeconds, IntUnaryOperator script) throws Exception {
+    var attempts = new AtomicInteger();
+    var access = new ApiAccess(List.of(node(script, attempts), node(script, attempts), node(script, attempts)), "token", null);
+    var recorded = new CompletableFuture<Exchange>();
+    var courier = new Courier(access, loops.next(), 4, recorded::complete);
+    long nowUs = WallClock.micros();
+    long giveUpUs = nowUs + patienceSeconds * 1_000_000;
+    loops.execute(
+        () -> courier.send(new Request("/v1/changes", "the-key", "{}", "t", nowUs, giveUpUs, _ -> decided.complete(null))));
+    return recorded.get(60, SECONDS);
+  }
+
+  private URI node(IntUnaryOperator script, AtomicInteger attempts) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        http -> {
+          try (http) {
+            keysSeen.add(http.getRequestHeaders().getFirst("Idempotency-Key"));
+            int status = script.applyAsInt(attempts.getAndIncrement());
+            if (status != HANG_UP) {
+              http.sendResponseHeaders(status, 2);
+              http.getResponseBody().write("{}".getBytes(UTF_8));
+            }
+          }
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+}
