@@ -17,5 +17,10 @@
       <artifactId>tern-model</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tern</groupId>
+      <artifactId>tern-stream</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,82 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer as few bytes. A retry brings its operations again, so each resource is stored as the
+ * operation that wrote it and the fields in which it differs.
+ */
+final class AnswerCodec {
+  private AnswerCodec() {}
+
+  static void write(ByteBuf out, List<Operation> ops, Result result) {
+    out.writeBoolean(result instanceof Result.Accepted);
+    switch (result) {
+      case Result.Accepted accepted -> writeAccepted(out, ops, accepted);
+      case Result.Refused(Problem problem) -> {
+        Wire.writeString(out, problem.code().name());
+        Wire.writeString(out, problem.reason());
+        Wire.writeVarLong(out, problem.op() + 1L);
+        Wire.writeString(out, Objects.toString(problem.subject(), ""));
+        Wire.writeString(out, Objects.toString(problem.field(), ""));
+      }
+      case Result.Done _ -> throw new IllegalArgumentException("not the answer to a change");
+    }
+  }
+
+  static Result read(ByteBuf in, List<Operation> ops) {
+    if (!in.readBoolean()) {
+      return new Result.Refused(
+          new Problem(
+              Code.valueOf(Wire.readString(in)),
+              Wire.readString(in),
+              Wire.readVarInt(in) - 1,
+              optional(in),
+              optional(in)));
+    }
+    return new Result.Accepted(
+        Wire.readVarLong(in),
+        Wire.readList(
+            in,
+            from -> {
+              Operation op = ops.get(Wire.readVarInt(from));
+              return new View(
+                  op.target(),
+                  Wire.readVarLong(from),
+                  op.fields().withChanges(Fields.decode(from)));
+            }),
+        Wire.readList(in, Wire::readVarInt),
+        Wire.readList(in, Wire::readVarInt));
+  }
+
+  private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {
+    Map<ResourceName, Integer> lastWrite = HashMap.newHashMap(ops.size());
+    for (int i = 0; i < ops.size(); i++) {
+      lastWrite.put(ops.get(i).target(), i);
+    }
+    Wire.writeVarLong(out, accepted.group());
+    Wire.writeList(
+        out,
+        accepted.resources(),
+        (to, view) -> {
+          int index = Objects.requireNonNull(lastWrite.get(view.id()));
+          Wire.writeVarLong(to, index);
+          Wire.writeVarLong(to, view.revision());
+          ops.get(index).fields().changesTo(view.fields()).encode(to);
+        });
+    Wire.writeList(out, accepted.tenants(), (to, key) -> Wire.writeVarLong(to, key));
+    Wire.writeList(out, accepted.switches(), (to, key) -> Wire.writeVarLong(to, key));
+  }
+
+  private static @Nullable String optional(ByteBuf in) {
+    String text = Wire.readString(in);
+    return text.isEmpty() ? null : text;
+  }
+}

@@ -1,0 +1,202 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.node.Digests;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * The first answer to each recent idempotency key. There are millions, so they are appended to
+ * pages of bytes that expire whole and that snapshots share, and found through many small tables,
+ * none of which takes long to grow. An entry is:
+ *
+ * <pre>
+ * hash of caller and key (16) | hash of the operations (8) | tenant | length | {@link AnswerCodec}
+ * </pre>
+ */
+final class Answers {
+  /** Ten minutes, and a margin for steps of the clock. */
+  static final long KEPT_MILLIS = 630_000;
+
+  /**
+   * The most that one log entry moves the clock, so a leader with a wrong clock expires nothing.
+   */
+  static final long LONGEST_STEP_MILLIS = 10_000;
+
+  private static final long MOST_BYTES = 1L << 30;
+  private static final long MOST_BYTES_PER_TENANT = 16L << 20;
+  private static final int PAGE_BYTES = 64 << 10;
+  private static final int TABLE_BITS = 10;
+  private static final int HASH_BYTES = 24;
+
+  /** Entries that no longer change, with the time of the last. */
+  record Page(byte[] entries, long writtenAt) {}
+
+  /** All that a snapshot needs. The last page is the open one, and may be empty. */
+  record Captured(long clock, long logTime, long openedAt, List<Page> pages) {}
+
+  /** From the first eight bytes of an entry to its page's number and its offset there. */
+  private final List<Long2LongOpenHashMap> tables =
+      Stream.generate(() -> new Long2LongOpenHashMap(0)).limit(1 << TABLE_BITS).toList();
+
+  private final ArrayDeque<Page> closed = new ArrayDeque<>();
+  private final Long2ObjectOpenHashMap<byte[]> closedByNumber = new Long2ObjectOpenHashMap<>();
+  private final Int2LongOpenHashMap bytesByTenant = new Int2LongOpenHashMap();
+  private final ByteBuf open = Unpooled.buffer(PAGE_BYTES);
+  private long openNumber = 1;
+  private long openedAt;
+  private long writtenAt;
+  private long clock;
+  private long logTime;
+  private long bytes;
+
+  /** Moves the clock to a log entry's time, and forgets a little of what has expired. */
+  void tick(long timeMillis) {
+    clock += Math.clamp(timeMillis - logTime, 0, LONGEST_STEP_MILLIS);
+    logTime = timeMillis;
+    if (open.isReadable() && clock - openedAt >= LONGEST_STEP_MILLIS) {
+      closePage();
+    }
+    for (int i = 0;
+        i < 2 && !closed.isEmpty() && clock - closed.getFirst().writtenAt > KEPT_MILLIS;
+        i++) {
+      long number = openNumber - closed.size();
+      closedByNumber.remove(number);
+      index(Unpooled.wrappedBuffer(closed.removeFirst().entries), 0, number, -1);
+    }
+  }
+
+  /**
+   * The answer that the key got before, or else a new one, which is remembered unless temporary.
+   */
+  Result answer(Access caller, String key, List<Operation> ops, Supplier<Result> apply) {
+    ByteBuffer hash = Sha256.of(caller.key() + " " + key);
+    long high = hash.getLong();
+    long low = hash.getLong();
+    long body = Digests.of(Wire.toBytes(out -> Wire.writeList(out, ops, Operation::encode)));
+    long place = table(high).get(high);
+    if (place != 0) {
+      ByteBuf entry = page(place >>> Integer.SIZE).readerIndex((int) place + Long.BYTES);
+      if (entry.readLong() == low) {
+        if (entry.readLong() != body) {
+          throw new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another change");
+        }
+        Wire.readVarInt(entry);
+        Wire.readVarInt(entry);
+        return AnswerCodec.read(entry, ops);
+      }
+    }
+    checkRoom(caller);
+    Result result = apply.get();
+    if (!(result instanceof Result.Refused(Problem problem) && problem.temporary())) {
+      append(
+          high, low, body, caller.key(), Wire.toBytes(out -> AnswerCodec.write(out, ops, result)));
+    }
+    return result;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  Captured capture() {
+    List<Page> pages = new ArrayList<>(closed);
+    pages.add(openPage());
+    return new Captured(clock, logTime, openedAt, pages);
+  }
+
+  /** Fills an empty store. */
+  void restore(Captured captured) {
+    for (int i = 0; i < captured.pages.size(); i++) {
+      if (i > 0) {
+        closePage();
+      }
+      Page page = captured.pages.get(i);
+      writtenAt = page.writtenAt;
+      index(open.writeBytes(page.entries), 0, openNumber, 1);
+    }
+    clock = captured.clock;
+    logTime = captured.logTime;
+    openedAt = captured.openedAt;
+  }
+
+  /** Tenants get half of the room at most, so they cannot lock operators out. */
+  private void checkRoom(Access caller) {
+    boolean full =
+        caller.isOperator()
+            ? bytes >= MOST_BYTES
+            : bytes - bytesByTenant.get(Access.OPERATOR.key()) >= MOST_BYTES / 2
+                || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
+    if (full) {
+      throw new Refusal(
+          Code.OVERLOADED,
+          "too many idempotency keys were used in the last ten minutes; retry later");
+    }
+  }
+
+  private void append(long high, long low, long body, int tenant, byte[] answer) {
+    int start = open.writerIndex();
+    if (start == 0) {
+      openedAt = clock;
+    }
+    writtenAt = clock;
+    Wire.writeVarLong(open.writeLong(high).writeLong(low).writeLong(body), tenant);
+    Wire.writeBytes(open, answer);
+    index(open, start, openNumber, 1);
+    if (open.writerIndex() >= PAGE_BYTES) {
+      closePage();
+    }
+  }
+
+  private void closePage() {
+    closed.addLast(openPage());
+    closedByNumber.put(openNumber++, closed.getLast().entries);
+    open.clear();
+  }
+
+  private Page openPage() {
+    return new Page(Arrays.copyOf(open.array(), open.writerIndex()), writtenAt);
+  }
+
+  /** Adds the page's entries from an offset on if {@code sign} is 1, and drops them if it is -1. */
+  private void index(ByteBuf page, int from, long number, int sign) {
+    ByteBuf in = page.duplicate().readerIndex(from);
+    while (in.isReadable()) {
+      int start = in.readerIndex();
+      long high = in.getLong(start);
+      int tenant = Wire.readVarInt(in.skipBytes(HASH_BYTES));
+      long size = (long) sign * (in.skipBytes(Wire.readCount(in)).readerIndex() - start);
+      bytes += size;
+      if (bytesByTenant.addTo(tenant, size) + size == 0) {
+        bytesByTenant.remove(tenant);
+      }
+      long place = number << Integer.SIZE | start;
+      if (sign > 0) {
+        table(high).put(high, place);
+      } else {
+        table(high).remove(high, place);
+      }
+    }
+  }
+
+  private ByteBuf page(long number) {
+    return number == openNumber
+        ? open.duplicate()
+        : Unpooled.wrappedBuffer(closedByNumber.get(number));
+  }
+
+  private Long2LongOpenHashMap table(long high) {
+    return tables.get((int) (high >>> (Long.SIZE - TABLE_BITS)));
+  }
+}

@@ -1,0 +1,35 @@
+package dev.tern.config;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Operations that are applied whole or not at all. */
+public record Change(List<Operation> ops, @Nullable String idempotencyKey) implements JsonWritable {
+  @Override
+  public void writeTo(JsonGenerator json) {
+    json.writeStartObject().writeArrayPropertyStart("ops");
+    ops.forEach(op -> op.writeTo(json));
+    json.writeEndArray();
+    if (idempotencyKey != null) {
+      json.writeStringProperty("idempotency_key", idempotencyKey);
+    }
+    json.writeEndObject();
+  }
+
+  /** Writes a form several times smaller than the JSON or the objects. */
+  public static void encode(ByteBuf out, Change change) {
+    Wire.writeList(out, change.ops, Operation::encode);
+    out.writeBoolean(change.idempotencyKey != null);
+    if (change.idempotencyKey != null) {
+      Wire.writeString(out, change.idempotencyKey);
+    }
+  }
+
+  public static Change decode(ByteBuf in) {
+    return new Change(
+        Wire.readList(in, Operation::decode), in.readBoolean() ? Wire.readString(in) : null);
+  }
+}

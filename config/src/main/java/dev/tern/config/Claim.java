@@ -1,0 +1,51 @@
+package dev.tern.config;
+
+import dev.tern.model.Addresses;
+import java.util.HexFormat;
+
+/**
+ * A value that only one resource may have at a time.
+ *
+ * @param scope the key of the subnet, network or switch in which it is unique, or 0 for the cluster
+ */
+record Claim(Field<?> field, int scope, long value) {
+  static Claim ip(int subnet, int ip) {
+    return new Claim(Field.IP, subnet, ip);
+  }
+
+  static Claim mac(int network, long mac) {
+    return new Claim(Field.MAC, network, mac);
+  }
+
+  static Claim ofport(int switchKey, int ofport) {
+    return new Claim(Field.OFPORT, switchKey, ofport);
+  }
+
+  /**
+   * Scopes and values both count up from small numbers, which a record's own hash would pile up.
+   */
+  @Override
+  public int hashCode() {
+    return Long.hashCode((value + ((long) scope << 32) + field.bit()) * 0x9e3779b97f4a7c15L);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Claim that
+        && field == that.field
+        && scope == that.scope
+        && value == that.value;
+  }
+
+  /** The value as the API spells it. */
+  @Override
+  public String toString() {
+    if (field == Field.OFPORT) {
+      return Long.toString(value);
+    }
+    if (field == Field.DATAPATH_ID) {
+      return HexFormat.of().toHexDigits(value);
+    }
+    return field == Field.MAC ? Addresses.mac(value) : Addresses.ip((int) value);
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tern.config;
+
+import dev.tern.config.Caller.Token;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+
+/** What the replicated log holds. The first byte gives the type, and changes with its format. */
+public sealed interface Command {
+  /** Applies a change. */
+  record Submit(Caller caller, Change change) implements Command {}
+
+  /**
+   * Records that every switch but the listed ones has confirmed everything through a group, so that
+   * numbers released until then may be used again.
+   *
+   * @param lagging switch keys, tombstones included
+   */
+  record Settle(long group, List<Integer> lagging) implements Command {}
+
+  /** Lets a token act as a tenant. The API takes this from operators only. */
+  record IssueToken(String tenant, Token token) implements Command {}
+
+  /** Ends a token, given by {@link Token#id}. The API takes this from operators only. */
+  record RevokeToken(String tenant, String id) implements Command {}
+
+  default byte[] encode() {
+    return Wire.toBytes(
+        out -> {
+          switch (this) {
+            case Submit(Caller.Operator _, Change change) ->
+                Change.encode(out.writeByte(1), change);
+            case Submit(Token token, Change change) ->
+                Change.encode(
+                    out.writeByte(2).writeLong(token.high()).writeLong(token.low()), change);
+            case Settle(long group, List<Integer> lagging) ->
+                Wire.writeList(
+                    out.writeByte(3).writeLong(group),
+                    lagging,
+                    (to, key) -> Wire.writeVarLong(to, key));
+            case IssueToken(String tenant, Token token) -> {
+              Wire.writeString(out.writeByte(4), tenant);
+              out.writeLong(token.high()).writeLong(token.low());
+            }
+            case RevokeToken(String tenant, String id) -> {
+              Wire.writeString(out.writeByte(5), tenant);
+              Wire.writeString(out, id);
+            }
+          }
+        });
+  }
+
+  static Command decode(byte[] bytes) {
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    int type = in.readByte();
+    return switch (type) {
+      case 1 -> new Submit(Caller.OPERATOR, Change.decode(in));
+      case 2 -> new Submit(new Token(in.readLong(), in.readLong()), Change.decode(in));
+      case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
+      case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
+      case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
+      default ->
+          throw new ProtocolException(
+              "the log holds a command of type " + type + ", which needs a newer version of Tern");
+    };
+  }
+}

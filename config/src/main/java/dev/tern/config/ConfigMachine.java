@@ -1,0 +1,236 @@
+package dev.tern.config;
+
+import dev.tern.config.Caller.Token;
+import dev.tern.config.Problem.Code;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine. One thread owns it, and only {@link #accessOf} may be called from
+ * others; all that it returns is immutable. It reads no clock and depends on no hash order. Reads
+ * and dry runs throw {@link Refusal}.
+ */
+public final class ConfigMachine {
+  /**
+   * What one log entry did.
+   *
+   * @param results one for each command
+   * @param group null if no change was accepted
+   */
+  public record Applied(List<Result> results, @Nullable Group group) {}
+
+  /**
+   * Part of a list, in the order of names.
+   *
+   * @param next what to pass as {@code after} for the rest, or null at the end
+   */
+  public record Page(List<View> items, @Nullable String next) {}
+
+  /**
+   * What a change would do.
+   *
+   * @param before all that the tenants in {@code answer} own now
+   * @param records what would change of it, and the switches that would be written or deleted
+   */
+  public record DryRun(Result.Accepted answer, List<Resource> before, List<ConfigRecord> records) {}
+
+  private volatile State state = new State();
+
+  /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
+  public void found(long clusterId) {
+    state.position = new Position(clusterId, position().group(), position().chain());
+  }
+
+  public Position position() {
+    return state.position;
+  }
+
+  /** Applies one log entry of encoded {@link Command}s, stamped with the leader's clock. */
+  public Applied apply(long timeMillis, List<byte[]> commands) {
+    state.answers.tick(timeMillis);
+    OpenGroup group = new OpenGroup(state);
+    List<Result> results = new ArrayList<>(commands.size());
+    for (byte[] command : commands) {
+      try {
+        results.add(apply(Command.decode(command), group));
+      } catch (Refusal refusal) {
+        results.add(new Result.Refused(refusal.problem()));
+      }
+    }
+    return new Applied(results, group.close());
+  }
+
+  /**
+   * Applies the changes of one group of another machine, as an operator's and as if every switch
+   * kept up. From group 1 on, this gives that machine's resources; only tombstones may go sooner.
+   */
+  public Applied replay(List<Change> changes) {
+    settle(position().group(), IntSet.of());
+    OpenGroup group = new OpenGroup(state);
+    List<Result> results =
+        changes.stream().map(change -> group.submit(Access.OPERATOR, change)).toList();
+    return new Applied(results, group.close());
+  }
+
+  /** Whether a {@link Command.Settle} could free anything. */
+  public boolean awaitsSettling() {
+    return state.numbers.awaitsSettling() || state.tombstones.awaitsSettling();
+  }
+
+  /** Tries a change and takes it back. */
+  public DryRun dryRun(Caller caller, List<Operation> ops) {
+    Transaction transaction = state.begin(authenticate(caller));
+    transaction.run(ops);
+    Result.Accepted answer = transaction.answer();
+    NetEffect effect = new NetEffect();
+    transaction.report(effect);
+    transaction.rollBack();
+    List<Resource> before = new ArrayList<>();
+    answer.tenants().forEach(tenant -> before.addAll(resourcesOf(tenant)));
+    return new DryRun(answer, before, effect.records());
+  }
+
+  /** Who the caller is, or null if its token is not known here yet or any more. Thread-safe. */
+  public @Nullable Access accessOf(Caller caller) {
+    return state.tokens.find(caller);
+  }
+
+  public View get(Caller caller, ResourceName name) {
+    return new Views(state.store).of(resource(caller, name), authenticate(caller));
+  }
+
+  /** The saved form, which holds placement: not for showing to a tenant. */
+  public Resource resource(Caller caller, ResourceName name) {
+    Access access = authenticate(caller);
+    access.checkRead(name);
+    Resource resource = state.store.find(name);
+    if (resource == null) {
+      throw new Drafts(state.store, access, 0).missing(name);
+    }
+    return resource;
+  }
+
+  /** The live resource with this key. */
+  public @Nullable Resource find(Kind kind, int key) {
+    return state.store.find(kind, key);
+  }
+
+  /** A tenant and all that it owns, or nothing if there is no such tenant. */
+  public List<Resource> resourcesOf(int tenant) {
+    Resource owner = find(Kind.TENANT, tenant);
+    List<Resource> resources = new ArrayList<>();
+    if (owner != null) {
+      resources.add(owner);
+      resources.addAll(state.store.referrers(owner));
+    }
+    return resources;
+  }
+
+  /**
+   * Lists resources of one kind. A tenant that lists tenants sees itself.
+   *
+   * @param tenant ignored for switches and tenants
+   * @param after a name to start after, or null
+   * @param limit at least 1
+   */
+  public Page list(Caller caller, Kind kind, String tenant, @Nullable String after, int limit) {
+    Access access = authenticate(caller);
+    if (kind == Kind.TENANT && !access.isOperator()) {
+      return new Page(List.of(get(caller, ResourceName.ofTenant(access.tenant()))), null);
+    }
+    ResourceName scope = new ResourceName(kind, kind.inTenant() ? tenant : "", "");
+    access.checkRead(scope);
+    int holder =
+        kind.inTenant()
+            ? resource(caller, ResourceName.ofTenant(tenant)).key()
+            : Resource.SYSTEM_TENANT;
+    NavigableMap<String, Resource> named = state.store.holdings(holder).of(kind);
+    Views views = new Views(state.store);
+    List<View> items = new ArrayList<>();
+    for (Resource resource : (after == null ? named : named.tailMap(after, false)).values()) {
+      if (items.size() == limit) {
+        return new Page(items, items.getLast().id().name());
+      }
+      items.add(views.of(resource, access));
+    }
+    return new Page(items, null);
+  }
+
+  /** The ports that are bound to a switch, oldest first. */
+  public List<View> portsOn(Caller caller, String switchName) {
+    Resource node = resource(caller, ResourceName.ofSwitch(switchName));
+    return state.store.referrers(node).stream()
+        .map(port -> new Views(state.store).of(port, Access.OPERATOR))
+        .toList();
+  }
+
+  /** The ids of a tenant's tokens, oldest first. */
+  public List<String> tokenIds(String tenant) {
+    return state.tokens.of(tenant(tenant).key()).stream().map(Token::id).toList();
+  }
+
+  /** How many live resources of a kind there are. */
+  public int count(Kind kind) {
+    return state.store.count(kind);
+  }
+
+  /** The size of the answers that are kept for idempotency keys. */
+  public long rememberedBytes() {
+    return state.answers.bytes();
+  }
+
+  public Image capture() {
+    return new Image(state);
+  }
+
+  /** Replaces the state with what {@link Image#writeTo} wrote, or leaves it if that fails. */
+  public void load(InputStream in) throws IOException {
+    state = Image.read(in);
+  }
+
+  private Result apply(Command command, OpenGroup group) {
+    switch (command) {
+      case Command.Submit(Caller caller, Change change) -> {
+        Access access = authenticate(caller);
+        String key = change.idempotencyKey();
+        return key == null
+            ? group.submit(access, change)
+            : state.answers.answer(access, key, change.ops(), () -> group.submit(access, change));
+      }
+      case Command.Settle(long through, List<Integer> lagging) ->
+          settle(through, new IntOpenHashSet(lagging));
+      case Command.IssueToken(String name, Token token) ->
+          state.tokens.issue(new Access(tenant(name).key(), name), token);
+      case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
+    }
+    return new Result.Done();
+  }
+
+  private void settle(long through, IntSet lagging) {
+    long group = Math.min(through, position().group());
+    state.numbers.settle(group, lagging);
+    state.tombstones.settle(group, lagging);
+  }
+
+  private Resource tenant(String name) {
+    return resource(Caller.OPERATOR, ResourceName.ofTenant(name));
+  }
+
+  private Access authenticate(Caller caller) {
+    Access access = accessOf(caller);
+    if (access == null) {
+      throw new Refusal(Code.UNAUTHENTICATED, "the token is not valid, or was revoked");
+    }
+    return access;
+  }
+}

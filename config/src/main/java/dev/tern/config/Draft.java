@@ -1,0 +1,58 @@
+package dev.tern.config;
+
+import dev.tern.model.Resource;
+import org.jspecify.annotations.Nullable;
+
+/** What one name stands for as a change goes on, and what is saved for it in the end. */
+final class Draft {
+  final ResourceName name;
+
+  /** The resource before the change. */
+  final @Nullable Resource before;
+
+  /** The fields so far, with references still by name. A deleted draft keeps its last ones. */
+  Fields fields;
+
+  boolean live;
+
+  /** The name was deleted on the way, so {@link #before} is gone even if the name is live. */
+  boolean replaced;
+
+  /** The last operation that named it, or -1 if it was only reached through another resource. */
+  int writtenBy = -1;
+
+  /** The operation that a problem with it is laid to. */
+  int blame;
+
+  /** Whether it gets a new revision. */
+  boolean revised;
+
+  /** The bits of the kept fields that give way if they are not valid where the port has gone. */
+  long loose;
+
+  /** Its address comes from a subnet move. */
+  boolean shifted;
+
+  int key = Resource.NO_KEY;
+  @Nullable Resource after;
+
+  Draft(ResourceName name, @Nullable Resource before, Fields fields) {
+    this.name = name;
+    this.before = before;
+    this.fields = fields;
+    this.live = before != null;
+  }
+
+  /** The saved resource that this continues, with its key. */
+  @Nullable Resource continued() {
+    return replaced ? null : before;
+  }
+
+  boolean isLoose(Field<?> field) {
+    return (loose & field.bit()) != 0;
+  }
+
+  Refusal blame(Refusal refusal) {
+    return refusal.at(blame, name);
+  }
+}

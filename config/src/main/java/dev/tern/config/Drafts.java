@@ -1,0 +1,297 @@
+package dev.tern.config;
+
+import dev.tern.config.Operation.Verb;
+import dev.tern.config.Problem.Code;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first half of a change: takes its operations in order, by name, over the store and without
+ * touching it. References are left for {@link Transaction} to check against the end state.
+ */
+final class Drafts {
+  private final Store store;
+  private final Access access;
+  private final long revision;
+  private final Map<ResourceName, Draft> byName = new LinkedHashMap<>();
+  private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
+
+  /** For each tenant, subnet and switch, the drafts that have named it at some point. */
+  private final Map<ResourceName, List<Draft>> mentions = new HashMap<>();
+
+  private int reached;
+
+  Drafts(Store store, Access access, long revision) {
+    this.store = store;
+    this.access = access;
+    this.revision = revision;
+  }
+
+  /** Returns the operations as an operator would have to write them for the same effect. */
+  List<Operation> take(List<Operation> ops) {
+    List<Operation> taken = new ArrayList<>(ops.size());
+    for (Operation op : ops) {
+      try {
+        access.checkWrite(op);
+        taken.add(take(op, taken.size()));
+      } catch (Refusal refusal) {
+        throw refusal.at(taken.size(), op.target());
+      }
+    }
+    reachDependants();
+    return taken;
+  }
+
+  Collection<Draft> all() {
+    return byName.values();
+  }
+
+  List<Draft> of(Kind kind) {
+    return byKind.getOrDefault(kind, List.of());
+  }
+
+  @Nullable Draft find(ResourceName name) {
+    return byName.get(name);
+  }
+
+  /** The refusal for a name that stands for nothing, with the nearest that does. */
+  Refusal missing(ResourceName name) {
+    ResourceName tenant = ResourceName.ofTenant(name.tenant());
+    if (name.kind().inTenant() && store.find(tenant) == null && find(tenant) == null) {
+      return missing(tenant);
+    }
+    Set<String> near = new LinkedHashSet<>();
+    NavigableMap<String, Resource> saved = store.around(name).of(name.kind());
+    if (access.isOperator() || name.kind().inTenant()) {
+      saved.headMap(name.name(), false).descendingKeySet().stream().limit(100).forEach(near::add);
+      saved.tailMap(name.name(), true).keySet().stream().limit(100).forEach(near::add);
+    }
+    for (Draft draft : of(name.kind())) {
+      if (draft.name.tenant().equals(name.tenant())) {
+        var _ = draft.live ? near.add(draft.name.name()) : near.remove(draft.name.name());
+      }
+    }
+    return new Refusal(Code.NOT_FOUND, "there is no " + name + Suggestions.hint(name.name(), near));
+  }
+
+  private Operation take(Operation op, int index) {
+    Draft draft = draft(op.target());
+    if (!draft.live && op.verb() != Verb.PUT) {
+      throw missing(op.target());
+    }
+    checkRevision(op, draft);
+    draft.writtenBy = index;
+    draft.blame = index;
+    draft.revised = true;
+    if (op.verb() == Verb.DELETE) {
+      delete(draft, op.cascade());
+      return op;
+    }
+    Operation full = access.isOperator() ? op : asOperator(op, draft);
+    write(draft, full);
+    return full;
+  }
+
+  private void checkRevision(Operation op, Draft draft) {
+    Resource continued = draft.continued();
+    long current = !draft.live ? 0 : continued == null ? revision : continued.revision();
+    if (op.ifRevision() != Operation.ANY_REVISION && op.ifRevision() != current) {
+      String reason =
+          current == 0
+              ? "it does not exist"
+              : op.ifRevision() == 0
+                  ? "it exists already"
+                  : "its revision is " + current + ", not " + op.ifRevision();
+      throw new Refusal(Code.REVISION, reason).in("if_revision");
+    }
+  }
+
+  /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
+  private static Operation asOperator(Operation op, Draft draft) {
+    if (op.fields().mentions(Field.QUOTA) && !op.fields().sameIn(draft.fields, Field.QUOTA)) {
+      throw Access.operatorsOnly(Field.QUOTA);
+    }
+    return op.verb() == Verb.PUT && draft.live
+        ? op.withFields(op.fields().orFrom(draft.fields, Field.SWITCH))
+        : op;
+  }
+
+  private void delete(Draft draft, boolean cascade) {
+    draft.live = false;
+    draft.replaced = true;
+    if (!cascade) {
+      return;
+    }
+    for (Draft dependant : dependants(draft)) {
+      if (draft.name.kind() == Kind.TENANT) {
+        dependant.live = false;
+        dependant.replaced = true;
+      } else if (draft.name.name().equals(dependant.fields.get(Field.SWITCH))) {
+        dependant.fields = dependant.fields.with(Field.SWITCH, null).with(Field.OFPORT, null);
+        dependant.revised = true;
+      }
+    }
+  }
+
+  private void write(Draft draft, Operation op) {
+    Fields last = draft.fields;
+    Fields old = draft.live ? last : Fields.EMPTY;
+    Fields given = op.fields();
+    draft.fields = (op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given);
+    draft.live = true;
+    switch (op.target().kind()) {
+      case SWITCH -> keep(draft, old, given, Field.ADOPT_FROM);
+      case TENANT -> keep(draft, old, given, Field.QUOTA);
+      case SUBNET -> {
+        keep(draft, old, given, Field.GATEWAY_IP);
+        if (last.get(Field.CIDR) != null && !last.sameIn(draft.fields, Field.CIDR)) {
+          move(draft, last.require(Field.CIDR), given);
+        }
+      }
+      case PORT -> writePort(draft, old, given);
+      case NETWORK, ROUTER, SECURITY_GROUP -> {}
+    }
+  }
+
+  private static void keep(Draft draft, Fields old, Fields given, Field<?> field) {
+    if (!given.mentions(field)) {
+      draft.fields = draft.fields.orFrom(old, field);
+    }
+  }
+
+  private void writePort(Draft port, Fields old, Fields given) {
+    keepAllocated(port, old, given, Field.IP, Field.SUBNET);
+    keepAllocated(port, old, given, Field.MAC, Field.SUBNET);
+    keepAllocated(port, old, given, Field.OFPORT, Field.SWITCH);
+    port.shifted &= given.get(Field.IP) == null;
+    String switchName = port.fields.get(Field.SWITCH);
+    if (switchName != null) {
+      mention(ResourceName.ofSwitch(switchName), port);
+    } else if (given.get(Field.OFPORT) == null) {
+      port.fields = port.fields.with(Field.OFPORT, null);
+    }
+    mention(port.name.referent(Kind.SUBNET, port.fields.require(Field.SUBNET)), port);
+  }
+
+  private static void keepAllocated(
+      Draft port, Fields old, Fields given, Field<?> field, Field<?> scope) {
+    if (given.get(field) != null) {
+      port.loose &= ~field.bit();
+    } else {
+      port.fields = port.fields.orFrom(old, field);
+      port.loose |= old.sameIn(port.fields, scope) ? 0 : field.bit();
+    }
+  }
+
+  /** Gives the gateway and the ports the same offsets in the subnet's new range. */
+  private void move(Draft subnet, Cidr from, Fields given) {
+    int distance = subnet.fields.require(Field.CIDR).base() - from.base();
+    if (!given.mentions(Field.GATEWAY_IP)) {
+      shift(subnet, Field.GATEWAY_IP, from, distance, subnet);
+    }
+    for (Draft port : dependants(subnet)) {
+      if (port.live && subnet.name.name().equals(port.fields.get(Field.SUBNET))) {
+        shift(port, Field.IP, from, distance, subnet);
+      }
+    }
+  }
+
+  private static void shift(
+      Draft draft, Field<Integer> field, Cidr from, int distance, Draft subnet) {
+    Integer ip = draft.fields.get(field);
+    if (ip != null && from.contains(ip)) {
+      draft.fields = draft.fields.with(field, ip + distance);
+      draft.shifted = true;
+      draft.revised = true;
+      draft.blame = subnet.blame;
+    }
+  }
+
+  /** Drafts the unnamed resources that hold a key or address which the change makes stale. */
+  private void reachDependants() {
+    for (Kind kind : Operation.KINDS) {
+      for (Draft draft : List.copyOf(of(kind))) {
+        if (kind != Kind.TENANT && draft.live && draft.before != null) {
+          // Another datapath is another switch, and the old one needs its tombstone.
+          draft.replaced |=
+              draft.before instanceof Switch old
+                  && old.datapathId() != draft.fields.require(Field.DATAPATH_ID);
+          if (draft.replaced || changesWhatPortsRepeat(draft, draft.before)) {
+            dependants(draft);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
+    if (before instanceof Switch old) {
+      return old.tunnelIp() != draft.fields.require(Field.TUNNEL_IP);
+    }
+    if (before.kind() != Kind.SUBNET) {
+      return false;
+    }
+    Draft network = find(draft.name.referent(Kind.NETWORK, draft.fields.require(Field.NETWORK)));
+    return (network != null && network.replaced)
+        || !draft.fields.sameIn(new Views(store).fields(before), Field.NETWORK);
+  }
+
+  /** Everything that refers, or did refer during the change, to the parent. */
+  private Set<Draft> dependants(Draft parent) {
+    List<Resource> saved = parent.before == null ? List.of() : store.referrers(parent.before);
+    List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
+    reached += saved.size() + drafted.size();
+    if (reached > Limits.RESOURCES_PER_CHANGE) {
+      throw parent.blame(
+          new Refusal(
+              Code.TOO_LARGE,
+              "the change reaches more than "
+                  + Limits.RESOURCES_PER_CHANGE
+                  + " resources; split it"));
+    }
+    Set<Draft> dependants = new LinkedHashSet<>(drafted);
+    for (Resource resource : saved) {
+      ResourceName name = store.nameOf(resource);
+      Draft draft = find(name);
+      if (draft == null) {
+        draft = add(name, resource);
+        draft.blame = parent.blame;
+      }
+      dependants.add(draft);
+    }
+    return dependants;
+  }
+
+  private Draft draft(ResourceName name) {
+    Draft draft = find(name);
+    return draft != null ? draft : add(name, store.find(name));
+  }
+
+  private Draft add(ResourceName name, @Nullable Resource saved) {
+    Draft draft =
+        new Draft(name, saved, saved == null ? Fields.EMPTY : new Views(store).fields(saved));
+    byName.put(name, draft);
+    byKind.computeIfAbsent(name.kind(), _ -> new ArrayList<>()).add(draft);
+    if (saved == null && name.kind().inTenant()) {
+      mention(ResourceName.ofTenant(name.tenant()), draft);
+    }
+    return draft;
+  }
+
+  private void mention(ResourceName parent, Draft draft) {
+    mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
+  }
+}

@@ -1,0 +1,222 @@
+package dev.tern.config;
+
+import static dev.tern.config.Refusal.invalid;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * An immutable JSON object with checked, typed members. A field is set, left out, or <em>cleared
+ * </em>: written as null, which a patch tells apart from left out.
+ */
+public final class Fields {
+  static final Fields EMPTY = new Fields(0, 0, new Object[0]);
+
+  private final long set;
+  private final long cleared;
+
+  /** The values of the set fields, by rising id. */
+  private final Object[] values;
+
+  private Fields(long set, long cleared, Object[] values) {
+    this.set = set;
+    this.cleared = cleared;
+    this.values = values;
+  }
+
+  /** Reads an object that has only these members, besides {@code others} which the caller reads. */
+  static Fields parse(JsonNode node, List<Field<?>> members, List<String> others) {
+    if (!node.isObject()) {
+      throw ValueType.mismatch("an object", node);
+    }
+    Fields fields = EMPTY;
+    for (Map.Entry<String, JsonNode> property : node.properties()) {
+      if (!others.contains(property.getKey())) {
+        fields = fields.withParsed(member(property.getKey(), members, others), property.getValue());
+      }
+    }
+    return fields;
+  }
+
+  static Fields decode(ByteBuf in) {
+    long header = Wire.readVarLong(in);
+    long set = header >>> 1;
+    long cleared = (header & 1) == 0 ? 0 : Wire.readVarLong(in);
+    Object[] values = new Object[Long.bitCount(set)];
+    long rest = set;
+    for (int i = 0; i < values.length; i++, rest &= rest - 1) {
+      values[i] = lowest(rest).type().decode().apply(in);
+    }
+    return new Fields(set, cleared, values);
+  }
+
+  void encode(ByteBuf out) {
+    Wire.writeVarLong(out, set << 1 | (cleared == 0 ? 0 : 1));
+    if (cleared != 0) {
+      Wire.writeVarLong(out, cleared);
+    }
+    for (long rest = set; rest != 0; rest &= rest - 1) {
+      encode(out, lowest(rest));
+    }
+  }
+
+  void writeProperties(JsonGenerator json, List<Field<?>> members) {
+    for (Field<?> field : members) {
+      if (clears(field)) {
+        json.writeNullProperty(field.name());
+      } else if (mentions(field)) {
+        print(json.writeName(field.name()), field);
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked") // with() is the only way in.
+  <T> @Nullable T get(Field<T> field) {
+    return (set & field.bit()) == 0 ? null : (T) values[indexOf(field)];
+  }
+
+  <T> T getOr(Field<T> field, T fallback) {
+    return Objects.requireNonNullElse(get(field), fallback);
+  }
+
+  <T> T require(Field<T> field) {
+    T value = get(field);
+    if (value == null) {
+      throw invalid("is required").in(field);
+    }
+    return value;
+  }
+
+  boolean clears(Field<?> field) {
+    return (cleared & field.bit()) != 0;
+  }
+
+  boolean mentions(Field<?> field) {
+    return ((set | cleared) & field.bit()) != 0;
+  }
+
+  boolean sameIn(Fields other, Field<?> field) {
+    return Objects.equals(get(field), other.get(field));
+  }
+
+  /** Sets the field, or leaves it out if the value is null. */
+  <T> Fields with(Field<T> field, @Nullable T value) {
+    boolean had = (set & field.bit()) != 0;
+    if (value == null && !mentions(field)) {
+      return this;
+    }
+    int index = indexOf(field);
+    int after = values.length - index - (had ? 1 : 0);
+    Object[] next = Arrays.copyOf(values, index + (value == null ? 0 : 1) + after);
+    System.arraycopy(values, values.length - after, next, next.length - after, after);
+    if (value != null) {
+      next[index] = value;
+    }
+    return new Fields(
+        value == null ? set & ~field.bit() : set | field.bit(), cleared & ~field.bit(), next);
+  }
+
+  /** Takes the field from {@code earlier} if it is not set here. */
+  <T> Fields orFrom(Fields earlier, Field<T> field) {
+    return get(field) == null ? with(field, earlier.get(field)) : this;
+  }
+
+  /** Applies a JSON merge patch. The result has no cleared field. */
+  Fields patched(Fields patch) {
+    return overlaid(patch, true);
+  }
+
+  /** What {@link #withChanges} needs to make {@code target} out of this. */
+  Fields changesTo(Fields target) {
+    Fields changes = new Fields(0, set & ~target.set, EMPTY.values);
+    for (long rest = target.set; rest != 0; rest &= rest - 1) {
+      if (!sameIn(target, lowest(rest))) {
+        changes = changes.orFrom(target, lowest(rest));
+      }
+    }
+    return changes;
+  }
+
+  Fields withChanges(Fields changes) {
+    return overlaid(changes, false);
+  }
+
+  private Fields overlaid(Fields top, boolean deep) {
+    long kept = (set | top.set) & ~top.cleared;
+    Object[] merged = new Object[Long.bitCount(kept)];
+    long rest = kept;
+    for (int i = 0; i < merged.length; i++, rest &= rest - 1) {
+      Object below = get(lowest(rest));
+      Object above = top.get(lowest(rest));
+      merged[i] =
+          deep && above instanceof Fields nested
+              ? (below instanceof Fields base ? base : EMPTY).patched(nested)
+              : Objects.requireNonNullElse(above, below);
+    }
+    return new Fields(kept, 0, merged);
+  }
+
+  private static Field<?> lowest(long bits) {
+    return Field.withId(Long.numberOfTrailingZeros(bits));
+  }
+
+  private static Field<?> member(String name, List<Field<?>> members, List<String> others) {
+    for (Field<?> field : members) {
+      if (field.name().equals(name)) {
+        return field;
+      }
+    }
+    List<String> known = Stream.concat(members.stream().map(Field::name), others.stream()).toList();
+    String quoted = Suggestions.quote(name);
+    throw invalid("is not a field here" + Suggestions.choices(name, known))
+        .in(quoted.substring(1, quoted.length() - 1));
+  }
+
+  private int indexOf(Field<?> field) {
+    return Long.bitCount(set & (field.bit() - 1));
+  }
+
+  private <T> Fields withParsed(Field<T> field, JsonNode node) {
+    try {
+      return node.isNull()
+          ? new Fields(set, cleared | field.bit(), values)
+          : with(field, field.type().parse().apply(node));
+    } catch (Refusal refusal) {
+      throw refusal.in(field);
+    }
+  }
+
+  private <T> void encode(ByteBuf out, Field<T> field) {
+    field.type().encode().accept(out, require(field));
+  }
+
+  private <T> void print(JsonGenerator json, Field<T> field) {
+    field.type().print().accept(json, require(field));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Fields that
+        && set == that.set
+        && cleared == that.cleared
+        && Arrays.equals(values, that.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(set) + Arrays.hashCode(values);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values);
+  }
+}

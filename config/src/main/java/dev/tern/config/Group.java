@@ -1,0 +1,15 @@
+package dev.tern.config;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.stream.Position;
+import java.util.List;
+
+/**
+ * The accepted changes of one log entry.
+ *
+ * @param changes in order. Replayed as an operator's, they give the same resources
+ * @param records their net effect
+ * @param encoded each of {@code records} as bytes
+ */
+public record Group(
+    Position position, List<Change> changes, List<ConfigRecord> records, List<byte[]> encoded) {}

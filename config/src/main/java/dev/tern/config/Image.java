@@ -1,0 +1,165 @@
+package dev.tern.config;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import dev.tern.stream.Position;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * The state at one moment. Capturing it copies a few arrays; sorting and encoding are left to the
+ * methods, which belong on another thread. Equal states give equal bytes:
+ *
+ * <pre>
+ * "TCFG" | version | block: position, revision, numbers, tokens | block: tombstones
+ * count | blocks of resources
+ * clocks | count | pages of answers, each a time and a block
+ * </pre>
+ */
+public final class Image {
+  private static final int MAGIC = 0x54434647;
+  private static final int VERSION = 1;
+  private static final int RESOURCES_PER_BLOCK = 1_024;
+  private static final Comparator<Resource> ORDER =
+      Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
+
+  private final Position position;
+  private final long revision;
+  private final List<Collection<Resource>> live;
+  private final List<Resource> deletedSwitches;
+  private final byte[] tombstones;
+  private final Numbers numbers;
+  private final Consumer<ByteBuf> tokens;
+  private final Answers.Captured answers;
+
+  Image(State state) {
+    position = state.position;
+    revision = state.revision;
+    live = state.store.copy();
+    deletedSwitches = state.tombstones.switches();
+    tombstones = Wire.toBytes(state.tombstones::write);
+    numbers = state.numbers.copy();
+    tokens = state.tokens.capture();
+    answers = state.answers.capture();
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  /** Every resource and tombstone, by kind and then key. */
+  public List<Resource> resources() {
+    return Stream.concat(live(), deletedSwitches.stream()).sorted(ORDER).toList();
+  }
+
+  /** The records that take a logical shard from nothing to this state. */
+  public List<byte[]> records(Shard shard) {
+    return Stream.concat(live(), deletedSwitches.stream())
+        .filter(resource -> shard.owns(resource.tenant()))
+        .sorted(ORDER)
+        .map(resource -> new ConfigRecord.Put(resource).encode())
+        .toList();
+  }
+
+  public void writeTo(OutputStream stream) throws IOException {
+    DataOutputStream out = new DataOutputStream(new BufferedOutputStream(stream));
+    out.writeInt(MAGIC);
+    out.writeInt(VERSION);
+    writeBlock(
+        out,
+        Wire.toBytes(
+            head -> {
+              head.writeLong(position.cluster())
+                  .writeLong(position.group())
+                  .writeLong(position.chain())
+                  .writeLong(revision);
+              numbers.write(head);
+              tokens.accept(head);
+            }));
+    writeBlock(out, tombstones);
+    List<Resource> sorted = live().sorted(ORDER).toList();
+    out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
+    for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
+      List<Resource> some =
+          sorted.subList(from, Math.min(sorted.size(), from + RESOURCES_PER_BLOCK));
+      writeBlock(out, Wire.toBytes(block -> Wire.writeList(block, some, ResourceCodec::write)));
+    }
+    out.writeLong(answers.clock());
+    out.writeLong(answers.logTime());
+    out.writeLong(answers.openedAt());
+    out.writeInt(answers.pages().size());
+    for (Answers.Page page : answers.pages()) {
+      writeBlock(out, page.entries());
+      out.writeLong(page.writtenAt());
+    }
+    out.flush();
+  }
+
+  static State read(InputStream stream) throws IOException {
+    DataInputStream in = new DataInputStream(new BufferedInputStream(stream));
+    if (in.readInt() != MAGIC) {
+      throw new IOException("this is not a snapshot of Tern's configuration");
+    }
+    int version = in.readInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "the snapshot has format "
+              + version
+              + ", and this version of Tern reads format "
+              + VERSION);
+    }
+    State state = new State();
+    ByteBuf head = Unpooled.wrappedBuffer(readBlock(in));
+    state.position = new Position(head.readLong(), head.readLong(), head.readLong());
+    state.revision = head.readLong();
+    state.numbers.read(head);
+    state.tokens.read(head);
+    state.tombstones.read(Unpooled.wrappedBuffer(readBlock(in)));
+    for (int blocks = in.readInt(); blocks > 0; blocks--) {
+      Wire.readList(Unpooled.wrappedBuffer(readBlock(in)), ResourceCodec::read)
+          .forEach(state.store::add);
+    }
+    Answers.Captured answers =
+        new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
+    for (int pages = in.readInt(); pages > 0; pages--) {
+      answers.pages().add(new Answers.Page(readBlock(in), in.readLong()));
+    }
+    state.answers.restore(answers);
+    return state;
+  }
+
+  private Stream<Resource> live() {
+    return live.stream().flatMap(Collection::stream);
+  }
+
+  private static void writeBlock(DataOutputStream out, byte[] block) throws IOException {
+    out.writeInt(block.length);
+    out.write(block);
+  }
+
+  private static byte[] readBlock(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    byte[] block = in.readNBytes(Math.max(0, length));
+    if (block.length != length) {
+      throw new EOFException("the snapshot is cut short");
+    }
+    return block;
+  }
+}

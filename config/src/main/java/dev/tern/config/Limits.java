@@ -1,0 +1,29 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+
+/** The sizes past which a change is refused. Whatever stays within them compiles. */
+public final class Limits {
+  public static final int OPERATIONS_PER_CHANGE = 20_000;
+
+  /** Counts also what cascades and subnet moves reach, each time that they do. */
+  public static final int RESOURCES_PER_CHANGE = 200_000;
+
+  public static final int JSON_DEPTH = 16;
+  public static final int NAME_LENGTH = 128;
+  public static final int GROUPS_PER_PORT = 16;
+  public static final int RULES_PER_GROUP = 1_000;
+  public static final int ROUTES_PER_ROUTER = 1_000;
+  public static final int TOKENS_PER_TENANT = 32;
+
+  private Limits() {}
+
+  /** How many resources of a kind a tenant may have, or the cluster if they are in no tenant. */
+  public static int count(Kind kind) {
+    return switch (kind) {
+      case SWITCH, TENANT -> 1_000_000;
+      case NETWORK, ROUTER, SUBNET, SECURITY_GROUP -> 10_000;
+      case PORT -> 20_000;
+    };
+  }
+}

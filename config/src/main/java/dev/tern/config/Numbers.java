@@ -1,0 +1,124 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What allocation remembers beyond the resources: where it stopped, and what may not be reused yet.
+ */
+final class Numbers {
+  private static final int LAST_VNI = (1 << 24) - 1;
+
+  /** By subnet, the offset of the address last given out. */
+  final Int2IntOpenHashMap lastOffsets;
+
+  /** By switch. */
+  final Int2IntOpenHashMap lastOfports;
+
+  final ReleasedOfports ofports;
+  private final List<KeySpace> spaces;
+
+  Numbers() {
+    this(
+        new Int2IntOpenHashMap(),
+        new Int2IntOpenHashMap(),
+        new ReleasedOfports(),
+        List.of(wide(), wide(), new KeySpace(LAST_VNI), wide(), wide(), wide()));
+  }
+
+  private Numbers(
+      Int2IntOpenHashMap lastOffsets,
+      Int2IntOpenHashMap lastOfports,
+      ReleasedOfports ofports,
+      List<KeySpace> spaces) {
+    this.lastOffsets = lastOffsets;
+    this.lastOfports = lastOfports;
+    this.ofports = ofports;
+    this.spaces = spaces;
+  }
+
+  KeySpace keys(Kind kind) {
+    return spaces.get(
+        switch (kind) {
+          case SWITCH -> 0;
+          case TENANT -> 1;
+          case NETWORK, ROUTER -> 2;
+          case SUBNET -> 3;
+          case SECURITY_GROUP -> 4;
+          case PORT -> 5;
+        });
+  }
+
+  /** Notes what a resource gives up, in becoming {@code after} or in being deleted. */
+  void release(Resource before, @Nullable Resource after, long group, long revision) {
+    if (before instanceof Port port
+        && port.binding() != null
+        && !(after instanceof Port now && port.binding().equals(now.binding()))) {
+      ofports.release(
+          port.binding().switchKey(), port.binding().ofport(), port.tenant(), group, revision);
+    }
+    if (after == null) {
+      keys(before.kind()).release(before.key(), group);
+      if (before instanceof Subnet) {
+        lastOffsets.remove(before.key());
+      } else if (before instanceof Switch) {
+        lastOfports.remove(before.key());
+      }
+    }
+  }
+
+  /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
+  void settle(long group, IntSet lagging) {
+    ofports.settle(group, lagging);
+    if (lagging.isEmpty()) {
+      spaces.forEach(space -> space.settle(group));
+    }
+  }
+
+  boolean awaitsSettling() {
+    return ofports.awaitsSettling() || spaces.stream().anyMatch(KeySpace::awaitsSettling);
+  }
+
+  Numbers copy() {
+    return new Numbers(
+        lastOffsets.clone(),
+        lastOfports.clone(),
+        ofports.copy(),
+        spaces.stream().map(KeySpace::copy).toList());
+  }
+
+  void write(ByteBuf out) {
+    for (Int2IntOpenHashMap cursors : List.of(lastOffsets, lastOfports)) {
+      Wire.writeList(
+          out,
+          new TreeMap<>(cursors).entrySet(),
+          (to, entry) -> to.writeInt(entry.getKey()).writeInt(entry.getValue()));
+    }
+    ofports.write(out);
+    spaces.forEach(space -> space.write(out));
+  }
+
+  void read(ByteBuf in) {
+    for (Int2IntOpenHashMap cursors : List.of(lastOffsets, lastOfports)) {
+      for (int count = Wire.readCount(in); count > 0; count--) {
+        cursors.put(in.readInt(), in.readInt());
+      }
+    }
+    ofports.read(in);
+    spaces.forEach(space -> space.read(in));
+  }
+
+  private static KeySpace wide() {
+    return new KeySpace(Integer.MAX_VALUE);
+  }
+}

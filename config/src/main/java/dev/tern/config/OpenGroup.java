@@ -1,0 +1,77 @@
+package dev.tern.config;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.model.Tenant;
+import dev.tern.node.Digests;
+import dev.tern.stream.Position;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The group that one log entry's changes are joining. */
+final class OpenGroup implements Transaction.Effects {
+  private final State state;
+  private final List<Change> changes = new ArrayList<>();
+  private final NetEffect effect = new NetEffect();
+
+  OpenGroup(State state) {
+    this.state = state;
+  }
+
+  Result submit(Access access, Change change) {
+    Transaction transaction = state.begin(access);
+    try {
+      changes.add(new Change(transaction.run(change.ops()), change.idempotencyKey()));
+    } catch (Refusal refusal) {
+      return new Result.Refused(refusal.problem());
+    }
+    state.revision++;
+    transaction.commit(this);
+    return transaction.answer();
+  }
+
+  @Override
+  public void saved(Resource resource, boolean created) {
+    if (created && resource instanceof Switch node) {
+      Switch tombstone = state.tombstones.remove(node.datapathId());
+      if (tombstone != null) {
+        effect.deleted(tombstone);
+      }
+    }
+    effect.saved(resource, created);
+  }
+
+  @Override
+  public void deleted(Resource resource) {
+    if (resource instanceof Switch node) {
+      Switch tombstone = node.tombstone(state.revision);
+      state.tombstones.add(tombstone, state.position.group() + 1);
+      effect.saved(tombstone, false);
+      return;
+    }
+    if (resource instanceof Tenant) {
+      state.tokens.revokeAll(resource.key());
+    }
+    effect.deleted(resource);
+  }
+
+  /** Numbers the group, unless no change was accepted. */
+  @Nullable Group close() {
+    if (changes.isEmpty()) {
+      return null;
+    }
+    state.tombstones.removeSettled().forEach(effect::deleted);
+    List<ConfigRecord> records = effect.records();
+    List<byte[]> encoded = new ArrayList<>(records.size());
+    Position last = state.position;
+    long chain = Digests.HASH.hashLongLongToLong(last.chain(), last.group());
+    for (ConfigRecord record : records) {
+      encoded.add(record.encode());
+      chain = Digests.chain(chain, encoded.getLast());
+    }
+    state.position = new Position(last.cluster(), last.group() + 1, chain);
+    return new Group(state.position, changes, records, encoded);
+  }
+}

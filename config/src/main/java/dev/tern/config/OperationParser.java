@@ -1,0 +1,203 @@
+package dev.tern.config;
+
+import static dev.tern.config.Refusal.invalid;
+
+import dev.tern.config.Operation.Verb;
+import dev.tern.config.Problem.Code;
+import dev.tern.model.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Turns request bodies into operations, checking all that needs no state. It runs on any thread,
+ * outside the log, and throws {@link Refusal}.
+ */
+public final class OperationParser {
+  private static final JsonMapper MAPPER =
+      new JsonMapper(
+          JsonFactory.builder()
+              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+              .streamReadConstraints(
+                  StreamReadConstraints.builder()
+                      .maxNestingDepth(Limits.JSON_DEPTH)
+                      .maxNumberLength(32)
+                      .build())
+              .build());
+
+  private static final List<String> VERBS = Operation.VERBS.stream().map(Verb::toString).toList();
+  private static final List<String> KINDS = Operation.KINDS.stream().map(Kind::toString).toList();
+
+  /** A revision is ignored, so that what was read can be written back. */
+  private static final List<String> ENVELOPE =
+      List.of("op", "kind", "tenant", "name", "if_revision", "cascade", "revision");
+
+  private OperationParser() {}
+
+  /** Reads {@code {"ops": [...]}}. */
+  public static List<Operation> change(byte[] body) {
+    JsonNode root = read(body);
+    if (!root.isObject()) {
+      throw ValueType.mismatch("an object such as {\"ops\": [...]}", root);
+    }
+    Fields.parse(root, List.of(), List.of("ops"));
+    return operations(root.path("ops"));
+  }
+
+  /** Reads the list that is the value of {@code ops}. */
+  public static List<Operation> operations(JsonNode list) {
+    if (!list.isArray()) {
+      throw ValueType.mismatch("a list of operations", list).in("ops");
+    }
+    if (list.isEmpty()) {
+      throw invalid("a change needs at least one operation").in("ops");
+    }
+    if (list.size() > Limits.OPERATIONS_PER_CHANGE) {
+      throw new Refusal(
+              Code.TOO_LARGE,
+              "the change has "
+                  + list.size()
+                  + " operations, and the limit is "
+                  + Limits.OPERATIONS_PER_CHANGE)
+          .in("ops");
+    }
+    List<Operation> ops = new ArrayList<>(list.size());
+    for (JsonNode node : list) {
+      ops.add(operation(ops.size(), node));
+    }
+    return ops;
+  }
+
+  /**
+   * Reads a one-operation change, whose URL names the resource.
+   *
+   * @param tenant null or empty for a switch or a tenant
+   * @param body the fields, and perhaps {@code if_revision} or {@code cascade}; may be empty
+   */
+  public static Operation single(
+      Verb verb, Kind kind, @Nullable String tenant, String name, byte[] body) {
+    JsonNode root = read(body);
+    return single(
+        verb, kind, tenant, name, root.isMissingNode() ? MAPPER.createObjectNode() : root);
+  }
+
+  /** As above, for a body that was read already. */
+  public static Operation single(
+      Verb verb, Kind kind, @Nullable String tenant, String name, JsonNode body) {
+    if (!(body instanceof ObjectNode object)) {
+      throw ValueType.mismatch("an object", body);
+    }
+    fromUrl(object, "op", verb.toString());
+    fromUrl(object, "kind", kind.toString());
+    fromUrl(object, "name", name);
+    if (tenant != null && kind.inTenant()) {
+      fromUrl(object, "tenant", tenant);
+    }
+    return operation(0, object);
+  }
+
+  /**
+   * Reads JSON within the limits on nesting, and with no member twice. An empty body gives a
+   * missing node.
+   */
+  public static JsonNode read(byte[] body) {
+    try {
+      return MAPPER.readTree(body);
+    } catch (StreamConstraintsException e) {
+      throw invalid(
+          "the body nests more than "
+              + Limits.JSON_DEPTH
+              + " levels deep, or has an overlong value");
+    } catch (JacksonException e) {
+      TokenStreamLocation at = e.getLocation();
+      String where =
+          at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
+      throw invalid(
+          "the body is not valid JSON"
+              + where
+              + ": "
+              + String.valueOf(e.getOriginalMessage())
+                  .replaceFirst("(?s) \\((start marker|for \\w+ starting|bound as).*", ""));
+    }
+  }
+
+  private static void fromUrl(ObjectNode body, String field, String value) {
+    JsonNode given = body.get(field);
+    if (given != null && !(given.isString() && given.stringValue().equals(value))) {
+      throw invalid("the body disagrees with the request, which says " + Suggestions.quote(value))
+          .in(field);
+    }
+    body.put(field, value);
+  }
+
+  private static Operation operation(int index, JsonNode node) {
+    ResourceName target = null;
+    try {
+      if (!node.isObject()) {
+        throw ValueType.mismatch("an object", node);
+      }
+      Verb verb =
+          required(
+              node,
+              "op",
+              value -> Operation.VERBS.get(ValueType.indexIn(VERBS, ValueType.string(value))));
+      target = target(node);
+      Fields fields =
+          Fields.parse(node, verb == Verb.DELETE ? List.of() : Field.of(target.kind()), ENVELOPE);
+      for (Field<?> field : Field.requiredOf(target.kind())) {
+        if (verb == Verb.PUT || fields.clears(field)) {
+          fields.require(field);
+        }
+      }
+      long ifRevision =
+          node.hasNonNull("if_revision")
+              ? required(node, "if_revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
+              : Operation.ANY_REVISION;
+      boolean cascade = node.hasNonNull("cascade") && required(node, "cascade", ValueType::flag);
+      if (cascade && (verb != Verb.DELETE || target.kind().inTenant())) {
+        throw invalid("applies only to the delete of a tenant or a switch").in("cascade");
+      }
+      return new Operation(verb, target, ifRevision, cascade, fields);
+    } catch (Refusal refusal) {
+      throw refusal.at(index, target);
+    }
+  }
+
+  private static ResourceName target(JsonNode node) {
+    Kind kind =
+        required(
+            node,
+            "kind",
+            value -> Operation.KINDS.get(ValueType.indexIn(KINDS, ValueType.string(value))));
+    String name = required(node, "name", ValueType.NAME.parse());
+    if (kind.inTenant()) {
+      return new ResourceName(kind, required(node, "tenant", ValueType.NAME.parse()), name);
+    }
+    if (node.hasNonNull("tenant")) {
+      throw invalid("a " + kind + " belongs to no tenant").in("tenant");
+    }
+    return new ResourceName(kind, "", name);
+  }
+
+  private static <T> T required(JsonNode node, String field, Function<JsonNode, T> parse) {
+    try {
+      if (!node.hasNonNull(field)) {
+        String hint = Suggestions.hint(field, node.propertyNames());
+        throw invalid("is required" + hint.replace("did you mean", "did you misspell it as"));
+      }
+      return parse.apply(node.get(field));
+    } catch (Refusal refusal) {
+      throw refusal.in(field);
+    }
+  }
+}

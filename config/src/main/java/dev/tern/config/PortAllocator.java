@@ -1,0 +1,220 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.model.Cidr;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Settles the address, MAC and ofport of a change's ports, in three passes so that the order of the
+ * operations does not matter: values that were asked for or stay in place, then values that a port
+ * takes along if they are free, then new ones. Clashes in the first pass are left for the save.
+ */
+final class PortAllocator {
+  /** Locally administered; the port's key fills the last four bytes. */
+  private static final long MAC_PREFIX = 0x0674_0000_0000L;
+
+  private record Placed(Draft draft, int tenant, Subnet subnet, int switchKey) {}
+
+  private final Store store;
+  private final Numbers numbers;
+  private final Set<Claim> claimed = new HashSet<>();
+
+  /** The ofports that the change's ports had before it, with their tenants. */
+  private final Map<Claim, Integer> vacated = new HashMap<>();
+
+  private final Int2IntOpenHashMap lastOffsets = new Int2IntOpenHashMap(0);
+  private final Int2IntOpenHashMap lastOfports = new Int2IntOpenHashMap(0);
+
+  PortAllocator(Store store, Numbers numbers) {
+    this.store = store;
+    this.numbers = numbers;
+  }
+
+  /** Fills in the drafts' fields. None of these ports may be in the store. */
+  void allocate(List<Draft> drafts, Resolver resolver) {
+    List<Placed> ports = new ArrayList<>(drafts.size());
+    for (Draft draft : drafts) {
+      if (draft.before instanceof Port old && old.binding() != null) {
+        vacated.put(Claim.ofport(old.binding().switchKey(), old.binding().ofport()), old.tenant());
+      }
+      try {
+        if (draft.live) {
+          ports.add(
+              new Placed(
+                  draft,
+                  resolver.tenantOf(draft),
+                  resolver.subnetOf(draft),
+                  resolver.switchOf(draft)));
+        }
+      } catch (Refusal refusal) {
+        throw draft.blame(refusal);
+      }
+    }
+    pass(ports, this::claimFirm);
+    pass(ports, this::claimLoose);
+    pass(ports, this::claimNew);
+  }
+
+  /** Makes the next change carry on where this one stopped. */
+  void commit() {
+    numbers.lastOffsets.putAll(lastOffsets);
+    numbers.lastOfports.putAll(lastOfports);
+  }
+
+  private static void pass(List<Placed> ports, Consumer<Placed> step) {
+    for (Placed port : ports) {
+      try {
+        step.accept(port);
+      } catch (Refusal refusal) {
+        ResourceName name = port.draft.name;
+        boolean misfit = Field.CIDR.name().equals(refusal.problem().field());
+        throw refusal.at(
+            port.draft.blame,
+            misfit ? name.referent(port.subnet.kind(), port.subnet.name()) : name);
+      }
+    }
+  }
+
+  private void claimFirm(Placed port) {
+    Draft draft = port.draft;
+    Integer ip = draft.fields.get(Field.IP);
+    if (ip != null && !draft.isLoose(Field.IP)) {
+      if (!port.subnet.cidr().hasHost(ip)) {
+        throw Resolver.outside(draft, Field.IP, port.subnet.cidr());
+      }
+      claimed.add(Claim.ip(port.subnet.key(), ip));
+    }
+    Long mac = draft.fields.get(Field.MAC);
+    if (mac != null && !draft.isLoose(Field.MAC)) {
+      claimed.add(Claim.mac(port.subnet.network(), mac));
+    }
+    Integer ofport = draft.fields.get(Field.OFPORT);
+    if (ofport != null && port.switchKey == Resource.NO_KEY) {
+      throw Refusal.invalid("needs a switch").in(Field.OFPORT);
+    }
+    if (ofport != null && !draft.isLoose(Field.OFPORT)) {
+      Claim claim = Claim.ofport(port.switchKey, ofport);
+      if (vacatedByAnother(claim, port)) {
+        throw new Refusal(
+                Code.CONFLICT,
+                ofport + " passes from one tenant to another; release it in an earlier change")
+            .in(Field.OFPORT);
+      }
+      if (store.owner(claim) == null) {
+        numbers.ofports.checkSettled(port.switchKey, ofport, port.tenant);
+      }
+      claimed.add(claim);
+    }
+  }
+
+  private void claimLoose(Placed port) {
+    Draft draft = port.draft;
+    keepIf(
+        draft,
+        Field.IP,
+        ip -> port.subnet.cidr().hasHost(ip) && take(Claim.ip(port.subnet.key(), ip)));
+    keepIf(draft, Field.MAC, mac -> take(Claim.mac(port.subnet.network(), mac)));
+    keepIf(draft, Field.OFPORT, ofport -> takeOfport(port, ofport));
+  }
+
+  private static <T> void keepIf(Draft draft, Field<T> field, Predicate<T> take) {
+    T value = draft.fields.get(field);
+    if (value != null && draft.isLoose(field) && !take.test(value)) {
+      draft.fields = draft.fields.with(field, null);
+    }
+  }
+
+  private void claimNew(Placed port) {
+    Draft draft = port.draft;
+    Subnet subnet = port.subnet;
+    if (draft.fields.get(Field.IP) == null) {
+      Cidr cidr = subnet.cidr();
+      int offset =
+          next(
+              lastOffsets,
+              numbers.lastOffsets,
+              subnet.key(),
+              (int) cidr.size() - 2,
+              at -> take(Claim.ip(subnet.key(), cidr.base() + at)));
+      if (offset == 0) {
+        throw new Refusal(
+                Code.EXHAUSTED, "subnet " + subnet.name() + " (" + cidr + ") has no free address")
+            .in(Field.IP);
+      }
+      draft.fields = draft.fields.with(Field.IP, cidr.base() + offset);
+    }
+    if (draft.fields.get(Field.MAC) == null) {
+      int low = draft.key;
+      while (!take(Claim.mac(subnet.network(), MAC_PREFIX | Integer.toUnsignedLong(low)))) {
+        // An odd stride visits every value, and leaves the next ports' own alone.
+        low += 0x9e3779b1;
+      }
+      draft.fields = draft.fields.with(Field.MAC, MAC_PREFIX | Integer.toUnsignedLong(low));
+    }
+    if (draft.fields.get(Field.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
+      int ofport =
+          next(
+              lastOfports,
+              numbers.lastOfports,
+              port.switchKey,
+              Port.Binding.LAST_OFPORT,
+              at -> takeOfport(port, at));
+      if (ofport == 0) {
+        throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(Field.OFPORT);
+      }
+      draft.fields = draft.fields.with(Field.OFPORT, ofport);
+    }
+  }
+
+  /**
+   * Takes the first number from 1 to {@code most} after the scope's last, wrapping once; or gives
+   * 0.
+   */
+  private static int next(
+      Int2IntOpenHashMap drafted,
+      Int2IntOpenHashMap saved,
+      int scope,
+      int most,
+      IntPredicate take) {
+    int number = drafted.getOrDefault(scope, saved.get(scope));
+    for (int tried = 0; tried < most; tried++) {
+      number = number >= most ? 1 : number + 1;
+      if (take.test(number)) {
+        drafted.put(scope, number);
+        return number;
+      }
+    }
+    return 0;
+  }
+
+  private boolean take(Claim claim) {
+    return store.owner(claim) == null && claimed.add(claim);
+  }
+
+  private boolean takeOfport(Placed port, int ofport) {
+    Claim claim = Claim.ofport(port.switchKey, ofport);
+    if (vacatedByAnother(claim, port)
+        || numbers.ofports.resting(port.switchKey, ofport, port.tenant)
+        || !take(claim)) {
+      return false;
+    }
+    numbers.ofports.checkSettled(port.switchKey, ofport, port.tenant);
+    return true;
+  }
+
+  private boolean vacatedByAnother(Claim claim, Placed port) {
+    return vacated.getOrDefault(claim, port.tenant) != port.tenant;
+  }
+}

@@ -1,0 +1,83 @@
+package dev.tern.config;
+
+import dev.tern.node.Json;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Why a request was refused. Nothing of it was applied.
+ *
+ * @param reason the cause alone, as a sentence without its full stop
+ * @param op the index of the operation at fault, or {@link #NO_OP}
+ * @param subject that operation's resource, such as {@code port acme/web-1}
+ * @param field the path of the field at fault, such as {@code rules[2].port_min}
+ */
+public record Problem(
+    Code code, String reason, int op, @Nullable String subject, @Nullable String field) {
+  public static final int NO_OP = -1;
+
+  /** The kinds of refusal. */
+  public enum Code {
+    INVALID(400, "Invalid request"),
+    UNAUTHENTICATED(401, "No valid token"),
+    FORBIDDEN(403, "Not allowed"),
+    NOT_FOUND(404, "No such resource"),
+    CONFLICT(409, "Conflict"),
+    IN_USE(409, "Still referred to"),
+    EXHAUSTED(409, "Nothing left to allocate"),
+    KEY_REUSED(409, "Idempotency key used for another change"),
+    REVISION(412, "Revision does not match"),
+    TOO_LARGE(413, "Past a size limit"),
+    QUOTA(413, "Past a quota"),
+    OVERLOADED(429, "Overloaded"),
+    /** A number cannot be reused until a {@link Command.Settle} covers its release. */
+    UNSETTLED(503, "Waiting for a switch to catch up");
+
+    private final int status;
+    private final String title;
+
+    Code(int status, String title) {
+      this.status = status;
+      this.title = title;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+  }
+
+  public int status() {
+    return code.status;
+  }
+
+  /** Whether the same request may succeed later, so that its idempotency key must stay unused. */
+  public boolean temporary() {
+    return code == Code.OVERLOADED || code == Code.UNSETTLED;
+  }
+
+  /** The operation, the field and the cause in one line. */
+  public String detail() {
+    String where =
+        op == NO_OP ? "" : "ops[" + op + "]" + (subject == null ? "" : " (" + subject + ")") + ": ";
+    return where + (field == null ? "" : field + ": ") + reason;
+  }
+
+  /** An RFC 9457 document. */
+  public ObjectNode toJson() {
+    ObjectNode json = Json.MAPPER.createObjectNode();
+    json.put("type", "urn:tern:problem:" + code).put("title", code.title).put("status", status());
+    json.put("detail", detail());
+    if (op != NO_OP) {
+      json.put("op", op);
+    }
+    if (subject != null) {
+      json.put("resource", subject);
+    }
+    if (field != null) {
+      json.put("field", field);
+    }
+    return json.put("cause", reason);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.List;
+
+/**
+ * Keeps an ofport from passing to another tenant while its switch may still hold the old tenant's
+ * rules for it.
+ *
+ * <p>Which number a port gets must follow from the accepted changes alone, and how far a switch has
+ * got does not. So there are two tests. A released number <em>rests</em> for a fixed count of
+ * changes, during which allocation passes over it. Until its switch has confirmed the release it is
+ * also <em>unsettled</em>, which never alters a choice but refuses the change.
+ */
+final class ReleasedOfports {
+  static final int RESTING_CHANGES = 20_000;
+
+  private record Release(int tenant, long group, long revision) {}
+
+  private final Long2ObjectLinkedOpenHashMap<Release> resting;
+  private final Long2ObjectLinkedOpenHashMap<Release> unsettled;
+
+  ReleasedOfports() {
+    this(new Long2ObjectLinkedOpenHashMap<>(), new Long2ObjectLinkedOpenHashMap<>());
+  }
+
+  private ReleasedOfports(
+      Long2ObjectLinkedOpenHashMap<Release> resting,
+      Long2ObjectLinkedOpenHashMap<Release> unsettled) {
+    this.resting = resting;
+    this.unsettled = unsettled;
+  }
+
+  void release(int switchKey, int ofport, int tenant, long group, long revision) {
+    Release release = new Release(tenant, group, revision);
+    resting.putAndMoveToLast(id(switchKey, ofport), release);
+    unsettled.putAndMoveToLast(id(switchKey, ofport), release);
+  }
+
+  /** Called after every accepted change. */
+  void age(long revision) {
+    while (!resting.isEmpty()
+        && resting.get(resting.firstLongKey()).revision + RESTING_CHANGES <= revision) {
+      resting.removeFirst();
+    }
+  }
+
+  boolean resting(int switchKey, int ofport, int taker) {
+    Release release = resting.get(id(switchKey, ofport));
+    return release != null && release.tenant != taker;
+  }
+
+  void checkSettled(int switchKey, int ofport, int taker) {
+    Release release = unsettled.get(id(switchKey, ofport));
+    if (release != null && release.tenant != taker) {
+      throw new Refusal(
+              Code.UNSETTLED,
+              "another tenant had "
+                  + ofport
+                  + " until group "
+                  + release.group
+                  + ", which the switch has not confirmed yet; retry, or choose another number")
+          .in(Field.OFPORT);
+    }
+  }
+
+  void settle(long group, IntSet lagging) {
+    unsettled
+        .long2ObjectEntrySet()
+        .removeIf(
+            entry ->
+                entry.getValue().group <= group
+                    && !lagging.contains((int) (entry.getLongKey() >>> Integer.SIZE)));
+  }
+
+  boolean awaitsSettling() {
+    return !unsettled.isEmpty();
+  }
+
+  ReleasedOfports copy() {
+    return new ReleasedOfports(resting.clone(), unsettled.clone());
+  }
+
+  void write(ByteBuf out) {
+    for (var releases : List.of(resting, unsettled)) {
+      Wire.writeList(
+          out,
+          releases.long2ObjectEntrySet(),
+          (to, entry) ->
+              to.writeLong(entry.getLongKey())
+                  .writeInt(entry.getValue().tenant)
+                  .writeLong(entry.getValue().group)
+                  .writeLong(entry.getValue().revision));
+    }
+  }
+
+  void read(ByteBuf in) {
+    for (var releases : List.of(resting, unsettled)) {
+      for (int count = Wire.readCount(in); count > 0; count--) {
+        releases.put(in.readLong(), new Release(in.readInt(), in.readLong(), in.readLong()));
+      }
+    }
+  }
+
+  private static long id(int switchKey, int ofport) {
+    return (long) switchKey << Integer.SIZE | ofport;
+  }
+}

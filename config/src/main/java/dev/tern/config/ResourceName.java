@@ -1,0 +1,33 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+
+/**
+ * What callers know a resource by.
+ *
+ * @param tenant empty for a switch or a tenant
+ */
+public record ResourceName(Kind kind, String tenant, String name) {
+  public static ResourceName ofSwitch(String name) {
+    return new ResourceName(Kind.SWITCH, "", name);
+  }
+
+  public static ResourceName ofTenant(String name) {
+    return new ResourceName(Kind.TENANT, "", name);
+  }
+
+  /** The name of the tenant that this is or belongs to; empty for a switch. */
+  public String owner() {
+    return kind == Kind.TENANT ? name : tenant;
+  }
+
+  /** What a reference from this resource stands for. */
+  ResourceName referent(Kind to, String called) {
+    return new ResourceName(to, to.inTenant() ? tenant : "", called);
+  }
+
+  @Override
+  public String toString() {
+    return kind + " " + (tenant.isEmpty() ? "" : tenant + "/") + name;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.tern.config;
+
+import java.util.List;
+
+/** The state machine's answer to one command. */
+public sealed interface Result {
+  /**
+   * The change is saved. A retry with its idempotency key gets an equal answer.
+   *
+   * @param resources what the change put or patched and left in place, each once
+   * @param tenants the keys of the tenants whose resources changed; never the system tenant
+   * @param switches the keys of the switches that were themselves written or deleted
+   */
+  record Accepted(long group, List<View> resources, List<Integer> tenants, List<Integer> switches)
+      implements Result {}
+
+  /** Nothing was applied. */
+  record Refused(Problem problem) implements Result {}
+
+  /** A command that is not a change took effect. */
+  record Done() implements Result {}
+}

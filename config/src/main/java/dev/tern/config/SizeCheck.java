@@ -1,0 +1,105 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Tenant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Holds a change's end state to quotas and limits. Only growth is refused, so a tenant whose quota
+ * was lowered can still edit and shrink.
+ */
+final class SizeCheck {
+  private record Counted(String tenant, Kind kind) {}
+
+  private final Store store;
+  private final Collection<Draft> drafts;
+  private final Map<Counted, Integer> countsBefore = new HashMap<>();
+
+  /** Made before the store is touched. */
+  SizeCheck(Store store, Collection<Draft> drafts) {
+    this.store = store;
+    this.drafts = drafts;
+    for (Draft draft : drafts) {
+      if (isNew(draft)) {
+        countsBefore.computeIfAbsent(
+            counted(draft), key -> store.around(draft.name).of(key.kind).size());
+      }
+    }
+  }
+
+  void check(Access access) {
+    for (Draft draft : drafts) {
+      Resource resource = draft.after;
+      if (resource != null) {
+        Holdings holdings = store.holdings(Store.holder(resource));
+        try {
+          if (isNew(draft)) {
+            checkCount(draft, resource, holdings.of(resource.kind()).size());
+          }
+          if (resource.kind().inTenant()) {
+            checkRules(holdings.estimate(), access);
+          }
+        } catch (Refusal refusal) {
+          throw draft.blame(refusal);
+        }
+      }
+    }
+  }
+
+  private void checkCount(Draft draft, Resource resource, int count) {
+    Kind kind = resource.kind();
+    if (count > Limits.count(kind)) {
+      throw new Refusal(
+          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + Limits.count(kind));
+    }
+    if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
+        && count > tenant.quota().of(kind)
+        && count > countsBefore.getOrDefault(counted(draft), 0)) {
+      throw new Refusal(
+          Code.QUOTA, having(draft, count) + ", and its quota is " + tenant.quota().of(kind));
+    }
+  }
+
+  /** A tenant is not told the total, which shows how many switches it is on. */
+  private static void checkRules(RuleEstimate estimate, Access access) {
+    if (estimate.perSwitch() > RuleEstimate.MOST_PER_SWITCH) {
+      throw tooManyRules(
+          estimate.perSwitch()
+              + " rules on a switch, and the limit is "
+              + RuleEstimate.MOST_PER_SWITCH);
+    }
+    if (estimate.inAll() > RuleEstimate.MOST_IN_ALL) {
+      throw tooManyRules(
+          access.isOperator()
+              ? estimate.inAll()
+                  + " rules on all its switches, and the limit is "
+                  + RuleEstimate.MOST_IN_ALL
+              : "too many rules");
+    }
+  }
+
+  private static Refusal tooManyRules(String howMany) {
+    return new Refusal(Code.TOO_LARGE, "the tenant could need " + howMany);
+  }
+
+  private static String having(Draft draft, int count) {
+    Kind kind = draft.name.kind();
+    return (kind.inTenant() ? "tenant " + draft.name.tenant() : "the cluster")
+        + " would have "
+        + count
+        + " "
+        + kind.collection().replace('-', ' ');
+  }
+
+  private static boolean isNew(Draft draft) {
+    return draft.live && draft.before == null;
+  }
+
+  private static Counted counted(Draft draft) {
+    return new Counted(draft.name.tenant(), draft.name.kind());
+  }
+}

@@ -1,0 +1,81 @@
+package dev.tern.config;
+
+import java.util.Collection;
+import java.util.Locale;
+
+/** Helps with a mistyped word. */
+public final class Suggestions {
+  /** Keeps a refusal cheap however many names there are. */
+  private static final int MOST_COMPARED = 256;
+
+  private static final int LONGEST_QUOTE = 80;
+
+  private Suggestions() {}
+
+  /** Returns {@code ; did you mean "x"?} for the nearest candidate, or nothing if none is near. */
+  public static String hint(String typed, Collection<String> candidates) {
+    String lower = typed.toLowerCase(Locale.ROOT);
+    String best = null;
+    int least = Math.clamp(typed.length() / 3, 1, 3) + 1;
+    for (String candidate : candidates.stream().limit(MOST_COMPARED).toList()) {
+      if (Math.abs(candidate.length() - typed.length()) < least && !candidate.equals(typed)) {
+        int distance = distance(lower, candidate.toLowerCase(Locale.ROOT));
+        if (distance < least) {
+          least = distance;
+          best = candidate;
+        }
+      }
+    }
+    return best == null ? "" : "; did you mean " + quote(best) + "?";
+  }
+
+  /** Ends a message about a word that must be one of a few: the nearest, or else all of them. */
+  public static String choices(String typed, Collection<String> candidates) {
+    String hint = hint(typed, candidates);
+    return hint.isEmpty() && !candidates.isEmpty()
+        ? "; use one of " + String.join(", ", candidates)
+        : hint;
+  }
+
+  /** A caller's text, made short and safe for one line of a message. */
+  public static String quote(String text) {
+    StringBuilder quoted = new StringBuilder("\"");
+    text.codePoints()
+        .limit(LONGEST_QUOTE)
+        .forEach(
+            c -> {
+              int type = Character.getType(c);
+              boolean hidden =
+                  type == Character.CONTROL
+                      || type == Character.FORMAT
+                      || type == Character.SURROGATE
+                      || (c != ' ' && Character.isSpaceChar(c));
+              quoted.append(hidden ? String.format("\\u%04x", c) : Character.toString(c));
+            });
+    return quoted
+        .append(text.codePointCount(0, text.length()) > LONGEST_QUOTE ? "...\"" : "\"")
+        .toString();
+  }
+
+  /** Edits between two words, where swapping neighbours counts as one. */
+  private static int distance(String a, String b) {
+    int[][] edits = new int[a.length() + 1][b.length() + 1];
+    for (int i = 0; i <= a.length(); i++) {
+      for (int j = 0; j <= b.length(); j++) {
+        if (i == 0 || j == 0) {
+          edits[i][j] = i + j;
+          continue;
+        }
+        int replace = edits[i - 1][j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
+        edits[i][j] = Math.min(replace, 1 + Math.min(edits[i - 1][j], edits[i][j - 1]));
+        if (i > 1
+            && j > 1
+            && a.charAt(i - 1) == b.charAt(j - 2)
+            && a.charAt(i - 2) == b.charAt(j - 1)) {
+          edits[i][j] = Math.min(edits[i][j], edits[i - 2][j - 2] + 1);
+        }
+      }
+    }
+    return edits[a.length()][b.length()];
+  }
+}

@@ -1,0 +1,224 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+
+/**
+ * One change. It takes every drafted resource out of the store and puts the new ones in, so that
+ * each is checked against the end state. Until {@link #commit} only the store has changed, and
+ * {@link #rollBack} restores that exactly.
+ */
+final class Transaction {
+  private final Store store;
+  private final Numbers numbers;
+  private final Access access;
+  private final long group;
+  private final long revision;
+  private final Drafts drafts;
+  private final PortAllocator ports;
+  private final Map<KeySpace, Integer> lastKeys = new IdentityHashMap<>(4);
+  private final List<Resource> removed = new ArrayList<>();
+  private final List<Resource> added = new ArrayList<>();
+
+  Transaction(Store store, Numbers numbers, Access access, long group, long revision) {
+    this.store = store;
+    this.numbers = numbers;
+    this.access = access;
+    this.group = group;
+    this.revision = revision;
+    this.drafts = new Drafts(store, access, revision);
+    this.ports = new PortAllocator(store, numbers);
+  }
+
+  /**
+   * Puts the change's end state in the store.
+   *
+   * @return the operations as an operator would have to write them
+   * @throws Refusal with the store as it was
+   */
+  List<Operation> run(List<Operation> ops) {
+    try {
+      List<Operation> taken = drafts.take(ops);
+      drafts.all().forEach(this::assignKey);
+      SizeCheck sizes = new SizeCheck(store, drafts.all());
+      Operation.KINDS.reversed().forEach(this::takeOut);
+      Resolver resolver = new Resolver(store, drafts, group, revision);
+      Operation.KINDS.forEach(kind -> putIn(kind, resolver));
+      drafts.all().forEach(this::checkUnreferenced);
+      sizes.check(access);
+      return taken;
+    } catch (Refusal refusal) {
+      rollBack();
+      throw refusal;
+    }
+  }
+
+  void rollBack() {
+    added.reversed().forEach(store::remove);
+    removed.reversed().forEach(store::add);
+  }
+
+  /** Records the allocations and releases, and passes on each resource that changed. */
+  void commit(Effects effects) {
+    lastKeys.forEach(KeySpace::advanceTo);
+    ports.commit();
+    for (Draft draft : drafts.all()) {
+      if (draft.before != null) {
+        numbers.release(draft.before, draft.replaced ? null : draft.after, group, revision);
+      }
+    }
+    numbers.ofports.age(revision);
+    report(effects);
+  }
+
+  /** Deletions come first. */
+  void report(Effects effects) {
+    for (Draft draft : drafts.all()) {
+      if (draft.replaced && draft.before != null) {
+        effects.deleted(draft.before);
+      }
+    }
+    for (Draft draft : drafts.all()) {
+      if (draft.after != null && !draft.after.equals(draft.before)) {
+        effects.saved(draft.after, draft.continued() == null);
+      }
+    }
+  }
+
+  /** Receives what a change did. */
+  interface Effects {
+    void deleted(Resource resource);
+
+    void saved(Resource resource, boolean created);
+  }
+
+  /** The answer, while the store holds the change. */
+  Result.Accepted answer() {
+    List<View> views = new ArrayList<>();
+    Collection<Integer> tenants = new TreeSet<>();
+    Collection<Integer> switches = new TreeSet<>();
+    for (Draft draft : drafts.all()) {
+      if (draft.after != null && draft.writtenBy >= 0) {
+        views.add(
+            new View(draft.name, revision, access.visible(new Views(store).fields(draft.after))));
+      }
+    }
+    for (List<Resource> resources : List.of(removed, added)) {
+      for (Resource resource : resources) {
+        (resource instanceof Switch ? switches : tenants)
+            .add(resource instanceof Switch ? resource.key() : resource.tenant());
+      }
+    }
+    return new Result.Accepted(group, views, List.copyOf(tenants), List.copyOf(switches));
+  }
+
+  private void assignKey(Draft draft) {
+    Resource continued = draft.continued();
+    if (continued != null) {
+      draft.key = continued.key();
+    } else if (draft.live) {
+      Kind kind = draft.name.kind();
+      Kind sharing = kind == Kind.NETWORK ? Kind.ROUTER : kind == Kind.ROUTER ? Kind.NETWORK : kind;
+      KeySpace space = numbers.keys(kind);
+      draft.key =
+          space.next(
+              lastKeys.getOrDefault(space, space.last()),
+              key -> store.find(kind, key) != null || store.find(sharing, key) != null);
+      lastKeys.put(space, draft.key);
+    }
+  }
+
+  private void takeOut(Kind kind) {
+    for (Draft draft : drafts.of(kind)) {
+      if (draft.before != null) {
+        store.remove(draft.before);
+        removed.add(draft.before);
+      }
+    }
+  }
+
+  private void putIn(Kind kind, Resolver resolver) {
+    if (kind == Kind.PORT) {
+      ports.allocate(drafts.of(kind), resolver);
+    }
+    // What the change left alone goes first, so that a clash is laid to an operation that made it.
+    for (boolean written : new boolean[] {false, true}) {
+      for (Draft draft : drafts.of(kind)) {
+        if (draft.live && (draft.writtenBy >= 0) == written) {
+          putIn(draft, resolver);
+        }
+      }
+    }
+  }
+
+  private void putIn(Draft draft, Resolver resolver) {
+    try {
+      Resource resource = resolver.resolve(draft);
+      for (Claim claim : store.claimsOf(resource)) {
+        Resource owner = store.owner(claim);
+        if (owner != null) {
+          String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
+          throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
+              .in(resource instanceof Subnet ? Field.GATEWAY_IP : claim.field());
+        }
+      }
+      if (resource instanceof Subnet subnet) {
+        checkOverlap(subnet, Kind.NETWORK, subnet.network());
+        checkOverlap(subnet, Kind.ROUTER, subnet.router());
+      }
+      store.add(resource);
+      added.add(resource);
+      draft.after = resource;
+    } catch (Refusal refusal) {
+      throw draft.blame(refusal);
+    }
+  }
+
+  private void checkOverlap(Subnet subnet, Kind kind, int parent) {
+    Subnet other = store.overlapping(parent, subnet.cidr());
+    if (other != null) {
+      throw new Refusal(
+              Code.CONFLICT,
+              subnet.cidr()
+                  + " overlaps subnet "
+                  + other.name()
+                  + " ("
+                  + other.cidr()
+                  + ") on "
+                  + kind
+                  + " "
+                  + store.get(kind, parent).name())
+          .in(Field.CIDR);
+    }
+  }
+
+  private void checkUnreferenced(Draft draft) {
+    if (draft.replaced && draft.before != null) {
+      List<Resource> referrers = store.referrers(draft.before);
+      if (!referrers.isEmpty()) {
+        throw Resolver.inUse(draft, nameOf(referrers.getFirst()));
+      }
+    }
+  }
+
+  /** Works also for a resource whose tenant the change has taken out of the store. */
+  private ResourceName nameOf(Resource resource) {
+    for (Draft tenant : drafts.of(Kind.TENANT)) {
+      if (tenant.before != null
+          && tenant.before.key() == resource.tenant()
+          && resource.kind().inTenant()) {
+        return new ResourceName(resource.kind(), tenant.name.name(), resource.name());
+      }
+    }
+    return store.nameOf(resource);
+  }
+}

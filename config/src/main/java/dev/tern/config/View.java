@@ -1,0 +1,21 @@
+package dev.tern.config;
+
+import tools.jackson.core.JsonGenerator;
+
+/** A resource as one caller may see it, with names for its references. Any thread may print it. */
+public record View(ResourceName id, long revision, Fields fields) implements JsonWritable {
+  @Override
+  public void writeTo(JsonGenerator json) {
+    writeName(json.writeStartObject(), id);
+    fields.writeProperties(json, Field.of(id.kind()));
+    json.writeNumberProperty("revision", revision).writeEndObject();
+  }
+
+  static void writeName(JsonGenerator json, ResourceName id) {
+    json.writeStringProperty("kind", id.kind().toString());
+    if (id.kind().inTenant()) {
+      json.writeStringProperty("tenant", id.tenant());
+    }
+    json.writeStringProperty("name", id.name());
+  }
+}
