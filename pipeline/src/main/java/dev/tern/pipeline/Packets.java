@@ -1,0 +1,40 @@
+package dev.tern.pipeline;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Match;
+
+/** The protocol numbers and fixed addresses that rules mention. */
+public final class Packets {
+  /** The ofport of every switch's one Geneve port, with {@code remote_ip=flow key=flow}. */
+  public static final int TUNNEL_OFPORT = 65_279;
+
+  /** The MAC of every gateway, so that a VM's ARP cache survives any move of its subnet. */
+  public static final long GATEWAY_MAC = Addresses.RESERVED_MACS;
+
+  public static final int ETH_TYPE_IP = 0x0800;
+  public static final int ETH_TYPE_ARP = 0x0806;
+  public static final int ICMP = 1;
+  public static final int TCP = 6;
+  public static final int UDP = 17;
+  public static final int ARP_REQUEST = 1;
+  public static final int ECHO_REQUEST = 8;
+  public static final int ECHO_REPLY = 0;
+
+  /** The width of a VNI, and so of a network's key. */
+  static final int NETWORK_BITS = 24;
+
+  static final Match IP = Match.ANY.with(Field.ETH_TYPE, ETH_TYPE_IP);
+  static final Match ARP = Match.ANY.with(Field.ETH_TYPE, ETH_TYPE_ARP);
+
+  private Packets() {}
+
+  static long unsigned(int ip) {
+    return Integer.toUnsignedLong(ip);
+  }
+
+  static Match within(Match match, Field field, Cidr range) {
+    return match.withPrefix(field, range.base(), range.prefix());
+  }
+}

@@ -1,0 +1,116 @@
+package dev.tern.pipeline;
+
+import static dev.tern.openflow.Action.move;
+import static dev.tern.openflow.Action.set;
+import static dev.tern.pipeline.Packets.GATEWAY_MAC;
+import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.Packets.NETWORK_BITS;
+import static dev.tern.pipeline.Packets.unsigned;
+import static dev.tern.pipeline.Packets.within;
+
+import dev.tern.model.Cidr;
+import dev.tern.model.Router;
+import dev.tern.model.Subnet;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import java.util.List;
+
+/**
+ * Distributed routing, done on the sender's switch. No rule here mentions a port, and a static
+ * route mentions no subnet: next hops are resolved as the packet passes.
+ *
+ * <p>Until it is delivered, a routed packet carries its source network's key in the low half of its
+ * source MAC. The receiver needs it to tell which port sent the packet.
+ */
+final class Routing {
+  private static final int GATEWAY_PRIORITY = 100;
+  private static final int REPLY_TTL = 64;
+  private static final Slice SOURCE_NETWORK = Field.ETH_SRC.slice(0, NETWORK_BITS);
+  private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
+  private static final Match ICMP = IP.with(Field.IP_PROTO, Packets.ICMP);
+
+  private Routing() {}
+
+  static List<Rule> base() {
+    return List.of(
+        Table.FORWARD.rule(1, Match.ANY.with(Field.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
+        Table.HOP.rule(1, IP.with(Field.NW_TTL, 0)),
+        Table.HOP.rule(1, IP.with(Field.NW_TTL, 1)),
+        Table.HOP.rule(
+            IP,
+            Action.DEC_TTL,
+            set(Field.ETH_SRC, GATEWAY_MAC),
+            move(NETWORK, SOURCE_NETWORK),
+            Table.NEXT_HOP.call()),
+        Table.REWRITE.rule(
+            Match.ANY,
+            Table.ADDRESSES.call(),
+            Register.MAC.copyTo(Field.ETH_DST),
+            Table.FILTER.call()),
+        Table.ARRIVE.rule(
+            1,
+            Match.ANY.with(
+                Field.ETH_SRC, GATEWAY_MAC, Field.ETH_SRC.fullMask() & ~SOURCE_NETWORK.mask()),
+            move(SOURCE_NETWORK, NETWORK),
+            set(Field.ETH_SRC, GATEWAY_MAC),
+            Table.FILTER.call()),
+        // The router is in no network, so no port's groups can be taken for its own.
+        Table.GATEWAY.rule(
+            ICMP.with(Field.ICMP_TYPE, Packets.ECHO_REQUEST),
+            Register.NETWORK.set(0),
+            Register.PING.set(1),
+            Table.FILTER.call()),
+        Table.PASSED.rule(
+            1,
+            ICMP.and(Register.PING.is(1)),
+            move(Field.ETH_SRC, Field.ETH_DST),
+            set(Field.ETH_SRC, GATEWAY_MAC),
+            Register.ADDRESS.copyFrom(Field.IP_DST),
+            move(Field.IP_SRC, Field.IP_DST),
+            Register.ADDRESS.copyTo(Field.IP_SRC),
+            set(Field.NW_TTL, REPLY_TTL),
+            set(Field.ICMP_TYPE, Packets.ECHO_REPLY),
+            Action.IN_PORT));
+  }
+
+  /** The rules that attach a subnet to its router. */
+  static List<Rule> attachment(Subnet subnet) {
+    Cidr cidr = subnet.cidr();
+    Match router = Register.ROUTER.is(subnet.router());
+    return List.of(
+        Table.ROUTER.rule(
+            within(IP.and(Register.NETWORK.is(subnet.network())), Field.IP_SRC, cidr),
+            Register.ROUTER.set(subnet.router()),
+            Table.ROUTE.call()),
+        Table.ROUTE.rule(
+            GATEWAY_PRIORITY,
+            IP.and(router).with(Field.IP_DST, unsigned(subnet.gatewayIp())),
+            Table.GATEWAY.call()),
+        Table.ROUTE.rule(
+            priority(cidr) + 1,
+            within(IP.and(router), Field.IP_DST, cidr),
+            Register.ADDRESS.copyFrom(Field.IP_DST),
+            Table.HOP.call()),
+        Table.NEXT_HOP.rule(
+            within(router, Register.ADDRESS.slice().field(), cidr),
+            Register.NETWORK.set(subnet.network()),
+            Table.REWRITE.call()),
+        AddressBook.gateway(subnet));
+  }
+
+  static Rule route(Router router, Router.Route route) {
+    return Table.ROUTE.rule(
+        priority(route.destination()),
+        within(IP.and(Register.ROUTER.is(router.key())), Field.IP_DST, route.destination()),
+        Register.ADDRESS.set(unsigned(route.nexthop())),
+        Table.HOP.call());
+  }
+
+  /** Longer prefixes first, with room for a subnet to beat a static route of its own length. */
+  private static int priority(Cidr destination) {
+    return 2 * destination.prefix();
+  }
+}

@@ -1,0 +1,76 @@
+package dev.tern.pipeline;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+
+/**
+ * The pipeline's tables. Every step between them is a resubmit, so a table can be called from
+ * several places, and a miss just returns to the caller. A packet that reaches no output is
+ * dropped.
+ */
+public enum Table {
+  ADMIT(0, "Lets in a port's own MAC and IP, and tunnel traffic; loads the network"),
+  ARP(5, "Looks up the address that a request asks for"),
+  ARP_REPLY(6, "Turns the request into its reply, if the address was found"),
+  FORWARD(10, "Routes what is addressed to the gateway MAC; switches the rest"),
+  ROUTER(11, "Finds the router of the sender's subnet"),
+  ROUTE(12, "Longest prefix among gateways, subnets and static routes"),
+  GATEWAY(13, "Accepts pings to the router"),
+  HOP(14, "Checks and lowers the TTL; notes the source network in the source MAC"),
+  NEXT_HOP(15, "Finds the network of the next hop"),
+  REWRITE(16, "Addresses the frame to the next hop"),
+  LOCATE(20, "Finds the port that has the destination MAC, here or on another switch"),
+  TUNNEL(21, "Sends the packet to another switch, with the network as the VNI"),
+  ARRIVE(22, "Recovers the source network of a routed packet"),
+  FILTER(30, "Tracks the connection if the port is filtered"),
+  CONNECTION(31, "Drops invalid packets; recognises the port's own connections"),
+  ORIENT(32, "Loads the direction, remote address and service of the connection's first packet"),
+  GROUPS(33, "Tries each of the port's security groups"),
+  GROUP(34, "Tries one group, first alone and then with each group of the remote port"),
+  ADDRESSES(35, "Gives the MAC and the security groups of an address on a network"),
+  ALLOW(36, "The security groups' rules"),
+  VERDICT(37, "Passes what a rule allowed, and remembers a new connection"),
+  PASSED(40, "Delivers an inbound packet, answers a ping, or sends the packet on");
+
+  private final int id;
+  private final String purpose;
+
+  Table(int id, String purpose) {
+    this.id = id;
+    this.purpose = purpose;
+  }
+
+  /** The OpenFlow table number. */
+  public int id() {
+    return id;
+  }
+
+  public String purpose() {
+    return purpose;
+  }
+
+  /** The table with this OpenFlow number. */
+  public static Table withId(int id) {
+    for (Table table : values()) {
+      if (table.id == id) {
+        return table;
+      }
+    }
+    throw new IllegalArgumentException("the pipeline has no table " + id);
+  }
+
+  /** Runs this table's matching rule, then carries on. */
+  Action call() {
+    return Action.resubmit(id);
+  }
+
+  Rule rule(int priority, Match match, Action... actions) {
+    return Rule.of(id, priority, match, actions);
+  }
+
+  /** A rule for a table in which no two rules with different actions overlap. */
+  Rule rule(Match match, Action... actions) {
+    return rule(0, match, actions);
+  }
+}
