@@ -95,7 +95,7 @@ public final class Messages {
   }
 
   private static ByteBuf header(ByteBuf out, int type, int length, int xid) {
-    long start = VERSION << 24 | type << 16 | length;
+    long start = (long) VERSION << 24 | type << 16 | length;
     return out.writeLong(start << 32 | Integer.toUnsignedLong(xid));
   }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The one spelling of rules, which {@code ovs-ofctl} parses and {@code simswitch/text.c} shares.
+ * The one spelling of rules, which {@code ovs-ofctl} parses and {@code simswitch/} shares.
  */
 final class RuleText {
   private static final char[] HEX = "0123456789abcdef".toCharArray();

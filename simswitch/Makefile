@@ -1,0 +1,13 @@
+# The simulated switch: C99 and POSIX, with no dependencies.
+CFLAGS ?= -O2
+WARNINGS = -std=c99 -D_POSIX_C_SOURCE=200809L -Wall -Wextra -Wpedantic
+TARGET ?= target/tern-switch
+
+# Linked under another name and then renamed, so that running switches are not disturbed.
+$(TARGET): $(wildcard *.c *.h) Makefile
+	mkdir -p $(@D)
+	$(CC) $(WARNINGS) $(CFLAGS) $(LDFLAGS) -o $@.$$$$ $(wildcard *.c) && mv $@.$$$$ $@
+
+.PHONY: clean
+clean:
+	rm -rf target
