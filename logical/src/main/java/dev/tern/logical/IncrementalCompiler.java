@@ -1,0 +1,96 @@
+package dev.tern.logical;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import dev.tern.node.Shard;
+import dev.tern.stream.GroupOutput;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * One logical shard's computation: configuration records in, chassis records out. Its output is a
+ * function of the stored resources and the group in hand, so two replicas give the same bytes in
+ * the same order whether they replayed the log or loaded a snapshot. One thread owns it.
+ */
+public final class IncrementalCompiler {
+  private final Shard self;
+  private final int chassisShards;
+  private final SystemTenant system = new SystemTenant();
+  private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
+
+  public IncrementalCompiler(Shard self, int chassisShards) {
+    this.self = self;
+    this.chassisShards = chassisShards;
+  }
+
+  /** Stores a record without compiling anything. Its references need not resolve yet. */
+  public void load(ConfigRecord record) {
+    if (record.tenant() == Resource.SYSTEM_TENANT) {
+      system.store(record);
+    } else {
+      TenantState state = tenant(record.tenant());
+      state.store(record, TenantState.Flips.IGNORED);
+      forgetIfEmpty(state);
+    }
+  }
+
+  /** Applies one whole group. */
+  public GroupOutput apply(List<ConfigRecord> records) {
+    var out = new ShardedOutput(chassisShards);
+    SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
+    for (ConfigRecord record : records) {
+      if (record.tenant() == Resource.SYSTEM_TENANT) {
+        out.toSwitch(record.key(), system.store(record));
+      } else {
+        byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
+      }
+    }
+    byTenant.forEach(
+        (key, own) -> {
+          TenantState state = tenant(key);
+          SpanRouter.update(state, own, out);
+          forgetIfEmpty(state);
+        });
+    LogicalMetrics.RECORDS_OUT.inc(out.records());
+    return out;
+  }
+
+  /**
+   * The records that take a chassis shard from nothing to the present state. This call only copies
+   * references to resources; rules are built as the iterator is read, and later groups do not show.
+   */
+  public Iterator<byte[]> snapshot(Shard destination) {
+    List<Supplier<Iterator<byte[]>>> parts = new ArrayList<>();
+    if (self.owns(Resource.SYSTEM_TENANT)) {
+      Iterator<byte[]> records = system.snapshot(destination);
+      parts.add(() -> records);
+    }
+    for (TenantState state : tenants.values()) {
+      if (state.reaches(destination.index())) {
+        TenantImage image = state.image();
+        parts.add(() -> image.recordsFor(destination));
+      }
+    }
+    return new FlatIterator<>(parts.iterator(), Supplier::get);
+  }
+
+  public int tenants() {
+    return tenants.size();
+  }
+
+  private TenantState tenant(int key) {
+    return tenants.computeIfAbsent(key, _ -> new TenantState(key, chassisShards));
+  }
+
+  private void forgetIfEmpty(TenantState state) {
+    if (state.isEmpty()) {
+      tenants.remove(state.key());
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tern.logical;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Host;
+import dev.tern.node.Loop;
+import dev.tern.node.Replica;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A logical controller: the shard replicas that the cluster file gives this node, each on a loop of
+ * its own. It keeps nothing on disk. Any thread may ask for its status.
+ */
+public final class LogicalController {
+  /**
+   * How one replica stands.
+   *
+   * @param group the last group that it compiled
+   * @param inputsConnected how many input controllers it has a link to
+   */
+  public record ShardStatus(int shard, boolean loaded, long group, int inputsConnected) {}
+
+  /**
+   * How the node stands.
+   *
+   * @param ready whether every replica is loaded and hears from an input controller
+   * @param group the group that all its replicas have reached
+   */
+  public record Status(String name, boolean ready, long group, List<ShardStatus> shards) {}
+
+  private final String name;
+  private final List<LogicalReplica> replicas;
+
+  private LogicalController(String name, List<LogicalReplica> replicas) {
+    this.name = name;
+    this.replicas = replicas;
+  }
+
+  public static LogicalController start(Host host, ClusterFile cluster, String name) {
+    List<LogicalReplica> replicas = new ArrayList<>();
+    for (Replica replica : cluster.replicasOn(cluster.logical(), name)) {
+      Loop loop = host.newLoop("logical-shard-" + replica.shard().index());
+      replicas.add(new LogicalReplica(loop, cluster, replica));
+    }
+    replicas.forEach(LogicalReplica::start);
+    return new LogicalController(name, replicas);
+  }
+
+  public boolean ready() {
+    return status().ready();
+  }
+
+  public Status status() {
+    List<ShardStatus> shards = replicas.stream().map(LogicalReplica::status).toList();
+    return new Status(
+        name,
+        shards.stream().allMatch(shard -> shard.loaded() && shard.inputsConnected() > 0),
+        shards.stream().mapToLong(ShardStatus::group).min().orElse(0),
+        shards);
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tern.logical;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Replica;
+import dev.tern.node.Shard;
+import dev.tern.stream.GroupConsumer;
+import dev.tern.stream.GroupOutput;
+import dev.tern.stream.Position;
+import dev.tern.stream.SnapshotSource;
+import dev.tern.stream.StreamReceiver;
+import dev.tern.stream.StreamSender;
+import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One copy of a logical shard: a receiver, the compiler and a sender, all on one loop, so a group
+ * is read, compiled and written without a change of thread. It serves nothing until it is loaded.
+ */
+final class LogicalReplica implements GroupConsumer, SnapshotSource {
+  private static final Logger LOG = LoggerFactory.getLogger(LogicalReplica.class);
+
+  private final Loop loop;
+  private final Shard shard;
+  private final int chassisShards;
+  private final StreamSender sender;
+  private final StreamReceiver receiver;
+  private final GaugeDataPoint groupGauge;
+  private final GaugeDataPoint tenantsGauge;
+  private IncrementalCompiler compiler;
+  private @Nullable Position position;
+
+  LogicalReplica(Loop loop, ClusterFile cluster, Replica replica) {
+    this.loop = loop;
+    this.shard = replica.shard();
+    this.chassisShards = cluster.chassis().size();
+    this.compiler = new IncrementalCompiler(shard, chassisShards);
+    this.groupGauge = LogicalMetrics.GROUP.labelValues(Integer.toString(shard.index()));
+    this.tenantsGauge = LogicalMetrics.TENANTS.labelValues(Integer.toString(shard.index()));
+    List<Endpoint> inputs =
+        cluster.inputs().stream()
+            .map(input -> cluster.endpoint(input, Member.Service.GROUPS))
+            .toList();
+    this.sender = new StreamSender(loop, replica.endpoint(), this, cluster.tuning());
+    this.receiver = new StreamReceiver(loop, shard, List.of(inputs), this, cluster.tuning());
+  }
+
+  void start() {
+    receiver.start();
+  }
+
+  /** Any thread may call this. */
+  LogicalController.ShardStatus status() {
+    StreamReceiver.Status status = receiver.status();
+    int inputs = status.sendersConnected().stream().mapToInt(count -> count).sum();
+    return new LogicalController.ShardStatus(
+        shard.index(), status.loaded(), status.group(), inputs);
+  }
+
+  @Override
+  public void reset() {
+    sender.stop();
+    compiler = new IncrementalCompiler(shard, chassisShards);
+    position = null;
+    groupGauge.set(0);
+  }
+
+  @Override
+  public void load(List<byte[]> records) {
+    records.forEach(record -> compiler.load(ConfigRecord.decode(record)));
+  }
+
+  @Override
+  public void loaded(Position at) {
+    position = at;
+    sender.start(at);
+    LOG.info("shard {} loaded {} tenants at group {}", shard, compiler.tenants(), at.group());
+  }
+
+  @Override
+  public void group(Position at, List<byte[]> records) {
+    position = at;
+    if (records.isEmpty()) {
+      sender.advance(at);
+      return;
+    }
+    long began = loop.nanoTime();
+    GroupOutput output = compiler.apply(records.stream().map(ConfigRecord::decode).toList());
+    sender.publish(at, output);
+    LogicalMetrics.RECORDS_IN.inc(records.size());
+    LogicalMetrics.COMPILE_SECONDS.observe(Unit.nanosToSeconds(loop.nanoTime() - began));
+  }
+
+  @Override
+  public void idle() {
+    sender.flush();
+    groupGauge.set(position == null ? 0 : (double) position.group());
+    tenantsGauge.set(compiler.tenants());
+  }
+
+  /** Output is divided for the chassis layer in this node's cluster file, and fits no other. */
+  public boolean serves(Shard destination) {
+    return destination.count() == chassisShards;
+  }
+
+  @Override
+  public void capture(Shard destination, Consumer<Snapshot> done) {
+    LogicalMetrics.SNAPSHOTS.inc();
+    Position at = Objects.requireNonNull(position, "a cold replica has no snapshot");
+    done.accept(new Snapshot(at, compiler.snapshot(destination)));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tern.logical;
+
+import dev.tern.node.Shard;
+import dev.tern.stream.GroupOutput;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** One group's records for each chassis shard. A record that goes to several is encoded once. */
+final class ShardedOutput implements GroupOutput {
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+  private static final int REFERENCE_BYTES = 8;
+  private static final int LIST_BYTES = 96;
+
+  private final List<List<byte[]>> byShard;
+  private long bytes;
+  private int records;
+
+  ShardedOutput(int shards) {
+    byShard = new ArrayList<>(Collections.nCopies(shards, List.of()));
+    bytes = LIST_BYTES + (long) REFERENCE_BYTES * shards;
+  }
+
+  /** Adds a record for the shard of one switch. */
+  void toSwitch(int switchKey, byte[] record) {
+    toShard(Shard.of(switchKey, byShard.size()), record);
+  }
+
+  void toShard(int shard, byte[] record) {
+    bytes += ARRAY_OVERHEAD_BYTES + record.length;
+    append(shard, record);
+  }
+
+  void toShards(int[] shards, byte[] record) {
+    bytes += ARRAY_OVERHEAD_BYTES + record.length;
+    for (int shard : shards) {
+      append(shard, record);
+    }
+  }
+
+  private void append(int shard, byte[] record) {
+    if (byShard.get(shard).isEmpty()) {
+      byShard.set(shard, new ArrayList<>());
+      bytes += LIST_BYTES;
+    }
+    byShard.get(shard).add(record);
+    bytes += REFERENCE_BYTES;
+    records++;
+  }
+
+  int shards() {
+    return byShard.size();
+  }
+
+  /** The number of records, over all shards. */
+  int records() {
+    return records;
+  }
+
+  @Override
+  public List<byte[]> recordsFor(Shard destination) {
+    return byShard.get(destination.index());
+  }
+
+  @Override
+  public long bytes() {
+    return bytes;
+  }
+}
