@@ -4,7 +4,9 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -30,7 +32,13 @@ public interface ReplicatedLog<R> extends AutoCloseable {
       Path data,
       boolean found,
       StateMachine<R> machine) {
-    throw new UnsupportedOperationException("not built yet");
+    try {
+      return new RaftMember<>(host, cluster, cluster.member(name), data, found, machine);
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          e instanceof FileSystemException ? "cannot use the data folder: " + e : e.getMessage(),
+          e);
+    }
   }
 
   /**
@@ -45,7 +53,10 @@ public interface ReplicatedLog<R> extends AutoCloseable {
    */
   CompletableFuture<Void> readBarrier();
 
-  /** Runs tasks on the apply thread, between entries. Callers bound what they queue. */
+  /**
+   * Runs tasks in order, between entries, as if on the apply thread: never at the same time as the
+   * state machine, and seeing all that it did. Callers bound what they queue.
+   */
   Executor applyThread();
 
   /** Whether this member has passed the restart gate, has caught up and knows a leader. */
@@ -54,9 +65,10 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   LogStatus status();
 
   /**
-   * Makes the voters exactly the input controllers of the given cluster file, one step at a time.
+   * Makes exactly these input controllers the voters, one step at a time. New ones must be running.
+   * After a failure some steps may have been taken, and it is safe to call again.
    */
-  CompletableFuture<Void> changeMembers(ClusterFile wanted);
+  CompletableFuture<Void> changeMembers(Set<String> wanted);
 
   /** Writes a backup that holds every command acknowledged before the call. Blocks. */
   void backUp(OutputStream out) throws IOException;

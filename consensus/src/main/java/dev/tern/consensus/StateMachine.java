@@ -6,8 +6,8 @@ import java.io.OutputStream;
 import java.util.List;
 
 /**
- * The state that the log replicates. Every call is made on the one apply thread, on every member,
- * in log order, and must be deterministic. An exception from any of them stops the process.
+ * The state that the log replicates. Calls are made one at a time, on every member, in log order,
+ * and must be deterministic. An exception from any of them stops the process.
  *
  * @param <R> what a command's proposer gets back; it never leaves the process
  */

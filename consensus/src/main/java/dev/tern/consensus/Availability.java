@@ -1,0 +1,123 @@
+package dev.tern.consensus;
+
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.net.Peers;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether this member takes requests, decided on the loop and read from anywhere. It starts to once
+ * the gate is open and it has applied all that was committed. After that, requests wait out an
+ * election, but are refused at once when none can succeed, so that clients turn to another member.
+ */
+final class Availability {
+  private static final Logger LOG = LoggerFactory.getLogger(Availability.class);
+  private static final long ELECTION_PATIENCE_NANOS = 4_000_000_000L;
+
+  private final String self;
+  private final Doorkeeper doorkeeper;
+  private final Peers peers;
+  private final ReadBarriers barriers;
+  private final DataFolder folder;
+  private final long patienceTicks;
+
+  private volatile @Nullable String refusal;
+  private volatile boolean joined;
+  private @Nullable CompletableFuture<Void> catchingUp;
+  private long leaderlessTicks;
+  private @Nullable String logged;
+  private boolean stopped;
+
+  Availability(
+      String self,
+      Doorkeeper doorkeeper,
+      Peers peers,
+      ReadBarriers barriers,
+      DataFolder folder,
+      Settings settings) {
+    this.self = self;
+    this.doorkeeper = doorkeeper;
+    this.peers = peers;
+    this.barriers = barriers;
+    this.folder = folder;
+    this.patienceTicks = ELECTION_PATIENCE_NANOS / settings.tickNanos();
+    this.refusal = self + " is starting";
+  }
+
+  /** Why requests are refused, or null if they are taken. */
+  @Nullable String refusal() {
+    return refusal;
+  }
+
+  /** Whether it has caught up since it started. */
+  boolean joined() {
+    return joined;
+  }
+
+  /** Returns why requests that are waiting should be given up, or null if they should not. */
+  @Nullable String tick(@Nullable Leader leader) {
+    leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
+    update(leader);
+    if (leaderlessTicks > patienceTicks && !Objects.equals(refusal, logged)) {
+      logged = refusal;
+      LOG.warn("refusing requests: {}", refusal);
+    }
+    return joined ? refusal : null;
+  }
+
+  void update(@Nullable Leader leader) {
+    if (!stopped) {
+      refusal = decide(leader);
+    }
+  }
+
+  String stop() {
+    stopped = true;
+    String reason = self + " is stopping";
+    refusal = reason;
+    return reason;
+  }
+
+  private @Nullable String decide(@Nullable Leader leader) {
+    if (leader == null && !joined && !peers.strangers().isEmpty()) {
+      return "the data folder of %s belongs to another cluster than that of %s"
+          .formatted(self, String.join(" and ", peers.strangers()));
+    }
+    String gate = doorkeeper.gate.waitingFor();
+    if (gate != null) {
+      return gate;
+    }
+    if (leader != null) {
+      return caughtUp() ? null : self + " is catching up with the leader";
+    }
+    List<String> members = doorkeeper.members();
+    if (!members.contains(self)) {
+      return self + " is not one of the cluster's members";
+    }
+    if (!peers.hearsMajority(members, RaftMember.SILENT_TICKS)) {
+      return self + " cannot reach a majority of the input controllers";
+    }
+    if (folder.promises().log().equals(LogEnd.EMPTY)) {
+      return "the data folder of %s is empty: it waits to be added to a cluster, or for --found"
+          .formatted(self);
+    }
+    return joined && leaderlessTicks <= patienceTicks
+        ? null
+        : "the input controllers have no leader";
+  }
+
+  private boolean caughtUp() {
+    if (!joined) {
+      if (catchingUp == null || catchingUp.isCompletedExceptionally()) {
+        catchingUp = barriers.add();
+      }
+      joined = catchingUp.isDone() && !catchingUp.isCompletedExceptionally();
+    }
+    return joined;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.Closure;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
+import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.Loop;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the set of voters, on the loop. Any member takes the request, and asks whoever leads for
+ * the next step until none is left. A step adds or removes one member, so that majorities before
+ * and after it always meet; JRaft's read index and the restart gate both count on that.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long PATIENCE_MILLIS = 120_000;
+  private static final long RETRY_NANOS = 50_000_000;
+
+  private final Loop loop;
+  private final String self;
+  private final NodeImpl node;
+  private final Peers peers;
+  private final Supplier<@Nullable Leader> leader;
+  private boolean changing;
+
+  Membership(
+      Loop loop, String self, NodeImpl node, Peers peers, Supplier<@Nullable Leader> leader) {
+    this.loop = loop;
+    this.self = self;
+    this.node = node;
+    this.peers = peers;
+    this.leader = leader;
+  }
+
+  void change(Set<String> wanted, CompletableFuture<Void> done) {
+    if (changing) {
+      done.completeExceptionally(
+          new RefusedException(Kind.UNAVAILABLE, "another change of members is under way"));
+      return;
+    }
+    changing = true;
+    var request =
+        ChangePeersRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setLeaderId("")
+            .addAllNewPeers(wanted)
+            .build();
+    ask(request, loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS), done);
+  }
+
+  private void ask(ChangePeersRequest request, long deadlineNanos, CompletableFuture<Void> done) {
+    Closure next = status -> loop.execute(() -> answered(status, request, deadlineNanos, done));
+    Leader current = leader.get();
+    // A member that was just removed follows no one, but may still ask around.
+    PeerLink link = current != null ? peers.link(current.name()) : anyOf(request.getNewPeersList());
+    if (link == null) {
+      step(request, next);
+    } else {
+      link.call(request, PATIENCE_MILLIS, (reply, _) -> next.run(statusOf(reply)));
+    }
+  }
+
+  private @Nullable PeerLink anyOf(List<String> names) {
+    return peers.link(names.get(Math.floorMod(loop.nanoTime() / RETRY_NANOS, names.size())));
+  }
+
+  private static Status statusOf(@Nullable Object reply) {
+    return reply instanceof ErrorResponse response
+        ? new Status(response.getErrorCode(), response.getErrorMsg())
+        : new Status(RaftError.EAGAIN, "the leader did not answer");
+  }
+
+  private void answered(
+      Status status, ChangePeersRequest request, long deadlineNanos, CompletableFuture<Void> done) {
+    boolean invalid = status.getRaftError() == RaftError.EINVAL;
+    if (!status.isOk() && !invalid && loop.nanoTime() - deadlineNanos < 0) {
+      loop.schedule(RETRY_NANOS, () -> ask(request, deadlineNanos, done));
+      return;
+    }
+    changing = false;
+    if (status.isOk()) {
+      done.complete(null);
+    } else {
+      done.completeExceptionally(
+          new RefusedException(invalid ? Kind.INVALID : Kind.UNAVAILABLE, status.getErrorMsg()));
+    }
+  }
+
+  /** On the leader: takes one step. The status is OK only if none was left to take. */
+  void step(ChangePeersRequest request, Closure done) {
+    if (!node.isLeader()) {
+      done.run(new Status(RaftError.EPERM, "there is no leader"));
+      return;
+    }
+    Set<String> wanted = Set.copyOf(request.getNewPeersList());
+    Set<String> next = new TreeSet<>(PeerNames.names(node.getCurrentConf()));
+    List<String> added = wanted.stream().filter(name -> !next.contains(name)).sorted().toList();
+    for (String name : added) {
+      if (!running(name)) {
+        done.run(invalid(name + " is not running, or cannot reach the leader " + self));
+        return;
+      }
+    }
+    if (!peers.hearsMajority(wanted, RaftMember.SILENT_TICKS)) {
+      done.run(invalid("a majority of the new members must be running"));
+      return;
+    }
+    // The dead go first, and the leader last.
+    Optional<String> removed =
+        next.stream()
+            .filter(name -> !wanted.contains(name))
+            .min(Comparator.comparing(this::running).thenComparing(self::equals));
+    boolean finished = added.isEmpty() && removed.isEmpty();
+    if (added.isEmpty()) {
+      removed.ifPresent(next::remove);
+    } else {
+      next.add(added.getFirst());
+    }
+    node.changePeers(
+        PeerNames.configuration(next),
+        status -> {
+          if (status.isOk() && !finished) {
+            LOG.info("the input controllers are now {}", next);
+            done.run(new Status(RaftError.EAGAIN, "more steps are left"));
+          } else {
+            done.run(status);
+          }
+        });
+  }
+
+  private boolean running(String name) {
+    return peers.hears(name, RaftMember.SILENT_TICKS);
+  }
+
+  private static Status invalid(String reason) {
+    return new Status(RaftError.EINVAL, "%s", reason);
+  }
+}

@@ -1,0 +1,182 @@
+package dev.tern.consensus;
+
+import dev.tern.consensus.Refusal.Kind;
+import dev.tern.node.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This member's own proposals, from admission to outcome. Runs on the loop, except where noted.
+ *
+ * <p>A command is sent for one term, and can only be appended in that term. So once this member has
+ * applied an entry of a later term without meeting the command, it knows that the command never
+ * will be applied, and may send it again or refuse it. Within a term the leader drops repeats.
+ */
+final class Proposer<R> {
+  /** The way to the leader. */
+  interface Route {
+    /** Returns false if nothing was sent. */
+    boolean send(Leader leader, List<Command> commands);
+  }
+
+  private static final long MAX_PENDING_BYTES = 64L << 20;
+
+  private static final class Proposal<R> {
+    final byte[] bytes;
+    final Consumer<Outcome<R>> done;
+    final long deadlineNanos;
+
+    /** Whether it may be in the log. */
+    boolean inDoubt;
+
+    Proposal(byte[] bytes, Consumer<Outcome<R>> done, long deadlineNanos) {
+      this.bytes = bytes;
+      this.done = done;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final long process;
+  private final int maxPending;
+  private final Route route;
+
+  private final Queue<Proposal<R>> admitted = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean wakeQueued = new AtomicBoolean();
+  private final AtomicInteger pendingCount = new AtomicInteger();
+  private final AtomicLong pendingBytes = new AtomicLong();
+
+  /** By number. Whoever removes a proposal gives its outcome. */
+  private final ConcurrentNavigableMap<Long, Proposal<R>> pending = new ConcurrentSkipListMap<>();
+
+  private @Nullable Leader leader;
+  private long appliedTerm;
+  private long lastNumber;
+  private long lastSent;
+
+  Proposer(Loop loop, long process, int maxPending, Route route) {
+    this.loop = loop;
+    this.process = process;
+    this.maxPending = maxPending;
+    this.route = route;
+  }
+
+  /** May be called from any thread. */
+  void propose(byte[] bytes, Consumer<Outcome<R>> done) {
+    var proposal = new Proposal<>(bytes, done, loop.nanoTime() + Settings.DEADLINE_NANOS);
+    int count = pendingCount.incrementAndGet();
+    if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES || count > maxPending) {
+      var refusal = new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");
+      finish(proposal, new Outcome.Refused<>(refusal));
+      return;
+    }
+    admitted.add(proposal);
+    if (wakeQueued.compareAndSet(false, true)) {
+      loop.execute(this::wake);
+    }
+  }
+
+  /** Called on the apply thread, for every command. */
+  void applied(Command command, R result) {
+    if (command.process() == process) {
+      Proposal<R> proposal = pending.remove(command.number());
+      if (proposal != null) {
+        finish(proposal, new Outcome.Applied<>(result));
+      }
+    }
+  }
+
+  private void finish(Proposal<R> proposal, Outcome<R> outcome) {
+    pendingCount.decrementAndGet();
+    pendingBytes.addAndGet(-proposal.bytes.length);
+    proposal.done.accept(outcome);
+  }
+
+  private void wake() {
+    wakeQueued.set(false);
+    for (Proposal<R> next; (next = admitted.poll()) != null; ) {
+      pending.put(++lastNumber, next);
+    }
+    send();
+  }
+
+  /** The leader, or the link to it, has changed: what was sent may have been lost. */
+  void follow(@Nullable Leader leader) {
+    this.leader = leader;
+    lastSent = 0;
+    send();
+  }
+
+  /** This member has applied every entry of the terms before this one. */
+  void reached(long term) {
+    if (term > appliedTerm) {
+      appliedTerm = term;
+      pending.values().forEach(proposal -> proposal.inDoubt = false);
+      follow(leader);
+    }
+  }
+
+  /** A snapshot took the place of entries that this member never saw. */
+  void skippedEntries() {
+    pending.forEach(
+        (number, proposal) -> {
+          if (proposal.inDoubt) {
+            giveUp(number, "this input controller fell behind the others");
+          }
+        });
+  }
+
+  private void send() {
+    while (leader != null && leader.term() == appliedTerm) {
+      List<Command> commands = new ArrayList<>();
+      List<Proposal<R>> proposals = new ArrayList<>();
+      int bytes = 0;
+      for (var next : pending.tailMap(lastSent, false).entrySet()) {
+        proposals.add(next.getValue());
+        commands.add(new Command(process, next.getKey(), next.getValue().bytes));
+        bytes += commands.getLast().size();
+        if (bytes >= Command.BATCH_BYTES) {
+          break;
+        }
+      }
+      if (commands.isEmpty() || !route.send(leader, commands)) {
+        return;
+      }
+      proposals.forEach(proposal -> proposal.inDoubt = true);
+      lastSent = commands.getLast().number();
+    }
+  }
+
+  void expire(long nowNanos) {
+    Map.Entry<Long, Proposal<R>> oldest;
+    while ((oldest = pending.firstEntry()) != null
+        && nowNanos - oldest.getValue().deadlineNanos > 0) {
+      giveUp(oldest.getKey(), "a majority of input controllers did not answer in time");
+    }
+  }
+
+  void giveUpAll(String reason) {
+    pending.keySet().forEach(number -> giveUp(number, reason));
+  }
+
+  private void giveUp(long number, String reason) {
+    Proposal<R> proposal = pending.remove(number);
+    if (proposal != null) {
+      finish(
+          proposal,
+          proposal.inDoubt
+              ? new Outcome.Unknown<>(reason)
+              : new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+    }
+  }
+}

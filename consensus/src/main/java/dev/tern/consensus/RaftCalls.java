@@ -1,0 +1,216 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ReadIndexResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
+import com.alipay.sofa.jraft.storage.FileService;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
+import com.google.protobuf.Message;
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.Ballot;
+import dev.tern.consensus.gate.Gate;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.net.FrameType;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.ProtocolException;
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every Raft message to and from JRaft passes here, on the loop, and this is where the {@link Gate}
+ * is enforced. It also tells followers of each commit at once, which JRaft leaves to the next
+ * heartbeat.
+ */
+final class RaftCalls {
+  private static final PingRequest PING = PingRequest.newBuilder().setSendTimestamp(0).build();
+
+  private final NodeImpl node;
+  private final DataFolder folder;
+  private final Peers peers;
+  private final Gate gate;
+  private final Ballot ballot = new Ballot();
+
+  /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
+  private @Nullable AppendEntriesRequest earlyCommit;
+
+  RaftCalls(NodeImpl node, DataFolder folder, Peers peers, Gate gate) {
+    this.node = node;
+    this.folder = folder;
+    this.peers = peers;
+    this.gate = gate;
+  }
+
+  /** Wraps a way to reply, for JRaft's handlers. */
+  static RpcRequestClosure closure(Consumer<Message> reply) {
+    return new RpcRequestClosure(null) {
+      @Override
+      public void sendResponse(Message response) {
+        reply.accept(response);
+      }
+    };
+  }
+
+  void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
+    PeerLink link = peers.link(peer);
+    if (link == null) {
+      callback.complete(null, new RemotingException("there is no link to " + peer));
+    } else if (request instanceof RequestVoteRequest vote) {
+      campaign(link, vote, timeoutMillis, callback);
+    } else if (request instanceof GetFileRequest) {
+      link.call(
+          request, timeoutMillis, (reply, error) -> offLoop(() -> callback.complete(reply, error)));
+    } else {
+      link.call(request, timeoutMillis, callback);
+    }
+  }
+
+  private void campaign(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
+    if (!gate.mayCampaign(logOf(vote))) {
+      done.complete(null, new RemotingException("the restart gate is not open"));
+      return;
+    }
+    Ballot.Voter voter =
+        task ->
+            to.call(
+                PING,
+                millis,
+                (_, error) -> {
+                  if (error == null) {
+                    task.run();
+                  }
+                });
+    to.call(
+        vote,
+        millis,
+        (reply, error) -> {
+          if (!vote.getPreVote() && reply instanceof RequestVoteResponse r && r.getGranted()) {
+            ballot.granted(vote.getTerm(), voter, () -> done.complete(reply, null));
+          } else {
+            done.complete(reply, error);
+          }
+        });
+  }
+
+  void receive(Message request, RpcRequestClosure done) {
+    gate.saved(folder.promises().log());
+    if (!admits(request)) {
+      done.run(new Status(RaftError.EBUSY, "the restart gate is not open"));
+      return;
+    }
+    switch (request) {
+      case AppendEntriesRequest append -> {
+        answer(done, node.handleAppendEntriesRequest(append, done));
+        applyCommit();
+      }
+      case RequestVoteRequest vote ->
+          answer(
+              done,
+              vote.getPreVote()
+                  ? node.handlePreVoteRequest(vote)
+                  : node.handleRequestVoteRequest(vote));
+      case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
+      case ReadIndexRequest read -> readIndex(read, done);
+      case InstallSnapshotRequest install ->
+          answerOffLoop(done, () -> node.handleInstallSnapshot(install, done));
+      case GetFileRequest get ->
+          answerOffLoop(done, () -> FileService.getInstance().handleGetFile(get, done));
+      case PingRequest _ -> done.run(Status.OK());
+      default -> throw new ProtocolException("not a request: " + request.getClass().getName());
+    }
+  }
+
+  private boolean admits(Message request) {
+    return switch (request) {
+      case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
+      case TimeoutNowRequest _ -> gate.mayCampaign(folder.promises().log());
+      default -> gate.mayFollow();
+    };
+  }
+
+  private static LogEnd logOf(RequestVoteRequest vote) {
+    return new LogEnd(vote.getLastLogTerm(), vote.getLastLogIndex());
+  }
+
+  /** A handler that returns null answers through the closure. */
+  private static void answer(RpcRequestClosure done, @Nullable Message response) {
+    if (response != null) {
+      done.sendResponse(response);
+    }
+  }
+
+  private void answerOffLoop(RpcRequestClosure done, Supplier<@Nullable Message> handler) {
+    offLoop(() -> answer(done, handler.get()));
+  }
+
+  /** For the steps of a snapshot transfer, which block. */
+  private void offLoop(Runnable task) {
+    ThreadPoolsFactory.runInThread(node.getGroupId(), task);
+  }
+
+  private void readIndex(ReadIndexRequest request, RpcRequestClosure done) {
+    node.handleReadIndexRequest(
+        request,
+        new RpcResponseClosureAdapter<ReadIndexResponse>() {
+          @Override
+          public void run(Status status) {
+            if (getResponse() == null) {
+              done.run(status);
+            } else {
+              done.sendResponse(getResponse());
+            }
+          }
+        });
+  }
+
+  /** As leader of this term, tells the followers that its entry is committed. */
+  void announceCommit(long term, long index) {
+    for (PeerLink link : peers.links()) {
+      if (link.hasRoom()) {
+        link.send(FrameType.COMMITTED, out -> out.writeLong(term).writeLong(index));
+      }
+    }
+  }
+
+  /** JRaft checks, as for any heartbeat, that the log has that very entry. */
+  void commitAnnounced(PeerLink from, ByteBuf in) {
+    long term = in.readLong();
+    long index = in.readLong();
+    if (gate.mayFollow() && term == folder.promises().term()) {
+      earlyCommit =
+          AppendEntriesRequest.newBuilder()
+              .setGroupId(node.getGroupId())
+              .setServerId(PeerNames.id(from.name()).toString())
+              .setPeerId(node.getServerId().toString())
+              .setTerm(term)
+              .setPrevLogTerm(term)
+              .setPrevLogIndex(index)
+              .setCommittedIndex(index)
+              .build();
+      applyCommit();
+    }
+  }
+
+  private void applyCommit() {
+    if (earlyCommit != null && earlyCommit.getPrevLogIndex() <= node.getLastLogIndex()) {
+      node.handleAppendEntriesRequest(earlyCommit, closure(_ -> {}));
+      earlyCommit = null;
+    }
+  }
+}

@@ -1,0 +1,395 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.core.State;
+import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.google.protobuf.Message;
+import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.disk.SnapshotFile;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.Note;
+import dev.tern.consensus.net.FrameType;
+import dev.tern.consensus.net.LinkRpcFactory;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Fatal;
+import dev.tern.node.Host;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.prometheus.metrics.core.metrics.Counter;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Joins the parts of one member: JRaft's node, the data folder, the links, the gate, and proposing
+ * and reading. One loop owns the links and every decision; JRaft adds its own threads for the disk
+ * and for applying.
+ */
+final class RaftMember<R> implements ReplicatedLog<R> {
+  static final int TICKS_PER_ELECTION_TIMEOUT = 6;
+
+  /** A peer that has sent nothing for this many ticks counts as away. */
+  static final int SILENT_TICKS = TICKS_PER_ELECTION_TIMEOUT;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
+  private static final Counter LEADERS =
+      Counter.builder()
+          .name("tern_log_leader_changes")
+          .help("Times that this input controller has found a leader")
+          .register();
+
+  private final String self;
+  private final Settings settings;
+  private final Loop loop;
+  private final Executor applyThread;
+  private final DataFolder folder;
+  private final NodeImpl node;
+  private final Applier<R> applier;
+  private final Peers peers;
+  private final Proposer<R> proposer;
+  private final ReadBarriers barriers;
+  private final Membership membership;
+  private final Doorkeeper doorkeeper;
+  private final RaftCalls calls;
+  private final Availability availability;
+
+  /** Holds the loop back until the constructor has made every part. */
+  private final CompletableFuture<Boolean> built = new CompletableFuture<>();
+
+  private volatile @Nullable Leader leader;
+  private volatile boolean closed;
+  private @Nullable Sequencer sequencer;
+
+  RaftMember(
+      Host host,
+      ClusterFile cluster,
+      Member member,
+      Path data,
+      boolean found,
+      StateMachine<R> machine)
+      throws IOException {
+    self = member.name();
+    settings = Settings.of(cluster.tuning());
+    List<String> inputs = cluster.inputs().stream().map(Member::name).toList();
+    if (!inputs.contains(self)) {
+      throw new IllegalArgumentException(self + " is not an input controller");
+    }
+    folder = new DataFolder(data, member, inputs.size() == 1, settings.segmentBytes());
+    if (inputs.size() == 1) {
+      checkAlone(folder, found);
+    }
+    long process = UniqueIds.next();
+    loop = host.newLoop("raft");
+    loop.execute(built::join);
+    try {
+      node = RaftNodes.create(self);
+      applier = new Applier<>(self, machine, folder, settings, new Applied());
+      Loop tasks = host.newLoop("raft-tasks");
+      applyThread = task -> tasks.execute(() -> applier.inTurn(task));
+      peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
+      proposer = new Proposer<>(loop, process, settings.maxPendingCommands(), this::forward);
+      barriers = new ReadBarriers(loop, node, applyThread);
+      membership = new Membership(loop, self, node, peers, () -> leader);
+      if (!RaftNodes.start(
+          node, settings, inputs, folder.storage(Fatal::stop), applier, new Out())) {
+        throw new IOException("Raft cannot start from " + data);
+      }
+      doorkeeper = new Doorkeeper(self, node, folder, peers, found);
+      calls = new RaftCalls(node, folder, peers, doorkeeper.gate);
+      availability = new Availability(self, doorkeeper, peers, barriers, folder, settings);
+      built.complete(true);
+    } finally {
+      built.complete(false);
+    }
+    onLoop(
+        () -> {
+          doorkeeper.gate.start();
+          peers.start(cluster);
+          loop.every(settings.tickNanos(), this::tick);
+        });
+  }
+
+  /** A sole member has no peer to ask, and JRaft elects it at once. */
+  private static void checkAlone(DataFolder folder, boolean found) throws IOException {
+    Note note = folder.noteAtStart();
+    String problem = null;
+    if (folder.promises().log().equals(LogEnd.EMPTY)) {
+      problem = found ? null : "is empty; to found a new cluster, start with --found";
+    } else if (note != null
+        && note.promises().cluster() == folder.promises().cluster()
+        && !folder.promises().keep(note.promises())) {
+      problem = "is older than the one last used; to use it anyway, delete " + folder.notePath();
+    }
+    if (problem != null) {
+      folder.close();
+      throw new IOException("the data folder " + folder.path() + " " + problem);
+    }
+  }
+
+  private void onLoop(Runnable task) {
+    loop.execute(
+        () -> {
+          if (built.join() && !closed) {
+            task.run();
+          }
+        });
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    peers.tick();
+    doorkeeper.tick();
+    String reason = availability.tick(leader);
+    if (reason != null) {
+      proposer.giveUpAll(reason);
+      barriers.refuseAll(reason);
+    }
+    proposer.expire(loop.nanoTime());
+    barriers.tick(loop.nanoTime());
+  }
+
+  private void follow(@Nullable Leader next) {
+    leader = next;
+    if (sequencer != null) {
+      sequencer.stop();
+      sequencer = null;
+    }
+    if (next != null) {
+      LOG.info("{} leads term {}", next.name(), next.term());
+      LEADERS.inc();
+      if (next.name().equals(self)) {
+        sequencer = new Sequencer(loop, node, settings, next.term());
+        sequencer.open();
+      }
+    }
+    availability.update(next);
+    proposer.follow(next);
+    barriers.leaderChanged();
+  }
+
+  private boolean forward(Leader to, List<Command> commands) {
+    if (to.name().equals(self)) {
+      return accept(to.term(), commands);
+    }
+    PeerLink link = peers.link(to.name());
+    if (link != null) {
+      link.send(
+          FrameType.COMMANDS,
+          out -> Wire.writeList(out.writeLong(to.term()), commands, Command::write));
+    }
+    return link != null;
+  }
+
+  private boolean accept(long term, List<Command> commands) {
+    if (sequencer == null || sequencer.term != term || closed) {
+      return false;
+    }
+    sequencer.accept(commands);
+    return true;
+  }
+
+  @Override
+  public void propose(byte[] command, Consumer<Outcome<R>> done) {
+    String reason = availability.refusal();
+    if (command.length > MAX_COMMAND_BYTES) {
+      done.accept(new Outcome.Refused<>(new Refusal(Kind.INVALID, "the change is too large")));
+    } else if (reason != null) {
+      done.accept(new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+    } else {
+      proposer.propose(command, done);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> readBarrier() {
+    String reason = availability.refusal();
+    return reason == null ? barriers.add() : RefusedException.future(Kind.UNAVAILABLE, reason);
+  }
+
+  @Override
+  public Executor applyThread() {
+    return applyThread;
+  }
+
+  @Override
+  public boolean ready() {
+    return availability.refusal() == null;
+  }
+
+  @Override
+  public LogStatus status() {
+    Leader current = leader;
+    String role = node.getNodeState() == State.STATE_CANDIDATE ? "candidate" : "follower";
+    return new LogStatus(
+        self,
+        !availability.joined() ? "waiting" : node.isLeader(false) ? "leader" : role,
+        current == null ? null : current.name(),
+        folder.promises().term(),
+        folder.promises().log().index(),
+        applier.appliedIndex(),
+        doorkeeper.members(),
+        availability.refusal());
+  }
+
+  @Override
+  public CompletableFuture<Void> changeMembers(Set<String> wanted) {
+    String reason = availability.refusal();
+    if (reason != null) {
+      return RefusedException.future(Kind.UNAVAILABLE, reason);
+    }
+    if (wanted.isEmpty()) {
+      return RefusedException.future(Kind.INVALID, "at least one input controller must stay");
+    }
+    var done = new CompletableFuture<Void>();
+    onLoop(() -> membership.change(wanted, done));
+    return done;
+  }
+
+  @Override
+  public void backUp(OutputStream out) throws IOException {
+    try {
+      readBarrier().join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RefusedException refused ? refused : e;
+    }
+    Applier.Capture capture = applier.capture();
+    SnapshotFile.write(out, capture.header(), capture.image());
+  }
+
+  @Override
+  public CompletableFuture<Void> trustDisk() {
+    LOG.warn("an operator vouches for the data folder");
+    return CompletableFuture.runAsync(doorkeeper.gate::trust, loop);
+  }
+
+  /** A leader hands over first, so that a planned stop costs no election timeout. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    CompletableFuture.runAsync(this::stopServing, loop).join();
+    CompletableFuture.runAsync(peers::stop, loop).join();
+    try {
+      node.join();
+      folder.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void stopServing() {
+    closed = true;
+    String reason = availability.stop();
+    follow(null);
+    proposer.giveUpAll(reason);
+    barriers.refuseAll(reason);
+    node.shutdown();
+  }
+
+  private final class Out implements LinkRpcFactory.Outbox {
+    @Override
+    public boolean linked(String peer) {
+      return peers.link(peer) != null;
+    }
+
+    @Override
+    public void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
+      loop.execute(() -> calls.send(peer, request, timeoutMillis, callback));
+    }
+  }
+
+  private final class Arrivals implements Peers.Listener {
+    @Override
+    public void called(PeerLink from, Message request, Consumer<Message> reply) {
+      if (closed) {
+        return;
+      }
+      if (request instanceof ChangePeersRequest change) {
+        membership.step(change, RaftCalls.closure(reply));
+      } else {
+        calls.receive(request, RaftCalls.closure(reply));
+      }
+    }
+
+    @Override
+    public void frame(PeerLink from, FrameType type, ByteBuf body) {
+      if (closed) {
+        return;
+      }
+      switch (type) {
+        case COMMANDS -> accept(body.readLong(), Wire.readList(body, Command::read));
+        case COMMITTED -> calls.commitAnnounced(from, body);
+        case QUESTION -> doorkeeper.asked(from, body);
+        case REPORT -> doorkeeper.answered(from, body);
+        default -> throw new IllegalArgumentException(type + " is handled by the link");
+      }
+    }
+
+    @Override
+    public void relinked(String peer) {
+      Leader current = leader;
+      if (current != null && current.name().equals(peer)) {
+        proposer.follow(current);
+      }
+    }
+  }
+
+  private final class Applied implements Applier.Events<R> {
+    @Override
+    public void leaderChanged(@Nullable Leader next) {
+      onLoop(() -> follow(next));
+    }
+
+    @Override
+    public void committed(long term, long index) {
+      onLoop(
+          () -> {
+            calls.announceCommit(term, index);
+            if (sequencer != null && sequencer.term == term) {
+              sequencer.committed();
+            }
+          });
+    }
+
+    @Override
+    public void reached(long term) {
+      onLoop(() -> proposer.reached(term));
+    }
+
+    @Override
+    public void applied(Command command, R result) {
+      proposer.applied(command, result);
+    }
+
+    @Override
+    public void skippedEntries() {
+      onLoop(proposer::skippedEntries);
+    }
+
+    @Override
+    public void snapshotDue() {
+      Thread.startVirtualThread(() -> node.snapshot(_ -> {}));
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.entity.Task;
+import dev.tern.node.Loop;
+import io.prometheus.metrics.core.metrics.Histogram;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * The leader's side of proposing, for one term, on the loop. The next entry is whatever arrived
+ * while the last was being saved. No command enters this term twice, and none enters another.
+ */
+final class Sequencer {
+  /**
+   * Proposers bound what they have outstanding, so only commands that they have given up on can
+   * fill this. More are dropped, and end as unknown too.
+   */
+  private static final long MAX_QUEUED_BYTES = 512L << 20;
+
+  private static final Histogram COMMIT_SECONDS =
+      Histogram.builder()
+          .name("tern_log_commit_seconds")
+          .help("Time on the leader from forming a log entry until a majority has saved it")
+          .classicOnly()
+          .classicExponentialUpperBounds(0.0001, 2, 14)
+          .register();
+
+  final long term;
+  private final Loop loop;
+  private final Node node;
+  private final Settings settings;
+  private final Queue<Command> queue = new ArrayDeque<>();
+  private final Map<Long, Long> lastNumberByProcess = new HashMap<>();
+  private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
+  private long queuedBytes;
+  private boolean resting;
+
+  Sequencer(Loop loop, Node node, Settings settings, long term) {
+    this.loop = loop;
+    this.node = node;
+    this.settings = settings;
+    this.term = term;
+  }
+
+  /** Appends the term's first entry, from which proposers learn that earlier terms are over. */
+  void open() {
+    append(UniqueIds.next(), List.of());
+  }
+
+  /** Takes one proposer's commands, in rising order, of which the first may be repeats. */
+  void accept(List<Command> commands) {
+    for (Command command : commands) {
+      if (command.number() > lastNumberByProcess.getOrDefault(command.process(), 0L)
+          && queuedBytes < MAX_QUEUED_BYTES) {
+        lastNumberByProcess.put(command.process(), command.number());
+        queue.add(command);
+        queuedBytes += command.size();
+      }
+    }
+    advance();
+  }
+
+  /** The oldest entry in flight was committed. */
+  void committed() {
+    COMMIT_SECONDS.observe((loop.nanoTime() - inFlightSinceNanos.remove()) / 1e9);
+    advance();
+  }
+
+  private void advance() {
+    while (!queue.isEmpty() && !resting && inFlightSinceNanos.size() < settings.batchesInFlight()) {
+      List<Command> commands = new ArrayList<>();
+      long queuedBefore = queuedBytes;
+      while (!queue.isEmpty()
+          && commands.size() < settings.maxBatchCommands()
+          && queuedBefore - queuedBytes < Command.BATCH_BYTES) {
+        commands.add(queue.remove());
+        queuedBytes -= commands.getLast().size();
+      }
+      append(0, commands);
+      if (settings.batchIntervalNanos() > 0) {
+        resting = true;
+        loop.schedule(settings.batchIntervalNanos(), this::rested);
+      }
+    }
+  }
+
+  private void rested() {
+    resting = false;
+    advance();
+  }
+
+  private void append(long offeredId, List<Command> commands) {
+    inFlightSinceNanos.add(loop.nanoTime());
+    var batch = new Batch(System.currentTimeMillis(), offeredId, commands);
+    node.apply(
+        new Task(
+            batch.encode(),
+            status -> loop.execute(inFlightSinceNanos::poll), // JRaft calls this only on failure.
+            term));
+  }
+
+  void stop() {
+    queue.clear();
+  }
+}

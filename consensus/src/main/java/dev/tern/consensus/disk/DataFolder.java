@@ -1,0 +1,173 @@
+package dev.tern.consensus.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.alipay.sofa.jraft.JRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.Note;
+import dev.tern.consensus.gate.Promises;
+import dev.tern.node.Member;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A member's open, locked data folder, and the note that shadows it. Once {@link #keepNote} has
+ * been called, every write that adds a promise is synced, then noted, before it returns.
+ */
+public final class DataFolder implements Closeable {
+  private final Path path;
+  private final FileChannel lock;
+  private final NoteFile noteFile;
+  private final @Nullable Note noteAtStart;
+  private final List<LogEntry> configurations;
+  private final SegmentLog log;
+
+  private volatile Vote vote;
+  private volatile LogEnd snapshotEnd;
+  private boolean noting;
+
+  /**
+   * Opens the folder, creating or repairing it as needed.
+   *
+   * @param alone whether this is the only input controller
+   */
+  public DataFolder(Path path, Member member, boolean alone, int segmentBytes) throws IOException {
+    this.path = path.toAbsolutePath();
+    lock = lock(this.path);
+    try {
+      Recovery found = Recovery.of(this.path, member.name(), alone);
+      vote = found.vote();
+      snapshotEnd = endOf(found.snapshot());
+      configurations = found.log().configurations;
+      noteFile = new NoteFile(member);
+      noteAtStart = noteFile.read();
+      log =
+          new SegmentLog(
+              this.path.resolve(Recovery.LOG_FOLDER), found.log().segments, segmentBytes);
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  static FileChannel lock(Path folder) throws IOException {
+    Durable.createFolder(folder);
+    FileChannel lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException(folder + " is in use by another process");
+    }
+    return lock;
+  }
+
+  /** The folder as JRaft uses it. After a failure, which goes to the consumer, stop the process. */
+  public JRaftServiceFactory storage(Consumer<RuntimeException> failed) {
+    return new RaftStorage(this, failed);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public Path snapshots() {
+    return path.resolve(Recovery.SNAPSHOT_FOLDER);
+  }
+
+  public Path notePath() {
+    return noteFile.path;
+  }
+
+  public @Nullable Note noteAtStart() {
+    return noteAtStart;
+  }
+
+  /** What is on disk now. */
+  public Promises promises() {
+    Vote now = vote;
+    return new Promises(now.cluster(), now.term(), now.candidate(), log.end().max(snapshotEnd));
+  }
+
+  /** Promises are about to be made that the note will not have. */
+  public synchronized void doubtNote() throws IOException {
+    noteFile.write(new Note(noteAtStart == null ? Promises.NONE : noteAtStart.promises(), false));
+  }
+
+  public synchronized void keepNote() throws IOException {
+    noting = true;
+    note();
+  }
+
+  private synchronized void note() throws IOException {
+    if (noting) {
+      noteFile.write(new Note(promises(), true));
+    }
+  }
+
+  public synchronized void saveCluster(long cluster) throws IOException {
+    if (vote.cluster() != 0 && vote.cluster() != cluster) {
+      throw new IOException(path + " belongs to another cluster than its log");
+    }
+    save(new Vote(vote.member(), cluster, vote.term(), vote.candidate()));
+  }
+
+  synchronized void saveVote(long term, String candidate) throws IOException {
+    save(new Vote(vote.member(), vote.cluster(), term, candidate));
+  }
+
+  private void save(Vote next) throws IOException {
+    if (!next.equals(vote)) {
+      next.write(path.resolve(Vote.FILE));
+      vote = next;
+      note();
+    }
+  }
+
+  /** A snapshot from the leader is on disk. */
+  public void snapshotInstalled(SnapshotMeta meta) throws IOException {
+    snapshotEnd = endOf(meta);
+    note();
+  }
+
+  private static LogEnd endOf(SnapshotMeta meta) {
+    return new LogEnd(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+  }
+
+  SegmentLog log() {
+    return log;
+  }
+
+  List<LogEntry> configurationsAtStart() {
+    return configurations;
+  }
+
+  void append(List<LogEntry> entries) throws IOException {
+    log.append(entries);
+    note();
+  }
+
+  /** The note goes back first, so that a crash in between does not make the disk look old. */
+  synchronized void dropAfter(long index) throws IOException {
+    if (noting) {
+      LogEnd kept = log.endAt(index).max(snapshotEnd);
+      noteFile.write(
+          new Note(new Promises(vote.cluster(), vote.term(), vote.candidate(), kept), true));
+    }
+    log.dropAfter(index);
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (lock;
+        noteFile) {
+      log.close();
+    }
+  }
+}

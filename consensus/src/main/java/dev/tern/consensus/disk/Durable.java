@@ -1,0 +1,75 @@
+package dev.tern.consensus.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** File operations that survive a power loss once they return. */
+final class Durable {
+  /** Large files are synced in pieces of this size, so that the log's syncs never wait for more. */
+  static final int PIECE_BYTES = 256 << 10;
+
+  private Durable() {}
+
+  static void replace(Path file, byte[] content) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    try (OutputStream out = create(draft)) {
+      out.write(content);
+    }
+    rename(draft, file);
+  }
+
+  static void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, ATOMIC_MOVE);
+    syncParent(to);
+  }
+
+  static void createFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      createFolder(folder.resolve("..").normalize());
+      Files.createDirectories(folder);
+      syncParent(folder);
+    }
+  }
+
+  static void syncParent(Path path) throws IOException {
+    try (var folder = FileChannel.open(path.toAbsolutePath().getParent())) {
+      folder.force(true);
+    }
+  }
+
+  /** An unbuffered stream whose content is on disk once it is closed. */
+  static OutputStream create(Path file) throws IOException {
+    var target = new FileOutputStream(file.toFile());
+    return new OutputStream() {
+      private long unsynced;
+
+      @Override
+      public void write(int b) throws IOException {
+        target.write(b);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        target.write(bytes, offset, length);
+        unsynced += length;
+        if (unsynced >= PIECE_BYTES) {
+          target.getFD().sync();
+          unsynced = 0;
+        }
+      }
+
+      @Override
+      public void close() throws IOException {
+        try (target) {
+          target.getFD().sync();
+        }
+      }
+    };
+  }
+}

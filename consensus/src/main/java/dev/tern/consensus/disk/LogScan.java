@@ -1,0 +1,92 @@
+package dev.tern.consensus.disk;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a log folder holds at start: the longest good run of entries that carries on from the
+ * snapshot, and whatever lies beyond it. Reading changes nothing on disk.
+ */
+final class LogScan {
+  final List<Segment> segments = new ArrayList<>();
+  final List<LogEntry> configurations = new ArrayList<>();
+
+  /** Files that hold bytes which are not part of the good run, other than a torn last record. */
+  final List<Path> damaged = new ArrayList<>();
+
+  /** What is wrong with the first of those. */
+  @Nullable String damage;
+
+  private final List<Segment> superseded = new ArrayList<>();
+  private boolean torn;
+
+  LogScan(Path folder, long snapshotIndex) throws IOException {
+    List<Path> files;
+    try (var listing = Files.list(folder)) {
+      files = listing.filter(file -> file.toString().endsWith(Segment.SUFFIX)).sorted().toList();
+    }
+    for (Path file : files) {
+      try {
+        if (damage == null) {
+          add(file, snapshotIndex, file.equals(files.getLast()));
+        }
+      } catch (DamagedException e) {
+        damage = e.getMessage();
+      }
+      if (damage != null) {
+        damaged.add(file);
+      }
+    }
+  }
+
+  private void add(Path file, long snapshotIndex, boolean last) throws IOException {
+    Segment segment = Segment.open(file);
+    if (segments.isEmpty() || segments.getLast().nextIndex() != segment.firstIndex) {
+      if (segment.firstIndex > snapshotIndex + 1) {
+        segment.close();
+        throw new DamagedException(file, "the entries before it are missing");
+      }
+      superseded.addAll(segments);
+      segments.clear();
+      configurations.clear();
+    }
+    segments.add(segment);
+    Segment.Tail tail =
+        segment.scan(
+            entry -> {
+              if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+                configurations.add(entry);
+              }
+            });
+    torn = tail != Segment.Tail.CLEAN;
+    if (tail == Segment.Tail.CORRUPT || (torn && !last)) {
+      throw new DamagedException(file, "entry " + segment.nextIndex() + " cannot be read");
+    }
+  }
+
+  /** Removes all but the good run. Damaged files must have been copied elsewhere. */
+  void repair() throws IOException {
+    for (Path file : damaged.reversed()) {
+      if (segments.isEmpty() || !file.equals(segments.getLast().path)) {
+        Files.delete(file);
+        Durable.syncParent(file);
+      }
+    }
+    if (torn) {
+      segments.getLast().cutAt(segments.getLast().nextIndex());
+    }
+    if (!segments.isEmpty() && segments.getLast().nextIndex() == segments.getLast().firstIndex) {
+      superseded.add(segments.removeLast());
+    }
+    for (Segment segment : superseded) {
+      segment.delete();
+      Durable.syncParent(segment.path);
+    }
+  }
+}

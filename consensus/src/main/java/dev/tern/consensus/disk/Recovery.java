@@ -1,0 +1,114 @@
+package dev.tern.consensus.disk;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A data folder, read and checked at start. Damage makes it an old disk, which the restart gate
+ * knows how to handle: a damaged log is cut before the damage, and a damaged vote or snapshot
+ * empties the folder. Nothing is destroyed but a torn last record; the rest goes to a subfolder.
+ *
+ * @param snapshot the default instance if there is none
+ */
+record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
+  static final String LOG_FOLDER = "log";
+  static final String SNAPSHOT_FOLDER = "snapshot";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+
+  /**
+   * Reads the folder and leaves it fit for use.
+   *
+   * @param alone whether no peer could make up for damage, in which case it is refused
+   */
+  static Recovery of(Path folder, String member, boolean alone) throws IOException {
+    Recovery found;
+    try {
+      found = read(folder, member);
+    } catch (DamagedException e) {
+      Path aside = aside(folder, e.getMessage(), alone);
+      for (String part : List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE)) {
+        if (Files.exists(folder.resolve(part))) {
+          Durable.rename(folder.resolve(part), aside.resolve(part));
+        }
+      }
+      found = read(folder, member);
+    }
+    if (found.log.damage != null) {
+      Path aside = aside(folder, found.log.damage, alone);
+      for (Path file : found.log.damaged) {
+        Durable.replace(aside.resolve(file.getFileName()), Files.readAllBytes(file));
+      }
+    }
+    found.log.repair();
+    return found;
+  }
+
+  private static Path aside(Path folder, String damage, boolean alone) throws IOException {
+    if (alone) {
+      throw new IOException(
+          damage + "; there is no other input controller to repair it from, so restore a backup");
+    }
+    Path aside = folder.resolve("damaged-" + System.currentTimeMillis());
+    LOG.warn("{}; keeping it in {}, and fetching what is lost from the leader", damage, aside);
+    Durable.createFolder(aside);
+    return aside;
+  }
+
+  private static Recovery read(Path folder, String member) throws IOException {
+    Path voteFile = folder.resolve(Vote.FILE);
+    Vote vote = Files.exists(voteFile) ? Vote.read(voteFile) : new Vote(member, 0, 0, "");
+    if (!vote.member().equals(member)) {
+      throw new IOException(
+          "%s is the data folder of %s, not of %s".formatted(folder, vote.member(), member));
+    }
+    Durable.createFolder(folder.resolve(LOG_FOLDER));
+    Durable.createFolder(folder.resolve(SNAPSHOT_FOLDER));
+    SnapshotMeta snapshot = checkSnapshot(folder.resolve(SNAPSHOT_FOLDER));
+    var log = new LogScan(folder.resolve(LOG_FOLDER), snapshot.getLastIncludedIndex());
+    if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
+      throw new DamagedException(folder, "its vote file is missing");
+    }
+    return new Recovery(vote, snapshot, log);
+  }
+
+  private static SnapshotMeta checkSnapshot(Path snapshots) throws IOException {
+    Optional<Path> newest;
+    try (var folders = Files.list(snapshots)) {
+      newest =
+          folders
+              .filter(path -> path.getFileName().toString().matches("snapshot_\\d{1,18}"))
+              .max(Comparator.comparingLong(Recovery::snapshotIndex));
+    }
+    if (newest.isEmpty()) {
+      return SnapshotMeta.getDefaultInstance();
+    }
+    Path metaFile = newest.get().resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+    var table = new LocalSnapshotMetaTable(new RaftOptions());
+    try {
+      table.loadFromFile(metaFile.toString());
+    } catch (IOException | RuntimeException e) {
+      throw new DamagedException(metaFile, e.toString());
+    }
+    if (!table.hasMeta() || !table.listFiles().contains(SnapshotFile.NAME)) {
+      throw new DamagedException(metaFile, "it cannot be read");
+    }
+    SnapshotFile.check(newest.get(), table.getMeta());
+    return table.getMeta();
+  }
+
+  private static long snapshotIndex(Path folder) {
+    return Long.parseLong(
+        folder.getFileName().toString().substring(Snapshot.JRAFT_SNAPSHOT_PREFIX.length()));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tern.consensus.disk;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * The envelope of every small file and file header: four letters, a 32-bit version, the body, and a
+ * CRC-32C of all that.
+ */
+enum Seal {
+  SEGMENT("TLOG", "log segment"),
+  VOTE("TVOT", "vote file"),
+  NOTE("TNOT", "boot note"),
+  SNAPSHOT("TSNP", "snapshot or backup");
+
+  static final int OVERHEAD_BYTES = 12;
+  private static final int VERSION = 1;
+
+  private final String magic;
+  private final String description;
+
+  Seal(String magic, String description) {
+    this.magic = magic;
+    this.description = description;
+  }
+
+  byte[] wrap(Consumer<ByteBuf> body) {
+    return Wire.toBytes(
+        out -> {
+          body.accept(out.writeBytes(magic.getBytes(US_ASCII)).writeInt(VERSION));
+          out.writeInt(checksum(out.array(), 0, out.writerIndex()));
+        });
+  }
+
+  /** Returns the body. An intact file of another version is not damage, and is refused. */
+  ByteBuf unwrap(Object file, byte[] bytes) throws IOException {
+    if (bytes.length < OVERHEAD_BYTES
+        || !Arrays.equals(bytes, 0, 4, magic.getBytes(US_ASCII), 0, 4)) {
+      throw new DamagedException(file, "it does not begin like a Tern " + description);
+    }
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    int end = bytes.length - Integer.BYTES;
+    if (in.getInt(end) != checksum(bytes, 0, end)) {
+      throw new DamagedException(file, "its checksum is wrong");
+    }
+    if (in.getInt(4) != VERSION) {
+      throw new IOException(
+          "%s has format %d, and this version of Tern reads format %d"
+              .formatted(file, in.getInt(4), VERSION));
+    }
+    return in.slice(8, end - 8);
+  }
+
+  static int checksum(byte[] bytes, int offset, int length) {
+    var crc = new CRC32C();
+    crc.update(bytes, offset, length);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tern.consensus.gate;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds back each vote that a candidate gets until all earlier voters prove to be still running.
+ *
+ * <p>Among five members, a voter could otherwise lose its disk, be let back in by the old leader's
+ * majority, and help it commit, while its vote still waits to complete the candidate's majority.
+ * With this rule, a majority is in the new term before any of the voters restarts, and the gate
+ * hears of that term. The first vote is never held, so three members pay nothing.
+ */
+public final class Ballot {
+  /** The process that cast a vote. */
+  public interface Voter {
+    /** Runs the task if that same process answers a message sent after this call. */
+    void ifStillRunning(Runnable task);
+  }
+
+  private final List<Voter> voters = new ArrayList<>();
+  private long term;
+
+  /** Takes a vote for this member, and runs {@code count} if and when it may be counted. */
+  public void granted(long inTerm, Voter voter, Runnable count) {
+    if (inTerm < term) {
+      return;
+    }
+    if (inTerm > term) {
+      term = inTerm;
+      voters.clear();
+    }
+    List<Voter> earlier = List.copyOf(voters);
+    voters.add(voter);
+    confirm(earlier, count);
+  }
+
+  private static void confirm(List<Voter> voters, Runnable then) {
+    if (voters.isEmpty()) {
+      then.run();
+    } else {
+      voters.getFirst().ifStillRunning(() -> confirm(voters.subList(1, voters.size()), then));
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package dev.tern.consensus.gate;
+
+import java.util.List;
+
+/**
+ * A member's answer to a restarted peer.
+ *
+ * @param cluster the cluster's id, or 0 if it does not know it
+ * @param log on a leader, this includes entries that are not yet on its own disk
+ * @param members the voters, as its log has them
+ */
+public record Report(long cluster, long term, LogEnd log, Standing standing, List<String> members) {
+  /** How far the reporter can be believed. */
+  public enum Standing {
+    /** Its own gate is shut, so its term may be lower than one it once held. */
+    UNPROVEN,
+    FOLLOWER,
+    LEADER
+  }
+}

@@ -1,0 +1,38 @@
+package dev.tern.consensus.net;
+
+import dev.tern.node.ProtocolException;
+
+/** What a frame between input controllers holds. */
+public enum FrameType {
+  /** First on every link: protocol version, name, process id and cluster id. */
+  HELLO(1),
+  /** A sign of life, with the cluster id. */
+  PING(2),
+  /** One of JRaft's requests, with a number that the reply repeats. */
+  CALL(3),
+  REPLY(4),
+  /** Commands for the leader of one term. */
+  COMMANDS(5),
+  /** The leader's commit point, sent as soon as it moves. */
+  COMMITTED(6),
+  /** A restarted member asks for a report. */
+  QUESTION(7),
+  REPORT(8);
+
+  private static final FrameType[] ALL = values();
+
+  final int code;
+
+  FrameType(int code) {
+    this.code = code;
+  }
+
+  static FrameType of(int code) {
+    for (FrameType type : ALL) {
+      if (type.code == code) {
+        return type;
+      }
+    }
+    throw new ProtocolException("unknown frame type " + code);
+  }
+}

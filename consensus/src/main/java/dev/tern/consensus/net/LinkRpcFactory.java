@@ -1,0 +1,94 @@
+package dev.tern.consensus.net;
+
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RpcOptions;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.InvokeContext;
+import com.alipay.sofa.jraft.rpc.RaftRpcFactory;
+import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcServer;
+import com.alipay.sofa.jraft.util.Endpoint;
+import com.alipay.sofa.jraft.util.SPI;
+import com.google.protobuf.Message;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes JRaft send its requests to the {@link Outbox} in its node's options. JRaft finds this class
+ * as a service, and prefers it to its own transport by the priority.
+ */
+@SPI(priority = 1)
+public final class LinkRpcFactory implements RaftRpcFactory {
+  /** Where one node's requests go. Called from any thread, often with JRaft's locks held. */
+  public interface Outbox {
+    boolean linked(String peer);
+
+    void send(String peer, Message request, long timeoutMillis, InvokeCallback callback);
+  }
+
+  /** A node's options, with its outbox. */
+  public static final class Options extends NodeOptions {
+    private final Outbox outbox;
+
+    public Options(Outbox outbox) {
+      this.outbox = outbox;
+    }
+  }
+
+  @Override
+  public void registerProtobufSerializer(String className, Object... args) {}
+
+  @Override
+  public RpcClient createRpcClient(@Nullable ConfigHelper<RpcClient> helper) {
+    return new Client();
+  }
+
+  @Override
+  public RpcServer createRpcServer(Endpoint endpoint, @Nullable ConfigHelper<RpcServer> helper) {
+    throw new UnsupportedOperationException("requests arrive through Peers");
+  }
+
+  private static final class Client implements RpcClient {
+    private volatile @Nullable Outbox outbox;
+
+    @Override
+    public boolean init(RpcOptions options) {
+      outbox = ((Options) options).outbox;
+      return true;
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint peer) {
+      return Objects.requireNonNull(outbox).linked(PeerNames.name(peer));
+    }
+
+    @Override
+    public boolean checkConnection(Endpoint peer, boolean createIfAbsent) {
+      return checkConnection(peer);
+    }
+
+    /** JRaft calls this only to ping a peer that has no link, holding the node's lock. */
+    @Override
+    public Object invokeSync(Endpoint peer, Object request, InvokeContext context, long millis)
+        throws RemotingException {
+      throw new RemotingException("there is no link to " + PeerNames.name(peer));
+    }
+
+    @Override
+    public void invokeAsync(
+        Endpoint peer, Object request, InvokeContext context, InvokeCallback done, long millis) {
+      Objects.requireNonNull(outbox).send(PeerNames.name(peer), (Message) request, millis, done);
+    }
+
+    @Override
+    public void closeConnection(Endpoint peer) {}
+
+    @Override
+    public void registerConnectEventListener(ReplicatorGroup replicators) {}
+
+    @Override
+    public void shutdown() {}
+  }
+}

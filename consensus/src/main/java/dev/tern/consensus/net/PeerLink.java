@@ -1,0 +1,168 @@
+package dev.tern.consensus.net;
+
+import com.alipay.sofa.jraft.error.InvokeTimeoutException;
+import com.alipay.sofa.jraft.error.RemotingException;
+import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.google.protobuf.Message;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One link to one process of another input controller, used from the loop. Frames end with a
+ * CRC-32C, since what they carry is stored for good. Every call is answered once: by the peer, by
+ * its timeout, or by the link's closing.
+ */
+public final class PeerLink implements LinkHandler {
+  private static final int VERSION = 1;
+
+  private record Call(InvokeCallback callback, long deadlineNanos) {}
+
+  private final Peers peers;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private @Nullable Link link;
+  private long lastCall;
+
+  /** Empty until the peer has said hello. */
+  private String name = "";
+
+  long process;
+
+  /** The tick at which the last frame came. */
+  long heardAtTick;
+
+  PeerLink(Peers peers) {
+    this.peers = peers;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** False while much is queued. Frames that can be done without are then skipped. */
+  public boolean hasRoom() {
+    return link != null && link.writable();
+  }
+
+  public void send(FrameType type, Consumer<ByteBuf> body) {
+    if (link != null) {
+      Wire.send(
+          link,
+          type.code,
+          out -> {
+            int start = out.writerIndex() - 1;
+            body.accept(out);
+            out.writeInt(checksum(out, start, out.writerIndex()));
+          });
+    }
+  }
+
+  private static int checksum(ByteBuf frame, int from, int to) {
+    var crc = new CRC32C();
+    crc.update(frame.nioBuffer(from, to - from));
+    return (int) crc.getValue();
+  }
+
+  public void call(Message request, long timeoutMillis, InvokeCallback callback) {
+    if (link == null) {
+      callback.complete(null, new RemotingException("the link to " + name + " is closed"));
+      return;
+    }
+    long number = ++lastCall;
+    long deadline = peers.loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    calls.put(number, new Call(callback, deadline));
+    send(FrameType.CALL, out -> RaftMessages.write(out.writeLong(number), request));
+  }
+
+  void expireCalls(long nowNanos) {
+    for (var call : Map.copyOf(calls).entrySet()) {
+      if (nowNanos - call.getValue().deadlineNanos > 0) {
+        calls.remove(call.getKey());
+        call.getValue().callback.complete(null, new InvokeTimeoutException(name + " is slow"));
+      }
+    }
+  }
+
+  void close(String reason) {
+    if (link != null) {
+      link.close(reason);
+    }
+  }
+
+  @Override
+  public void opened(Link link) {
+    this.link = link;
+    peers.opened(this);
+    send(
+        FrameType.HELLO,
+        out -> {
+          Wire.writeString(out.writeByte(VERSION), peers.self.name());
+          out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong());
+        });
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    int end = frame.writerIndex() - Integer.BYTES;
+    if (frame.getInt(end) != checksum(frame, frame.readerIndex(), end)) {
+      throw new ProtocolException("a frame's checksum is wrong");
+    }
+    FrameType type = FrameType.of(frame.writerIndex(end).readUnsignedByte());
+    if (name.isEmpty() != (type == FrameType.HELLO)) {
+      throw new ProtocolException("a link must begin with one hello");
+    }
+    heardAtTick = peers.ticks;
+    switch (type) {
+      case HELLO -> hello(frame);
+      case PING -> peers.sameCluster(this, frame.readLong());
+      case CALL -> {
+        long number = frame.readLong();
+        peers.listener.called(this, RaftMessages.read(frame), reply -> reply(number, reply));
+      }
+      case REPLY -> {
+        long number = frame.readLong();
+        Message reply = RaftMessages.read(frame);
+        Call call = calls.remove(number);
+        if (call != null) {
+          call.callback.complete(reply, null);
+        }
+      }
+      default -> peers.listener.frame(this, type, frame);
+    }
+  }
+
+  private void hello(ByteBuf in) {
+    int version = in.readUnsignedByte();
+    if (version != VERSION) {
+      throw new ProtocolException("the peer speaks version " + version + ", not " + VERSION);
+    }
+    name = Wire.readString(in);
+    process = in.readLong();
+    if (peers.sameCluster(this, in.readLong())) {
+      peers.greeted(this);
+    }
+  }
+
+  private void reply(long number, Message reply) {
+    peers.loop.execute(
+        () -> send(FrameType.REPLY, out -> RaftMessages.write(out.writeLong(number), reply)));
+  }
+
+  @Override
+  public void closed(String reason) {
+    link = null;
+    peers.closed(this);
+    List<Call> unanswered = List.copyOf(calls.values());
+    calls.clear();
+    unanswered.forEach(call -> call.callback.complete(null, new RemotingException(reason)));
+  }
+}

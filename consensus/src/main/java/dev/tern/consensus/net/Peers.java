@@ -1,0 +1,168 @@
+package dev.tern.consensus.net;
+
+import com.google.protobuf.Message;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This member's links to the other input controllers, owned by the loop. It dials those in its
+ * cluster file and accepts any other. A link serves both directions, whoever dialed it, so running
+ * members reach a new machine without being told its address. Requests to one peer keep to one link
+ * for as long as it lives, and so stay in order.
+ */
+public final class Peers {
+  /** What arrives, on the loop. */
+  public interface Listener {
+    /** The reply may be given from any thread. */
+    void called(PeerLink from, Message request, Consumer<Message> reply);
+
+    void frame(PeerLink from, FrameType type, ByteBuf body);
+
+    /** {@link #link} now gives another answer for this peer. */
+    void relinked(String peer);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
+
+  final Loop loop;
+  final Member self;
+  final long process;
+  final LongSupplier clusterId;
+  final Listener listener;
+  long ticks;
+
+  private final List<PeerLink> open = new ArrayList<>();
+  private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
+  private final List<Loop.Handle> handles = new ArrayList<>();
+  private final Set<String> strangers = new TreeSet<>();
+
+  /**
+   * Creates it with no links.
+   *
+   * @param process a number that no other process has had
+   * @param clusterId gives 0 while the id is unknown
+   */
+  public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
+    this.loop = loop;
+    this.self = self;
+    this.process = process;
+    this.clusterId = clusterId;
+    this.listener = listener;
+  }
+
+  public void start(ClusterFile cluster) {
+    handles.add(Links.serve(loop, cluster.endpoint(self, Service.RAFT), () -> new PeerLink(this)));
+    for (Member peer : cluster.inputs()) {
+      if (!peer.equals(self)) {
+        handles.add(
+            Links.dial(loop, cluster.endpoint(peer, Service.RAFT), () -> new PeerLink(this)));
+      }
+    }
+  }
+
+  public void stop() {
+    handles.forEach(Loop.Handle::cancel);
+    open.forEach(link -> link.close("shutting down"));
+  }
+
+  public void tick() {
+    ticks++;
+    for (PeerLink link : List.copyOf(open)) {
+      link.expireCalls(loop.nanoTime());
+    }
+    for (PeerLink link : links()) {
+      if (link.hasRoom()) {
+        link.send(FrameType.PING, out -> out.writeLong(clusterId.getAsLong()));
+      }
+    }
+  }
+
+  /** May be called from any thread. */
+  public @Nullable PeerLink link(String peer) {
+    return chosen.get(peer);
+  }
+
+  /** One link to each peer that has any. */
+  public Collection<PeerLink> links() {
+    return chosen.values();
+  }
+
+  /** Whether a majority of these members, counting this one, was heard in the last ticks. */
+  public boolean hearsMajority(Collection<String> members, long withinTicks) {
+    return members.stream().filter(name -> hears(name, withinTicks)).count() > members.size() / 2;
+  }
+
+  public boolean hears(String member, long withinTicks) {
+    return member.equals(self.name())
+        || open.stream()
+            .anyMatch(link -> link.name().equals(member) && ticks - link.heardAtTick < withinTicks);
+  }
+
+  /** The peers that were last turned away for having another cluster's id. */
+  public Set<String> strangers() {
+    return strangers;
+  }
+
+  /** Logs of two clusters can agree in term and index, and must never be mixed. */
+  boolean sameCluster(PeerLink link, long theirs) {
+    long ours = clusterId.getAsLong();
+    if (ours == 0 || theirs == 0 || ours == theirs) {
+      strangers.remove(link.name());
+      return true;
+    }
+    if (strangers.add(link.name())) {
+      LOG.warn("ignoring {}, whose data folder belongs to another cluster", link.name());
+    }
+    link.heardAtTick = Long.MIN_VALUE / 2;
+    link.close("another cluster");
+    return false;
+  }
+
+  void opened(PeerLink link) {
+    open.add(link);
+  }
+
+  void greeted(PeerLink link) {
+    if (link.name().equals(self.name())) {
+      link.close("the peer has this member's name");
+      return;
+    }
+    for (PeerLink other : open) {
+      if (other.name().equals(link.name()) && other.process != link.process) {
+        other.close("the peer has restarted");
+      }
+    }
+    PeerLink current = chosen.get(link.name());
+    if (current == null || current.process != link.process) {
+      chosen.put(link.name(), link);
+      listener.relinked(link.name());
+    }
+  }
+
+  void closed(PeerLink link) {
+    open.remove(link);
+    if (chosen.remove(link.name(), link)) {
+      open.stream()
+          .filter(other -> other.name().equals(link.name()))
+          .findFirst()
+          .ifPresent(other -> chosen.put(other.name(), other));
+      listener.relinked(link.name());
+    }
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tern.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Keeps every command, and answers with its position. */
+final class ListMachine implements StateMachine<Integer> {
+  private final List<String> commands = new ArrayList<>();
+  private long cluster;
+  private int restores;
+
+  synchronized List<String> commands() {
+    return List.copyOf(commands);
+  }
+
+  synchronized long cluster() {
+    return cluster;
+  }
+
+  synchronized int restores() {
+    return restores;
+  }
+
+  @Override
+  public synchronized void found(long clusterId) {
+    cluster = clusterId;
+  }
+
+  @Override
+  public synchronized List<Integer> apply(long timeMillis, List<byte[]> batch) {
+    List<Integer> positions = new ArrayList<>();
+    for (byte[] command : batch) {
+      positions.add(commands.size());
+      commands.add(new String(command, UTF_8));
+    }
+    return positions;
+  }
+
+  @Override
+  public synchronized Image capture() {
+    List<String> copy = commands();
+    long id = cluster;
+    return stream -> {
+      var out = new DataOutputStream(stream);
+      out.writeLong(id);
+      out.writeInt(copy.size());
+      for (String command : copy) {
+        out.writeUTF(command);
+      }
+    };
+  }
+
+  @Override
+  public synchronized void restore(InputStream image) throws IOException {
+    var in = new DataInputStream(image);
+    cluster = in.readLong();
+    commands.clear();
+    for (int left = in.readInt(); left > 0; left--) {
+      commands.add(in.readUTF());
+    }
+    restores++;
+  }
+}

@@ -1,0 +1,189 @@
+package dev.tern.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
+import dev.tern.node.Tuning;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.io.file.PathUtils;
+
+/** Real members in this process, on real sockets and files. */
+final class Members implements AutoCloseable {
+  record Running(NettyHost host, ReplicatedLog<Integer> log, ListMachine machine) {}
+
+  private final Path root;
+  private final Tuning tuning;
+  private final Map<String, Member> addresses = new TreeMap<>();
+  final Map<String, Running> running = new ConcurrentSkipListMap<>();
+  ClusterFile cluster;
+
+  Members(Path root, Map<String, Long> tuning, String... names) {
+    this.root = root;
+    this.tuning = new Tuning(tuning);
+    describe(names);
+  }
+
+  /** Changes the cluster file that members started from now on will read. */
+  void describe(String... names) {
+    List<Member> inputs = new ArrayList<>();
+    for (String name : names) {
+      inputs.add(addresses.computeIfAbsent(name, _ -> new Member(name, "127.0.0.1", freePort())));
+    }
+    cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            "00".repeat(32),
+            null,
+            false,
+            inputs,
+            List.of(new Member("logical", "127.0.0.1", 100)),
+            List.of(new Member("chassis", "127.0.0.1", 200)),
+            tuning);
+  }
+
+  private int freePort() {
+    while (true) {
+      int port = 2000 + 10 * ThreadLocalRandom.current().nextInt(700);
+      try (var _ = new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress())) {
+        if (addresses.values().stream().noneMatch(member -> member.port() == port)) {
+          return port;
+        }
+      } catch (IOException taken) {
+        // Try another.
+      }
+    }
+  }
+
+  Members found() {
+    cluster.inputs().forEach(member -> start(member.name(), true));
+    awaitReady();
+    return this;
+  }
+
+  void start(String... names) {
+    for (String name : names) {
+      start(name, false);
+    }
+  }
+
+  void start(String name, boolean found) {
+    var host = new NettyHost(cluster, name);
+    var machine = new ListMachine();
+    try {
+      var log = ReplicatedLog.start(host, cluster, name, data(name), found, machine);
+      running.put(name, new Running(host, log, machine));
+    } catch (RuntimeException e) {
+      host.close();
+      throw e;
+    }
+  }
+
+  void stop(String... names) {
+    for (String name : names) {
+      Running member = running.remove(name);
+      member.log.close();
+      member.host.close();
+    }
+  }
+
+  /** What a reboot does to a stopped member. */
+  void loseNote(String name) throws IOException {
+    Files.deleteIfExists(NoteFile.pathOf(addresses.get(name)));
+  }
+
+  void wipe(String name) throws IOException {
+    PathUtils.deleteDirectory(data(name));
+  }
+
+  Path data(String name) {
+    return root.resolve(name);
+  }
+
+  ReplicatedLog<Integer> log(String name) {
+    return running.get(name).log;
+  }
+
+  String leader() {
+    List<String> leaders = new ArrayList<>();
+    await(
+        "a leader",
+        () ->
+            leaders.addAll(
+                running.keySet().stream()
+                    .filter(name -> log(name).status().role().equals("leader"))
+                    .toList()));
+    return leaders.getFirst();
+  }
+
+  List<String> followers() {
+    String leader = leader();
+    return running.keySet().stream().filter(name -> !name.equals(leader)).toList();
+  }
+
+  CompletableFuture<Outcome<Integer>> propose(String name, String command) {
+    var outcome = new CompletableFuture<Outcome<Integer>>();
+    log(name).propose(command.getBytes(UTF_8), outcome::complete);
+    return outcome;
+  }
+
+  /** Tries again after each refusal, as a client would. */
+  void save(String name, String command) {
+    await(
+        command + " to be saved",
+        () -> !(propose(name, command).join() instanceof Outcome.Refused<Integer>));
+  }
+
+  /** Everything acknowledged so far, as one member has it. */
+  List<String> read(String name) {
+    await(name + " to read", () -> log(name).readBarrier().handle((_, e) -> e == null).join());
+    return running.get(name).machine.commands();
+  }
+
+  void awaitReady() {
+    await("all to be ready", () -> running.values().stream().allMatch(each -> each.log.ready()));
+  }
+
+  void awaitWaiting(String name, String reason) {
+    await(
+        name + " to wait for: " + reason,
+        () -> String.valueOf(log(name).status().waitingFor()).contains(reason));
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadline) {
+        fail(
+            "gave up waiting for %s: %s",
+            what, running.values().stream().map(each -> each.log.status()).toList());
+      }
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stop(running.keySet().toArray(String[]::new));
+    for (String name : addresses.keySet()) {
+      loseNote(name);
+    }
+  }
+}

@@ -1,0 +1,268 @@
+package dev.tern.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.consensus.disk.Backups;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReplicatedLogTest {
+  private static final Map<String, Long> SMALL_FILES =
+      Map.of("snapshot_after_bytes", 4096L, "log_segment_bytes", 2048L);
+
+  @TempDir Path root;
+  private Members members;
+
+  private void found(String... names) {
+    members = new Members(root, SMALL_FILES, names).found();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    members.close();
+  }
+
+  /** Proposes at every running member without pause, and checks each outcome at the end. */
+  private final class Load {
+    private final AtomicBoolean stopped = new AtomicBoolean();
+    private final Map<String, Outcome<Integer>> outcomes = new ConcurrentHashMap<>();
+    private final CompletableFuture<Void> done =
+        CompletableFuture.runAsync(this::run, Thread.ofPlatform()::start);
+
+    private void run() {
+      for (int round = 0; !stopped.get(); round++) {
+        List<CompletableFuture<?>> sent = new ArrayList<>();
+        for (var member : members.running.entrySet()) {
+          String command = member.getKey() + round;
+          var outcome = new CompletableFuture<Outcome<Integer>>();
+          member.getValue().log().propose(command.getBytes(UTF_8), outcome::complete);
+          sent.add(outcome.thenAccept(result -> outcomes.put(command, result)));
+        }
+        sent.forEach(CompletableFuture::join);
+      }
+    }
+
+    private long applied() {
+      return outcomes.values().stream().filter(Outcome.Applied.class::isInstance).count();
+    }
+
+    void awaitProgress() {
+      long target = applied() + 100;
+      members.await("progress", () -> applied() >= target);
+    }
+
+    void finishAndCheck() {
+      awaitProgress();
+      stopped.set(true);
+      done.join();
+      List<String> log = members.read(members.leader());
+      assertThat(log).doesNotHaveDuplicates();
+      Set<String> inLog = Set.copyOf(log);
+      outcomes.forEach(
+          (command, outcome) -> {
+            switch (outcome) {
+              case Outcome.Applied<Integer>(var at) -> assertThat(log.get(at)).isEqualTo(command);
+              case Outcome.Refused<Integer> _ -> assertThat(inLog.contains(command)).isFalse();
+              case Outcome.Unknown<Integer> _ -> {}
+            }
+          });
+      members.running.keySet().forEach(name -> assertThat(members.read(name)).isEqualTo(log));
+    }
+  }
+
+  @Test
+  void outcomesAreTrueThroughLeaderChanges() {
+    found("a", "b", "c");
+    var load = new Load();
+    for (int i = 0; i < 3; i++) {
+      load.awaitProgress();
+      String leader = members.leader();
+      members.stop(leader);
+      load.awaitProgress();
+      members.start(leader);
+      members.awaitReady();
+    }
+    load.finishAndCheck();
+  }
+
+  @Test
+  void aReadSeesWhatAnotherMemberAcknowledged() {
+    found("a", "b", "c");
+    for (int i = 0; i < 50; i++) {
+      members.save("abc".substring(i % 3, i % 3 + 1), "change " + i);
+      assertThat(members.read("bca".substring(i % 3, i % 3 + 1))).endsWith("change " + i);
+    }
+  }
+
+  @Test
+  void anEmptyMemberCatchesUpFromASnapshotAndTheLogIsCompacted() throws IOException {
+    found("a", "b", "c");
+    var load = new Load();
+    Path firstSegment = Path.of("log", "00000000000000000001.log");
+    members.await(
+        "compaction",
+        () ->
+            members.running.keySet().stream()
+                .noneMatch(name -> Files.exists(members.data(name).resolve(firstSegment))));
+    members.stop("c");
+    members.wipe("c");
+    members.start("c");
+    members.awaitReady();
+    assertThat(members.running.get("c").machine().restores()).isPositive();
+    load.finishAndCheck();
+  }
+
+  @Test
+  void withoutAMajorityChangesAreRefusedAndOneRestartIsEnough() {
+    found("a", "b", "c");
+    members.save("a", "before");
+    members.stop("b", "c");
+    members.awaitWaiting("a", "cannot reach a majority");
+    assertThat(members.propose("a", "during").join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(members.log("a").readBarrier()).isCompletedExceptionally();
+    members.start("b");
+    members.save("b", "after");
+    assertThat(members.read("a")).containsExactly("before", "after");
+  }
+
+  @Test
+  void aRebootedMemberWaitsForTheAbsentOneOrTheOperator() throws IOException {
+    found("a", "b", "c");
+    members.save("a", "before");
+    members.stop("b", "c");
+    members.loseNote("b");
+    members.start("b");
+    members.awaitWaiting("b", "cannot tell whether its disk is old until it hears from c");
+    members.awaitWaiting("a", "no leader");
+    members.log("b").trustDisk().join();
+    members.save("a", "after");
+    assertThat(members.read("b")).containsExactly("before", "after");
+  }
+
+  @Test
+  void allMembersRebootAtOnce() throws IOException {
+    found("a", "b", "c");
+    members.stop("c");
+    members.save("a", "only on a and b");
+    members.stop("a", "b");
+    members.wipe("b");
+    for (String name : List.of("b", "c", "a")) {
+      members.loseNote(name);
+      members.start(name);
+    }
+    assertThat(members.read("c")).containsExactly("only on a and b");
+  }
+
+  @Test
+  void fiveMembersRideOutARebootWhileOneIsDown() throws IOException {
+    found("a", "b", "c", "d", "e");
+    members.save("a", "before");
+    members.stop("d", "e");
+    members.wipe("d");
+    members.loseNote("d");
+    members.start("d");
+    assertThat(members.read("d")).containsExactly("before");
+  }
+
+  @Test
+  void emptyFoldersFoundNothingUnlessTold() {
+    members = new Members(root, SMALL_FILES, "a", "b", "c");
+    members.start("a", "b", "c");
+    members.awaitWaiting("a", "--found");
+    members.stop("b");
+    assertThat(members.log("a").status().term()).isZero();
+    members.start("b", true);
+    members.save("c", "first");
+    assertThat(members.running.get("c").machine().cluster()).isNotZero();
+  }
+
+  @Test
+  void aSoleMemberNeedsFoundAndResumes() {
+    members = new Members(root, SMALL_FILES, "a");
+    assertThatThrownBy(() -> members.start("a")).hasMessageContaining("--found");
+    members.found().save("a", "first");
+    members.stop("a");
+    members.start("a");
+    assertThat(members.read("a")).containsExactly("first");
+  }
+
+  @Test
+  void membersAreReplacedAndAddedUnderLoad() {
+    found("a", "b", "c");
+    var load = new Load();
+    members.stop("c");
+    assertThatThrownBy(() -> changeMembers("a", "b", "d")).hasMessageContaining("d is not running");
+    members.describe("a", "b", "d");
+    members.start("d");
+    changeMembers("a", "b", "d");
+    members.describe("a", "b", "d", "e", "f");
+    members.start("e", "f");
+    changeMembers("a", "b", "d", "e", "f");
+    members.awaitReady();
+    members.stop("a", "b");
+    load.awaitProgress();
+    assertThat(members.log("f").status().members()).containsExactly("a", "b", "d", "e", "f");
+    load.finishAndCheck();
+  }
+
+  private void changeMembers(String... names) {
+    members.save("a", "before " + String.join("", names) + members.running.size());
+    members.log("a").changeMembers(Set.of(names)).join();
+  }
+
+  @Test
+  void theLeaderCanRemoveItself() {
+    found("a", "b", "c");
+    String leader = members.leader();
+    List<String> rest = members.followers();
+    members.log(leader).changeMembers(Set.copyOf(rest)).join();
+    members.awaitWaiting(leader, "is not one of the cluster's members");
+    members.save(rest.getFirst(), "after");
+    assertThat(members.log(rest.getFirst()).status().members()).isEqualTo(rest);
+  }
+
+  @Test
+  void aBackupMakesANewClusterThatIgnoresTheOld() throws IOException {
+    found("a", "b", "c");
+    members.save("a", "kept");
+    members.read("b");
+    Path backup = root.resolve("backup");
+    try (var out = Files.newOutputStream(backup)) {
+      members.log("b").backUp(out);
+    }
+    members.save("a", "after the backup");
+    long oldId = members.running.get("a").machine().cluster();
+    members.stop("a", "b", "c");
+    assertThatThrownBy(() -> Backups.restore(backup, members.cluster, "b", members.data("b")))
+        .hasMessageContaining("is not empty");
+    members.wipe("a");
+    members.wipe("b");
+    Path oldFolder = Files.move(members.data("c"), root.resolve("old"));
+    long newId = Backups.restore(backup, members.cluster, "b", members.data("b"));
+    members.start("a", "b", "c");
+    members.save("a", "new");
+    assertThat(members.read("c")).containsExactly("kept", "new");
+    assertThat(members.running.get("c").machine().cluster()).isEqualTo(newId).isNotEqualTo(oldId);
+
+    members.stop("c");
+    members.wipe("c");
+    Files.move(oldFolder, members.data("c"));
+    members.start("c");
+    members.awaitWaiting("c", "another cluster");
+    members.save("a", "newer");
+    assertThat(members.read("b")).containsExactly("kept", "new", "newer");
+  }
+}
