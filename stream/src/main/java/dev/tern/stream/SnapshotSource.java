@@ -18,4 +18,9 @@ public interface SnapshotSource {
    * position that was already passed to the sender.
    */
   void capture(Shard destination, Consumer<Snapshot> done);
+
+  /** False if this replica's output is routed for another number of shards. */
+  default boolean serves(Shard destination) {
+    return true;
+  }
 }

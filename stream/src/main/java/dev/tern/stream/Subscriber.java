@@ -51,7 +51,7 @@ final class Subscriber implements LinkHandler {
     switch (Message.read(frame)) {
       case Message.Subscribe subscribe -> {
         forget();
-        destination = subscribe.destination();
+        destination = served(subscribe.destination());
         cursor = subscribe.after();
         judge();
         queueTurn();
@@ -59,10 +59,18 @@ final class Subscriber implements LinkHandler {
       case Message.SnapshotRequest asked -> {
         forget();
         int wanted = request;
-        loop.execute(() -> capture(asked.destination(), wanted));
+        Shard shard = served(asked.destination());
+        loop.execute(() -> capture(shard, wanted));
       }
       default -> throw new ProtocolException("a receiver sent a sender's frame");
     }
+  }
+
+  private Shard served(Shard shard) {
+    if (!snapshots.serves(shard)) {
+      throw new ProtocolException("shard " + shard + " belongs to another cluster file");
+    }
+    return shard;
   }
 
   private void capture(Shard shard, int wanted) {
