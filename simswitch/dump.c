@@ -6,6 +6,7 @@
 #define MULTIPART_BYTES 16
 #define FLOW_REQUEST_BYTES 48
 #define ENTRY_BYTES 24
+#define TABLE_FEATURES_BYTES 64
 #define MORE_FOLLOWS 1
 
 enum { FLOW_DESCRIPTIONS = 1, TABLE_FEATURES = 12, PORT_DESCRIPTIONS = 13 };
@@ -70,6 +71,15 @@ static enum error dump_rules(const uint8_t *request, struct buffer *out)
     return OK;
 }
 
+/* ovs-ofctl asks for the tables' names, and takes no empty list: here is table 0, unnamed. */
+static void describe_tables(const uint8_t *request, struct buffer *out)
+{
+    size_t start = begin_part(out, request);
+    put_number(out, 2, TABLE_FEATURES_BYTES);
+    put_zeros(out, TABLE_FEATURES_BYTES - 2);
+    reply_end(out, start);
+}
+
 enum error dump_answer(const uint8_t *request, struct buffer *out)
 {
     if (get16(request + 2) < MULTIPART_BYTES) {
@@ -79,6 +89,8 @@ enum error dump_answer(const uint8_t *request, struct buffer *out)
     case FLOW_DESCRIPTIONS:
         return dump_rules(request, out);
     case TABLE_FEATURES:
+        describe_tables(request, out);
+        return OK;
     case PORT_DESCRIPTIONS:
         reply_end(out, begin_part(out, request));
         return OK;

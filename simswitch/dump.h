@@ -1,4 +1,4 @@
-/* Answers multipart requests: the rules, and empty lists of ports and table features. */
+/* Answers multipart requests: the rules, and the little that ovs-ofctl needs about ports and tables. */
 #ifndef DUMP_H
 #define DUMP_H
 
