@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.UnavailableException;
+import dev.tern.launcher.Cleanup;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -31,6 +32,9 @@ final class Failures {
   }
 
   static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    if (Cleanup.exiting()) {
+      return ExitCode.FAILED;
+    }
     PrintWriter err = command.getErr();
     err.println("tern: " + describe(failure));
     if (System.getenv("TERN_DEBUG") != null) {

@@ -23,14 +23,21 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       // Trying it on one machine.
+      UpCommand.class,
+      DownCommand.class,
+      ResizeCommand.class,
 
       // The client.
+      StatusCommand.class,
 
       // Testing.
+      ChaosCommand.class,
       LoadCommand.class,
 
       // Deploying.
-
+      InitCommand.class,
+      CertsCommand.class,
+      SwitchesCommand.class,
       CompletionCommand.class,
     })
 public final class Tern {

@@ -60,13 +60,18 @@ public final class Chaos {
     if (fault.cuts()) {
       requireCuttable(nodes);
     }
+    if (fault == Fault.SLOW) {
+      hold(() -> slow(nodes, time), nodes, Duration.ZERO);
+    } else {
+      hold(() -> inflict(fault, nodes), nodes, time);
+    }
+  }
+
+  /** The same for any way of harming these nodes. */
+  public void hold(Runnable harm, List<Node> nodes, Duration time) {
     try (var _ = new Cleanup(() -> mend(nodes))) {
-      if (fault == Fault.SLOW) {
-        slow(nodes, time);
-      } else {
-        inflict(fault, nodes);
-        Waiting.sleep(time);
-      }
+      harm.run();
+      Waiting.sleep(time);
     }
   }
 
@@ -94,6 +99,11 @@ public final class Chaos {
   /** Kills the nodes all at once, starts them, and waits until they are ready. */
   public void restart(List<Node> nodes) {
     inflict(Fault.KILL, nodes, Duration.ZERO);
+    awaitReady(nodes);
+  }
+
+  /** Waits until the nodes are ready, and notes when. */
+  public void awaitReady(List<Node> nodes) {
     cluster.awaitReady(nodes);
     note("ready", nodes);
   }

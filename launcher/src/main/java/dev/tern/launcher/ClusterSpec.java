@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,15 @@ public record ClusterSpec(
     return Layout.CONTROLLER_PORTS + switches;
   }
 
+  /** The options of {@code tern up} that cannot change when a cluster is resumed. */
+  String fixedOptions() {
+    return "--switches %d --inputs %d --logical %d --chassis %d --base-port %d"
+            .formatted(switches, inputs, logical, chassis, basePort)
+        + (tls ? " --tls" : "")
+        + (partitionable ? " --partitionable" : "")
+        + (switchLogs == null ? "" : " --switch-logs " + switchLogs);
+  }
+
   int count(Role role) {
     return switch (role) {
       case INPUT -> inputs;
@@ -58,6 +68,21 @@ public record ClusterSpec(
         tls,
         partitionable,
         switchLogs,
+        small,
+        jvmOptions,
+        tuning);
+  }
+
+  public ClusterSpec loggingTo(Path folder) {
+    return new ClusterSpec(
+        switches,
+        inputs,
+        logical,
+        chassis,
+        basePort,
+        tls,
+        partitionable,
+        folder.toString(),
         small,
         jvmOptions,
         tuning);

@@ -14,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.HexFormat;
 
 /** Writes what a cluster starts from: its cluster file, operator token and certificates. */
@@ -54,6 +55,20 @@ public final class Deployment {
       Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  public static void requireDistinctPorts(ClusterFile cluster) {
+    var users = new HashMap<String, String>();
+    for (Member member : cluster.members()) {
+      for (int port = member.port(); port < member.port() + Member.PORTS; port++) {
+        String other = users.put(member.host() + ":" + port, member.name());
+        if (other != null) {
+          throw new IllegalArgumentException(
+              "%s and %s would share port %d; each node takes %d ports"
+                  .formatted(other, member.name(), port, Member.PORTS));
+        }
+      }
     }
   }
 

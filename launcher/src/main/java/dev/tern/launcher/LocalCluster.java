@@ -45,9 +45,20 @@ public final class LocalCluster {
 
   /** Lays out a new cluster in a folder, and starts nothing. */
   public static LocalCluster create(Path dir, ClusterSpec spec) {
+    if (spec.partitionable() && !Namespaces.permitted()) {
+      throw new IllegalStateException("a partitionable cluster needs root, and iproute2's ip");
+    }
     var layout = new Layout(dir, spec);
     List<Node> nodes = new ArrayList<>(layout.controllers(Role.CONTROLLERS, List.of()));
     nodes.addAll(layout.switches().nodes());
+    for (Node node : nodes) {
+      String own = node.log() == null ? node.data() : node.log();
+      if (Files.exists(Path.of(own))) {
+        throw new IllegalArgumentException(
+            own + " is left from another cluster; move it, or choose another folder");
+      }
+      requirePorts(spec, node);
+    }
     Folders.create(dir.resolve("logs"));
     String token = Deployment.newToken();
     ClusterFile file = layout.writeClusterFile(token, nodes);
@@ -131,11 +142,7 @@ public final class LocalCluster {
     if (spec().partitionable()) {
       layout().namespaces().create(controllers());
     }
-    for (Node node : stopped) {
-      if (!(node.isController() && spec().partitionable())) {
-        Ports.requireFree(node, node.isController() ? Member.PORTS : 1);
-      }
-    }
+    stopped.forEach(node -> requirePorts(spec(), node));
     stopped.stream().map(Node::data).distinct().map(Path::of).forEach(Folders::create);
     Map<String, Node> started = byName(Processes.start(stopped.stream().map(this::asRun).toList()));
     update(
@@ -144,6 +151,12 @@ public final class LocalCluster {
                 old.nodes().stream()
                     .map(node -> node.withPid(started.getOrDefault(node.name(), node).pid()))
                     .toList()));
+  }
+
+  private static void requirePorts(ClusterSpec spec, Node node) {
+    if (!(node.isController() && spec.partitionable())) {
+      Ports.requireFree(node, node.isController() ? Member.PORTS : 1);
+    }
   }
 
   private Node asRun(Node node) {
@@ -183,6 +196,14 @@ public final class LocalCluster {
   public Optional<Answer> page(Node controller, String path) {
     try (TernClient client = clientOf(controller)) {
       return ask(client, path);
+    }
+  }
+
+  /** Writes each controller's metrics to {@code logs/NAME.metrics}. */
+  public void saveMetrics() {
+    for (Node node : controllers()) {
+      Path file = dir.resolve("logs").resolve(node.name() + ".metrics");
+      page(node, "/metrics").ifPresent(page -> Folders.writePrivate(file, page.text()));
     }
   }
 

@@ -49,9 +49,7 @@ public record Namespaces(int basePort) {
   void create(List<Node> controllers) {
     var script = new StringBuilder(":\n");
     if (!exists(router())) {
-      if (!permitted()) {
-        throw new IllegalStateException("a partitionable cluster needs root, and iproute2's ip");
-      }
+
       script.append(routerScript());
     }
     for (Node node : controllers) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 
 /**
  * A seeded schedule that stays within what Tern promises to survive. Each round hits at most one
@@ -14,6 +15,10 @@ import java.util.Random;
  * @param gap the mean length of a fault, and of the calm after it
  */
 public record RandomFaults(long seed, List<Fault> faults, Duration gap) {
+  public static List<Fault> allowedIn(ClusterSpec spec) {
+    return Stream.of(Fault.values()).filter(f -> spec.partitionable() || !f.cuts()).toList();
+  }
+
   public void run(LocalCluster cluster, Chaos chaos, Duration total) {
     var random = new Random(seed);
     var targets = new Targets(cluster, random);

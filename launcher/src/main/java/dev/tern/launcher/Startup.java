@@ -36,6 +36,11 @@ public final class Startup {
    * Each takes them when it next starts.
    */
   public static void reconfigure(LocalCluster cluster, ClusterSpec spec) {
+    if (!spec.fixedOptions().equals(cluster.spec().fixedOptions())) {
+      throw new IllegalArgumentException(
+          "%s holds a cluster made with %s. Resume it as it is, change its layers with 'tern resize', or choose another --dir"
+              .formatted(cluster.dir(), cluster.spec().fixedOptions()));
+    }
     var layout = new Layout(cluster.dir(), spec);
     var nodes = new ArrayList<Node>();
     cluster.controllers().forEach(node -> nodes.add(layout.withCurrentCommand(node)));

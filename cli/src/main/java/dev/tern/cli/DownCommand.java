@@ -1,0 +1,21 @@
+package dev.tern.cli;
+
+import dev.tern.launcher.LocalCluster;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code tern down}. */
+@Command(name = "down", description = "Stop the cluster on this machine, and keep its folder.")
+final class DownCommand implements Runnable {
+  @Mixin DirOption dir = new DirOption();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public void run() {
+    int stopped = LocalCluster.open(dir.path()).down();
+    output.print(
+        Map.of("stopped", stopped),
+        out -> out.printf("Stopped %,d process%s.%n", stopped, stopped == 1 ? "" : "es"));
+  }
+}

@@ -1,0 +1,60 @@
+package dev.tern.cli;
+
+import dev.tern.client.TernClient;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import tools.jackson.databind.JsonNode;
+
+/** {@code tern status}. */
+@Command(name = "status", description = "Show the controllers, and the switches that are behind.")
+final class StatusCommand implements Callable<Integer> {
+  private static final int MOST_SWITCHES_SHOWN = 20;
+
+  @Mixin ClientOptions client = new ClientOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() {
+    try (TernClient api = client.connect()) {
+      JsonNode status = api.get("/v1/status");
+      output.print(status, out -> print(status, out));
+      return 0;
+    }
+  }
+
+  private static void print(JsonNode status, PrintWriter out) {
+    var nodes = new Table("NODE", "ROLE", "STATE", "GROUP", "LAG");
+    for (JsonNode node : status.path("nodes")) {
+      nodes.row(
+          cell(node, "name"),
+          cell(node, "role"),
+          cell(node, "state"),
+          cell(node, "group"),
+          cell(node, "lag"));
+    }
+    nodes.print(out);
+    out.printf(
+        "%nCommitted through group %s, and installed through %s on all %s switches.%n",
+        cell(status, "committed"), cell(status, "installed"), cell(status, "switches"));
+    JsonNode lagging = status.path("lagging_switches");
+    if (lagging.isEmpty()) {
+      return;
+    }
+    out.println();
+    var switches = new Table("SWITCH", "LAG", "REASON");
+    lagging
+        .valueStream()
+        .limit(MOST_SWITCHES_SHOWN)
+        .forEach(each -> switches.row(cell(each, "name"), cell(each, "lag"), cell(each, "reason")));
+    switches.print(out);
+    if (lagging.size() > MOST_SWITCHES_SHOWN) {
+      out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
+    }
+  }
+
+  private static String cell(JsonNode object, String field) {
+    return object.hasNonNull(field) ? object.get(field).asString() : "-";
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Chaos;
+import dev.tern.launcher.Cleanup;
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Ports;
+import dev.tern.launcher.Targets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * A running cluster of real processes on free ports, which end when it is closed. Starting one
+ * takes a few seconds, so a test class should share one where it can. Controllers log to {@code
+ * logs/} in its folder.
+ */
+public final class TestCluster implements AutoCloseable {
+  private final Ports ports;
+  private final LocalCluster cluster;
+  private final TernClient client;
+  private final Cleanup down;
+
+  private TestCluster(Path dir, Ports ports) {
+    this.ports = ports;
+    this.cluster = LocalCluster.open(dir);
+    this.client = new TernClient(cluster.access(), Duration.ofSeconds(60));
+    this.down = new Cleanup(() -> LocalCluster.open(dir).down());
+  }
+
+  /**
+   * Runs {@code tern up} with three input, two logical and two chassis controllers.
+   *
+   * @param options more options for it, which override those
+   */
+  public static TestCluster start(Path dir, int switches, String... options) {
+    Ports ports = Ports.reserve(600 + switches);
+    var up = new ArrayList<>(List.of("up", "--dir", dir.toString(), "--small"));
+    up.addAll(List.of("--switches=" + switches, "--base-port=" + ports.base()));
+    for (String layer : List.of("--logical", "--chassis")) {
+      if (List.of(options).stream().noneMatch(option -> option.startsWith(layer))) {
+        up.add(layer + "=2");
+      }
+    }
+    up.addAll(List.of(options));
+    Cli.Result result = Cli.run(up.toArray(String[]::new));
+    if (result.exitCode() != 0) {
+      ports.close();
+    }
+    assertThat(result.exitCode()).as(result.err()).isZero();
+    return new TestCluster(dir, ports);
+  }
+
+  /** Its nodes, files and access. */
+  public LocalCluster local() {
+    return cluster;
+  }
+
+  /** An operator's client, patient enough for a busy machine. */
+  public TernClient client() {
+    return client;
+  }
+
+  public Chaos chaos() {
+    return new Chaos(cluster, System.out::println);
+  }
+
+  /**
+   * Nodes as {@code tern chaos} names them: {@code leader}, {@code logical-1}, {@code switch:all}.
+   */
+  public List<Node> select(String... targets) {
+    return new Targets(cluster, new Random(1)).select(targets);
+  }
+
+  /** The first of 200 ports that are free for the test's own use. */
+  public int sparePort() {
+    return ports.base() + cluster.spec().ports();
+  }
+
+  /** Runs a command of {@code tern} on this cluster. */
+  public Cli.Result cli(String... arguments) {
+    var all = new ArrayList<>(List.of(arguments));
+    all.addAll(List.of("--dir", cluster.dir().toString()));
+    return Cli.run(all.toArray(String[]::new));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+    down.close();
+    ports.close();
+  }
+}
