@@ -16,6 +16,11 @@ public final class Limits {
   public static final int ROUTES_PER_ROUTER = 1_000;
   public static final int TOKENS_PER_TENANT = 32;
 
+  /** These two bound the {@link RuleEstimate}. */
+  public static final long RULES_PER_TENANT = 50_000_000;
+
+  public static final long RULES_PER_TENANT_ON_A_SWITCH = 250_000;
+
   private Limits() {}
 
   /** How many resources of a kind a tenant may have, or the cluster if they are in no tenant. */

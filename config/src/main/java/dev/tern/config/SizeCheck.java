@@ -66,18 +66,18 @@ final class SizeCheck {
 
   /** A tenant is not told the total, which shows how many switches it is on. */
   private static void checkRules(RuleEstimate estimate, Access access) {
-    if (estimate.perSwitch() > RuleEstimate.MOST_PER_SWITCH) {
+    if (estimate.perSwitch() > Limits.RULES_PER_TENANT_ON_A_SWITCH) {
       throw tooManyRules(
           estimate.perSwitch()
               + " rules on a switch, and the limit is "
-              + RuleEstimate.MOST_PER_SWITCH);
+              + Limits.RULES_PER_TENANT_ON_A_SWITCH);
     }
-    if (estimate.inAll() > RuleEstimate.MOST_IN_ALL) {
+    if (estimate.inAll() > Limits.RULES_PER_TENANT) {
       throw tooManyRules(
           access.isOperator()
               ? estimate.inAll()
                   + " rules on all its switches, and the limit is "
-                  + RuleEstimate.MOST_IN_ALL
+                  + Limits.RULES_PER_TENANT
               : "too many rules");
     }
   }

@@ -1,0 +1,140 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Drives a machine with operations written as {@code put port acme/web-1 {subnet: 'web'}}, or as
+ * JSON.
+ */
+final class Driver {
+  private static final JsonMapper RELAXED =
+      JsonMapper.builder()
+          .enable(
+              JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNQUOTED_PROPERTY_NAMES)
+          .build();
+
+  final ConfigMachine machine = new ConfigMachine();
+  long now;
+  Group lastGroup;
+
+  Driver() {
+    machine.found(1);
+  }
+
+  /** Two switches, and tenants acme and bolt with subnet web on network net. */
+  static Driver withTenants() {
+    Driver driver = new Driver();
+    driver.accept(
+        "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}",
+        "put switch hv-2 {address: 'tcp:h:2', datapath_id: '0000000000000002', tunnel_ip: '172.16.0.2'}");
+    for (String tenant : List.of("acme", "bolt")) {
+      driver.accept(
+          "put tenant " + tenant,
+          "put network " + tenant + "/net",
+          "put subnet " + tenant + "/web {network: 'net', cidr: '10.0.0.0/24'}");
+    }
+    return driver;
+  }
+
+  static byte[] body(String... lines) {
+    ObjectNode body = Json.MAPPER.createObjectNode();
+    ArrayNode ops = body.putArray("ops");
+    for (String line : lines) {
+      ops.add(line.startsWith("{") ? RELAXED.readTree(line) : op(line.split(" ", 4)));
+    }
+    return Json.MAPPER.writeValueAsBytes(body);
+  }
+
+  private static ObjectNode op(String[] words) {
+    String[] path = words[2].split("/");
+    ObjectNode op = (ObjectNode) RELAXED.readTree(words.length > 3 ? words[3] : "{}");
+    op.put("op", words[0]).put("kind", words[1]).put("name", path[path.length - 1]);
+    return path.length > 1 ? op.put("tenant", path[0]) : op;
+  }
+
+  Result apply(Command command) {
+    ConfigMachine.Applied applied = machine.apply(now, List.of(command.encode()));
+    lastGroup = applied.group();
+    return applied.results().getFirst();
+  }
+
+  Result submit(Caller caller, Change change) {
+    return apply(new Command.Submit(caller, change));
+  }
+
+  Result send(Caller caller, String key, String... ops) {
+    try {
+      return submit(caller, new Change(OperationParser.change(body(ops)), key));
+    } catch (Refusal refusal) {
+      return new Result.Refused(refusal.problem());
+    }
+  }
+
+  Result.Accepted accept(String... ops) {
+    return accepted(send(Caller.OPERATOR, null, ops));
+  }
+
+  /** The status and detail of the refusal. */
+  String refuse(String... ops) {
+    return refused(send(Caller.OPERATOR, null, ops));
+  }
+
+  static Result.Accepted accepted(Result result) {
+    assertThat(result).isInstanceOf(Result.Accepted.class);
+    return (Result.Accepted) result;
+  }
+
+  static String refused(Result result) {
+    assertThat(result).isInstanceOf(Result.Refused.class);
+    Problem problem = ((Result.Refused) result).problem();
+    return problem.status() + " " + problem.detail();
+  }
+
+  /** Reads a resource named as in {@code port acme/web-1}. */
+  JsonNode get(String resource) {
+    ResourceName name = OperationParser.change(body("delete " + resource)).getFirst().target();
+    return Json.MAPPER.readTree(machine.get(Caller.OPERATOR, name).toJson());
+  }
+
+  String field(String resource, String field) {
+    return get(resource).path(field).asString("");
+  }
+
+  void settle(Integer... lagging) {
+    apply(new Command.Settle(machine.position().group(), List.of(lagging)));
+  }
+
+  byte[] image() {
+    return bytes(machine.capture());
+  }
+
+  void reload() {
+    try {
+      machine.load(new ByteArrayInputStream(image()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static byte[] bytes(Image image) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      image.writeTo(out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
+}

@@ -1,0 +1,283 @@
+package dev.tern.config;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.node.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A seeded source of changes of every kind over a few names, so that they collide often. About half
+ * are refused. It applies each to a machine of its own, which tests may read.
+ *
+ * <p>Switch {@code hv-N} listens on {@code tcp:127.0.0.1:(6000+N)} and has datapath id N+1.
+ */
+public final class RandomChanges {
+  /**
+   * How large the world is.
+   *
+   * @param switchChurn whether switches are also deleted, registered again and given other tunnel
+   *     addresses
+   */
+  public record Shape(int switches, int tenants, int portsPerTenant, boolean switchChurn) {
+    public static final Shape SMALL = new Shape(5, 3, 12, true);
+  }
+
+  private static final int NAMES = 3;
+
+  private final SplittableRandom random;
+  private final Shape shape;
+  private final ConfigMachine machine = new ConfigMachine();
+
+  public RandomChanges(long seed, Shape shape) {
+    this.random = new SplittableRandom(seed);
+    this.shape = shape;
+    machine.found(1);
+  }
+
+  /** The state after all that was returned so far. Its cluster id is 1. */
+  public ConfigMachine machine() {
+    return machine;
+  }
+
+  /**
+   * The next group, of one to {@code mostChanges} accepted changes. The first registers the
+   * switches.
+   */
+  public Group nextGroup(int mostChanges) {
+    while (true) {
+      int count = machine.position().group() == 0 ? 1 : 1 + random.nextInt(mostChanges);
+      Group group =
+          machine.replay(IntStream.range(0, count).mapToObj(_ -> propose()).toList()).group();
+      if (group != null) {
+        return group;
+      }
+    }
+  }
+
+  /** The next change, valid or not. If valid, it is a group of its own here. */
+  public Change next() {
+    Change change = propose();
+    machine.replay(List.of(change));
+    return change;
+  }
+
+  private Change propose() {
+    ArrayNode ops = Json.MAPPER.createArrayNode();
+    if (machine.position().group() == 0) {
+      IntStream.range(0, shape.switches).forEach(index -> putSwitch(ops, index, 0));
+    } else {
+      do {
+        step(ops, "t" + random.nextInt(shape.tenants));
+      } while (chance(25));
+    }
+    return new Change(OperationParser.operations(ops), null);
+  }
+
+  private void step(ArrayNode ops, String tenant) {
+    if (names(Kind.TENANT, "").stream().noneMatch(tenant::equals)) {
+      putTenant(ops, tenant);
+      return;
+    }
+    int roll = random.nextInt(100);
+    if (roll < 30) {
+      putPort(ops, tenant);
+    } else if (roll < 50) {
+      patchPort(ops, tenant);
+    } else if (roll < 58) {
+      op(ops, "delete", Kind.PORT, tenant, existing(Kind.PORT, tenant));
+    } else if (roll < 68) {
+      putGroup(ops, tenant, fresh(Kind.SECURITY_GROUP));
+    } else if (roll < 78) {
+      putSubnet(
+          ops,
+          tenant,
+          fresh(Kind.SUBNET),
+          existing(Kind.NETWORK, tenant),
+          existing(Kind.ROUTER, tenant));
+    } else if (roll < 83) {
+      putRouter(ops, tenant, fresh(Kind.ROUTER));
+    } else if (roll < 85) {
+      op(ops, "put", Kind.NETWORK, tenant, fresh(Kind.NETWORK));
+    } else if (roll < 93) {
+      deleteOrRecreate(ops, tenant);
+    } else if (roll < 94) {
+      op(ops, "delete", Kind.TENANT, "", tenant).put("cascade", chance(80));
+      if (chance(50)) {
+        putTenant(ops, tenant);
+      }
+    } else if (shape.switchChurn) {
+      churnSwitch(ops, random.nextInt(shape.switches));
+    } else {
+      putPort(ops, tenant);
+    }
+  }
+
+  private void putTenant(ArrayNode ops, String tenant) {
+    op(ops, "put", Kind.TENANT, "", tenant);
+    op(ops, "put", Kind.NETWORK, tenant, "network-0");
+    op(ops, "put", Kind.ROUTER, tenant, "router-0");
+    putSubnet(ops, tenant, "subnet-0", "network-0", "router-0");
+    ArrayNode rules =
+        op(ops, "put", Kind.SECURITY_GROUP, tenant, "security_group-0").putArray("rules");
+    rules.addObject().put("direction", "egress");
+    rules.addObject().put("direction", "ingress").put("remote_group", "security_group-0");
+  }
+
+  private void putSwitch(ArrayNode ops, int index, int site) {
+    op(ops, "put", Kind.SWITCH, "", "hv-" + index)
+        .put("address", "tcp:127.0.0.1:" + (6_000 + index))
+        .put("datapath_id", "%016x".formatted(index + 1))
+        .put("tunnel_ip", Addresses.ip(0xac100001 + (site << 16) + index));
+  }
+
+  private void churnSwitch(ArrayNode ops, int index) {
+    if (chance(25)) {
+      op(ops, "delete", Kind.SWITCH, "", "hv-" + index).put("cascade", chance(70));
+      if (chance(60)) {
+        return;
+      }
+    }
+    putSwitch(ops, index, random.nextInt(2));
+  }
+
+  private void deleteOrRecreate(ArrayNode ops, String tenant) {
+    Kind kind = pick(List.of(Kind.NETWORK, Kind.ROUTER, Kind.SUBNET, Kind.SECURITY_GROUP));
+    String name = existing(kind, tenant);
+    op(ops, "delete", kind, tenant, name);
+    if (chance(50)) {
+      switch (kind) {
+        case ROUTER -> putRouter(ops, tenant, name);
+        case SUBNET ->
+            putSubnet(
+                ops, tenant, name, existing(Kind.NETWORK, tenant), existing(Kind.ROUTER, tenant));
+        case SECURITY_GROUP -> putGroup(ops, tenant, name);
+        default -> op(ops, "put", kind, tenant, name);
+      }
+    }
+  }
+
+  private void putSubnet(ArrayNode ops, String tenant, String name, String network, String router) {
+    Cidr cidr = new Cidr(range().base(), chance(85) ? 24 : 29);
+    ObjectNode subnet =
+        op(ops, "put", Kind.SUBNET, tenant, name)
+            .put("network", network)
+            .put("cidr", cidr.toString());
+    if (chance(75)) {
+      subnet.put("router", router);
+    }
+    if (chance(15)) {
+      subnet.put("gateway_ip", host(cidr));
+    }
+  }
+
+  private void putRouter(ArrayNode ops, String tenant, String name) {
+    ArrayNode routes = op(ops, "put", Kind.ROUTER, tenant, name).putArray("routes");
+    for (String destination :
+        List.of("0.0.0.0/0", "192.168.0.0/16", "192.168.1.0/24", range().toString())) {
+      if (chance(30)) {
+        routes.addObject().put("destination", destination).put("nexthop", host(range()));
+      }
+    }
+  }
+
+  private void putGroup(ArrayNode ops, String tenant, String name) {
+    ArrayNode rules = op(ops, "put", Kind.SECURITY_GROUP, tenant, name).putArray("rules");
+    for (int count = random.nextInt(5); count > 0; count--) {
+      ObjectNode rule = rules.addObject().put("direction", chance(50) ? "ingress" : "egress");
+      if (chance(70)) {
+        String protocol = pick(List.of("tcp", "tcp", "udp", "icmp"));
+        rule.put("protocol", protocol);
+        if (!protocol.equals("icmp") && chance(70)) {
+          int first = pick(List.of(1, 22, 80, 1_000));
+          rule.put("port_min", first).put("port_max", first + pick(List.of(0, 0, 7, 1_000)));
+        }
+      }
+      if (chance(35)) {
+        rule.put("remote_group", chance(30) ? name : existing(Kind.SECURITY_GROUP, tenant));
+      } else if (chance(40)) {
+        rule.put("remote_cidr", chance(20) ? "0.0.0.0/0" : range().toString());
+      }
+    }
+  }
+
+  private void putPort(ArrayNode ops, String tenant) {
+    ObjectNode port =
+        op(ops, "put", Kind.PORT, tenant, fresh(Kind.PORT))
+            .put("subnet", existing(Kind.SUBNET, tenant));
+    if (chance(90)) {
+      port.put("switch", existing(Kind.SWITCH, ""));
+      if (chance(10)) {
+        port.put("ofport", 1 + random.nextInt(8));
+      }
+    }
+    if (chance(10)) {
+      port.put("ip", host(range()));
+    }
+    if (chance(15)) {
+      port.put("mac", "fa:16:3e:00:00:0" + random.nextInt(4));
+    }
+    joinGroups(port, tenant).put("filtered", chance(80)).put("enabled", chance(90));
+  }
+
+  private void patchPort(ArrayNode ops, String tenant) {
+    ObjectNode port = op(ops, "patch", Kind.PORT, tenant, existing(Kind.PORT, tenant));
+    switch (random.nextInt(8)) {
+      case 0 -> port.putNull("switch");
+      case 1 -> port.put("subnet", existing(Kind.SUBNET, tenant));
+      case 2 -> port.put(chance(50) ? "enabled" : "filtered", chance(70));
+      case 3, 4 -> joinGroups(port, tenant);
+      default -> port.put("switch", existing(Kind.SWITCH, ""));
+    }
+  }
+
+  private ObjectNode joinGroups(ObjectNode port, String tenant) {
+    ArrayNode groups = port.putArray("security_groups");
+    names(Kind.SECURITY_GROUP, tenant).stream().filter(_ -> chance(55)).forEach(groups::add);
+    return port;
+  }
+
+  private static ObjectNode op(ArrayNode ops, String verb, Kind kind, String tenant, String name) {
+    ObjectNode op = ops.addObject().put("op", verb).put("kind", kind.toString()).put("name", name);
+    return kind.inTenant() ? op.put("tenant", tenant) : op;
+  }
+
+  private String existing(Kind kind, String tenant) {
+    List<String> names = names(kind, tenant);
+    return names.isEmpty() ? fresh(kind) : pick(names);
+  }
+
+  private String fresh(Kind kind) {
+    return kind + "-" + random.nextInt(kind == Kind.PORT ? shape.portsPerTenant : NAMES);
+  }
+
+  private List<String> names(Kind kind, String tenant) {
+    List<String> names = new ArrayList<>();
+    machine
+        .list(Caller.OPERATOR, kind, tenant, null, Integer.MAX_VALUE)
+        .items()
+        .forEach(view -> names.add(view.id().name()));
+    return names;
+  }
+
+  private Cidr range() {
+    return new Cidr(0x0a000000 + (random.nextInt(5) << 8), 24);
+  }
+
+  private String host(Cidr cidr) {
+    return Addresses.ip(cidr.base() + 1 + random.nextInt(6));
+  }
+
+  private <T> T pick(List<T> options) {
+    return options.get(random.nextInt(options.size()));
+  }
+
+  private boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+}
