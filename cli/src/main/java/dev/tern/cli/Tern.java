@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
       // Testing.
       ChaosCommand.class,
       LoadCommand.class,
+      CheckCommand.class,
 
       // Deploying.
       InitCommand.class,

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.Test;
 class CourierTest {
   private static final int HANG_UP = -1;
 
-  private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> keysSeen = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> decided = new CompletableFuture<>();
@@ -75,13 +76,26 @@ class CourierTest {
 
   private Exchange send(long patienceSeconds, IntUnaryOperator script) throws Exception {
     var attempts = new AtomicInteger();
-    var access = new ApiAccess(List.of(node(script, attempts), node(script, attempts), node(script, attempts)), "token", null);
+    var access =
+        new ApiAccess(
+            List.of(node(script, attempts), node(script, attempts), node(script, attempts)),
+            "token",
+            null);
     var recorded = new CompletableFuture<Exchange>();
     var courier = new Courier(access, loops.next(), 4, recorded::complete);
     long nowUs = WallClock.micros();
     long giveUpUs = nowUs + patienceSeconds * 1_000_000;
     loops.execute(
-        () -> courier.send(new Request("/v1/changes", "the-key", "{}", "t", nowUs, giveUpUs, _ -> decided.complete(null))));
+        () ->
+            courier.send(
+                new Request(
+                    "/v1/changes",
+                    "the-key",
+                    "{}",
+                    "t",
+                    nowUs,
+                    giveUpUs,
+                    _ -> decided.complete(null))));
     return recorded.get(60, SECONDS);
   }
 

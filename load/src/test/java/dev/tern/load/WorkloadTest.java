@@ -22,7 +22,8 @@ class WorkloadTest {
     assertThat(tenants).hasSize(3000);
     assertThat(tenants.stream().mapToInt(TenantShape::ports).sum()).isBetween(60_000, 61_000);
     assertThat(tenants.getFirst().homes()).isGreaterThanOrEqualTo(800);
-    assertThat(tenants.stream().mapToDouble(t -> t.homes() * t.activity()).sum()).isBetween(32.0, 45.0);
+    assertThat(tenants.stream().mapToDouble(t -> t.homes() * t.activity()).sum())
+        .isBetween(32.0, 45.0);
   }
 
   @Test
@@ -30,9 +31,12 @@ class WorkloadTest {
     options.scale = 0.1;
     options.rate = 2000;
     options.surges = true;
-    Map<ChangeKind, Long> kinds = play(0, 1, 30).stream().collect(groupingBy(Edit::kind, counting()));
+    Map<ChangeKind, Long> kinds =
+        play(0, 1, 30).stream().collect(groupingBy(Edit::kind, counting()));
     assertThat(kinds).containsOnlyKeys(EnumSet.complementOf(EnumSet.of(ChangeKind.POPULATE)));
-    assertThat(kinds).containsEntry(ChangeKind.SUBNET_MOVE, 30L).containsEntry(ChangeKind.SURGE, 15L);
+    assertThat(kinds)
+        .containsEntry(ChangeKind.SUBNET_MOVE, 30L)
+        .containsEntry(ChangeKind.SURGE, 15L);
     assertThat(kinds.values().stream().mapToLong(n -> n).sum()).isBetween(59_500L, 61_500L);
   }
 
@@ -71,11 +75,14 @@ class WorkloadTest {
   @Test
   void anOptionOutOfRangeIsNamed() {
     options.part = 1;
-    assertThatIllegalArgumentException().isThrownBy(options::validate).withMessageContaining("--part");
+    assertThatIllegalArgumentException()
+        .isThrownBy(options::validate)
+        .withMessageContaining("--part");
   }
 
   private List<Edit> play(int share, int shares, double seconds) {
-    List<String> switches = IntStream.range(0, options.switches()).mapToObj(i -> "hv-" + i).toList();
+    List<String> switches =
+        IntStream.range(0, options.switches()).mapToObj(i -> "hv-" + i).toList();
     var workload = new Workload(options, switches, share, shares);
     workload.populate();
     var edits = new ArrayList<Edit>();

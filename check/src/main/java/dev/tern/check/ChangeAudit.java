@@ -1,0 +1,156 @@
+package dev.tern.check;
+
+import dev.tern.check.CheckReport.Size;
+import dev.tern.load.ChangeId;
+import dev.tern.load.ChangeKind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Sets what clients were told about their changes against what was committed and installed. */
+final class ChangeAudit {
+  private record Committed(ChangeId id, String tenant, Effect effect, @Nullable SentChange sent) {}
+
+  private final ClientHistory history;
+  private final Findings findings;
+  private final Map<String, Committed> committed = new HashMap<>();
+  private final Set<String> surgingTenants = new HashSet<>();
+
+  ChangeAudit(ClientHistory history, Findings findings) {
+    this.history = history;
+    this.findings = findings;
+  }
+
+  /** Takes a generated change from the committed order, with the resources its replay gave. */
+  void committed(
+      ChangeId id, String tenant, JsonNode ops, Effect effect, Supplier<JsonNode> resources) {
+    String key = id.key();
+    SentChange sent = history.change(key);
+    Committed earlier = committed.putIfAbsent(key, new Committed(id, tenant, effect, sent));
+    if (earlier != null) {
+      findings.add(
+          Promise.ONCE, key + " is in groups " + earlier.effect().group + " and " + effect.group);
+      return;
+    }
+    if (id.kind() == ChangeKind.SURGE) {
+      surgingTenants.add(tenant);
+    }
+    if (sent == null) {
+      return;
+    }
+    String inGroup = key + " is in group " + effect.group;
+    if (sent.ops() != ops.hashCode()) {
+      findings.add(Promise.ALL_OR_NOTHING, inGroup + " with other operations than were sent");
+    } else if (!sent.mayBeApplied()) {
+      findings.add(Promise.ALL_OR_NOTHING, inGroup + ", though it was refused");
+    } else if (sent.acknowledged() && sent.group() != effect.group) {
+      findings.add(Promise.SAVED, inGroup + ", but was acknowledged in group " + sent.group());
+    } else if (sent.acknowledged() && sent.resources() != resources.get().hashCode()) {
+      findings.add(Promise.RIGHT_ANSWERS, inGroup + ", but its answer was not " + resources.get());
+    } else if (history.acknowledgedBefore(sent.firstSentUs()) >= effect.group) {
+      findings.add(Promise.RIGHT_ANSWERS, inGroup + ", though sent after that was acknowledged");
+    }
+  }
+
+  /** Call after the logs are read. {@code reads} is how many reads were judged. */
+  CheckReport.Clients finish(CheckOptions options, int reads) {
+    long notSaved = 0;
+    long installedAnswers = 0;
+    for (SentChange sent : history.changes()) {
+      Committed change = committed.get(sent.key());
+      installedAnswers += sent.installedUs() == SentChange.NEVER ? 0 : 1;
+      if (change != null) {
+        judgeTimes(sent, change, options.maxDelay.toMillis() * 1000);
+      } else if (sent.acknowledged()) {
+        findings.add(
+            Promise.SAVED, sent.key() + " was acknowledged in group " + sent.group() + " and lost");
+      } else {
+        notSaved++;
+      }
+    }
+    return new CheckReport.Clients(history.changes().size(), notSaved, installedAnswers, reads);
+  }
+
+  private void judgeTimes(SentChange sent, Committed change, long maxDelayUs) {
+    Effect effect = change.effect();
+    if (sent.installedUs() != SentChange.NEVER
+        && (!effect.delivered() || sent.installedUs() < effect.lastInstallUs())) {
+      String when =
+          effect.delivered()
+              ? (effect.lastInstallUs() - sent.installedUs())
+                  + " us before its last switch logged it"
+              : "though a switch never logged it";
+      findings.add(
+          Promise.INSTALLED,
+          sent.key() + " in group " + effect.group + " was called installed " + when);
+    }
+    long doneUs = Math.max(effect.lastInstallUs(), sent.acknowledged() ? sent.answeredUs() : 0);
+    if (change.id().kind() != ChangeKind.POPULATE && doneUs - sent.waitingSinceUs() > maxDelayUs) {
+      findings.add(
+          Promise.BOUNDED_DELAY,
+          sent.key()
+              + " in group "
+              + effect.group
+              + " took "
+              + (doneUs - sent.waitingSinceUs()) / 1000
+              + " ms");
+    }
+  }
+
+  Map<String, Size> sizes() {
+    var sizes = new TreeMap<String, Size>();
+    for (Committed change : committed.values()) {
+      if (change.id().measured()) {
+        int switches = change.effect().switches();
+        long rules = change.effect().rules();
+        sizes.merge(
+            change.id().kind().label(), new Size(1, switches, rules, switches, rules), Size::plus);
+      }
+    }
+    return sizes;
+  }
+
+  /** Without {@code allLogs}, only an answer can tell when a change was installed. */
+  Timings timings(boolean allLogs) {
+    var timings = new Timings();
+    var measured = new ArrayList<Committed>();
+    long startUs = Long.MAX_VALUE;
+    for (Committed change : committed.values()) {
+      if (change.id().measured() && change.sent() != null) {
+        measured.add(change);
+        startUs = Math.min(startUs, change.sent().scheduledUs());
+      }
+    }
+    for (Committed change : measured) {
+      SentChange sent = Objects.requireNonNull(change.sent());
+      if (sent.acknowledged() && !sent.waited()) {
+        timings.record(Timings.ACKNOWLEDGE, sent.answeredUs() - sent.scheduledUs());
+      }
+      long installedUs = allLogs ? installedByLogs(sent, change.effect()) : sent.installedUs();
+      if (installedUs != SentChange.NEVER) {
+        long tookUs = installedUs - sent.scheduledUs();
+        timings.record(Timings.INSTALL, tookUs);
+        timings.record(change.id().kind().label(), tookUs);
+        timings.recordInSecond((int) ((sent.scheduledUs() - startUs) / 1_000_000), tookUs);
+        if (!surgingTenants.contains(change.tenant())) {
+          timings.record(Timings.OTHER_TENANTS, tookUs);
+        }
+      }
+    }
+    return timings;
+  }
+
+  private static long installedByLogs(SentChange sent, Effect effect) {
+    if (effect.switches() == 0) {
+      return sent.answeredUs();
+    }
+    return effect.delivered() ? effect.lastInstallUs() : SentChange.NEVER;
+  }
+}

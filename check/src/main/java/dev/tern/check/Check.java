@@ -1,0 +1,74 @@
+package dev.tern.check;
+
+import dev.tern.load.RecordFolder;
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Judges a run against the promises. It takes the committed order a window at a time: it replays
+ * the window, compiles what each switch should hold, and reads each log that far. So it keeps one
+ * hash for each installed rule and a small entry for each change, but nothing for each bundle.
+ */
+public final class Check {
+  private static final int GROUPS_PER_WINDOW = 10_000;
+
+  private Check() {}
+
+  /**
+   * Checks a {@link RecordFolder} and the logs of any share of the switches, given by name. The
+   * client record may be missing; if it is there, its clock must be that of the logs.
+   */
+  public static CheckReport run(
+      Path record, Map<String, Path> switchLogs, CheckOptions options, Consumer<String> progress)
+      throws IOException {
+    var folder = new RecordFolder(record);
+    if (!Files.exists(folder.groups())) {
+      throw new IllegalArgumentException(
+          folder.groups() + " does not exist: run 'tern load' first");
+    }
+    var findings = new Findings();
+    var audits = new TreeMap<String, SwitchAudit>();
+    switchLogs.forEach((name, log) -> audits.put(name, new SwitchAudit(name, log, findings)));
+    List<SwitchAudit> switches = List.copyOf(audits.values());
+    var history = new ClientHistory(folder.clients(), findings);
+    var changes = new ChangeAudit(history, findings);
+    var expectations = new Expectations(audits);
+    var replay = new Replay(history, changes, expectations, findings);
+
+    try (Stream<String> lines = RecordFolder.lines(folder.groups())) {
+      lines
+          .gather(Gatherers.windowFixed(GROUPS_PER_WINDOW))
+          .forEachOrdered(
+              window -> {
+                List<JsonNode> groups = window.parallelStream().map(Json.MAPPER::readTree).toList();
+                groups.forEach(replay::group);
+                expectations.complete();
+                switches.parallelStream().forEach(audit -> audit.readThrough(replay.lastGroup()));
+                progress.accept("checked " + replay.lastGroup() + " groups");
+              });
+    }
+
+    CheckReport.Totals totals =
+        switches.parallelStream()
+            .map(audit -> audit.finish(replay.lastGroup()))
+            .reduce(CheckReport.Totals.NONE, CheckReport.Totals::plus);
+    CheckReport.Clients clients = changes.finish(options, replay.finishReads());
+    return CheckReport.of(
+        findings.all(),
+        replay.lastGroup(),
+        expectations.registered().size(),
+        totals,
+        clients,
+        changes.sizes(),
+        changes.timings(audits.keySet().containsAll(expectations.registered())));
+  }
+}

@@ -1,0 +1,45 @@
+package dev.tern.check;
+
+/**
+ * What one group did to one tenant's rules, on the switches being checked, and when they had it.
+ * The compiling thread fills in the size; the threads that read logs then report each switch.
+ */
+final class Effect {
+  final long group;
+  private int switches;
+  private long rules;
+  private int switchesDone;
+  private long lastInstallUs;
+
+  Effect(long group) {
+    this.group = group;
+  }
+
+  synchronized void touches(int rulesRewritten) {
+    switches++;
+    rules += rulesRewritten;
+  }
+
+  synchronized void installedAt(long timeUs) {
+    switchesDone++;
+    lastInstallUs = Math.max(lastInstallUs, timeUs);
+  }
+
+  synchronized int switches() {
+    return switches;
+  }
+
+  /** On each switch, the larger of rules added and rules deleted. */
+  synchronized long rules() {
+    return rules;
+  }
+
+  synchronized boolean delivered() {
+    return switchesDone == switches;
+  }
+
+  /** When the last switch logged it, or 0 if it touched none. */
+  synchronized long lastInstallUs() {
+    return lastInstallUs;
+  }
+}

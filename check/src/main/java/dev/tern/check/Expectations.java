@@ -1,0 +1,67 @@
+package dev.tern.check;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+
+/** Cuts the replayed groups into {@link TenantRun}s and has them compiled in the background. */
+final class Expectations {
+  private static final int GROUPS_PER_RUN = 64;
+
+  private final Map<String, SwitchAudit> auditsByName;
+  private final Map<Integer, SwitchAudit> auditsByKey = new ConcurrentHashMap<>();
+  private final Set<String> registered = new HashSet<>();
+  private final Map<Integer, Long2ObjectMap<Resource>> tenants = new HashMap<>();
+  private final Map<Integer, TenantRun> openRuns = new HashMap<>();
+  private final List<ForkJoinTask<?>> compiling = new ArrayList<>();
+
+  Expectations(Map<String, SwitchAudit> auditsByName) {
+    this.auditsByName = auditsByName;
+  }
+
+  /** The name of every switch that the groups so far have registered. */
+  Set<String> registered() {
+    return registered;
+  }
+
+  /** Takes one tenant's records of one group. Groups must come in order. */
+  void add(int tenant, Effect effect, List<ConfigRecord> records) {
+    for (ConfigRecord record : records) {
+      if (record instanceof ConfigRecord.Put(Switch put)) {
+        registered.add(put.name());
+        auditsByKey.computeIfAbsent(put.key(), _ -> auditsByName.get(put.name()));
+      }
+    }
+    Long2ObjectMap<Resource> resources =
+        tenants.computeIfAbsent(tenant, _ -> new Long2ObjectOpenHashMap<>());
+    TenantRun run =
+        openRuns.computeIfAbsent(tenant, _ -> new TenantRun(tenant, resources, auditsByKey));
+    TenantRun.apply(records, resources);
+    if (resources.isEmpty()) {
+      tenants.remove(tenant);
+    }
+    if (run.add(effect, records) == GROUPS_PER_RUN) {
+      openRuns.remove(tenant);
+      compiling.add(ForkJoinPool.commonPool().submit(run));
+    }
+  }
+
+  /** Returns once every switch has been told what to expect of the groups so far. */
+  void complete() {
+    openRuns.values().forEach(run -> compiling.add(ForkJoinPool.commonPool().submit(run)));
+    openRuns.clear();
+    compiling.forEach(ForkJoinTask::join);
+    compiling.clear();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tern.check;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
+/**
+ * One tenant's rules at one group, as hashes of their text. A switch in the span holds the common
+ * rules, less those that it replaces, plus its own.
+ */
+final class HashedRules {
+  /** Told of each switch on which two versions differ. */
+  interface Difference {
+    void on(int switchKey, long digestChange, int added, int deleted);
+  }
+
+  private static final class Exceptions {
+    final LongArrayList own = new LongArrayList();
+    final LongArrayList replaced = new LongArrayList();
+    long digest;
+  }
+
+  private final LongOpenHashSet common = new LongOpenHashSet();
+  private final Int2ObjectMap<Exceptions> span = new Int2ObjectOpenHashMap<>();
+  private long commonDigest;
+
+  void addToSpan(int switchKey) {
+    span.computeIfAbsent(switchKey, _ -> new Exceptions());
+  }
+
+  void addCommon(long rule) {
+    commonDigest += common.add(rule) ? rule : 0;
+  }
+
+  boolean hasSpan() {
+    return !span.isEmpty();
+  }
+
+  boolean spans(int switchKey) {
+    return span.containsKey(switchKey);
+  }
+
+  void addOwn(int switchKey, long rule) {
+    Exceptions exceptions = span.get(switchKey);
+    exceptions.own.add(rule);
+    exceptions.digest += rule;
+  }
+
+  void replace(int switchKey, long commonRule, long ownRule) {
+    if (commonRule != ownRule) {
+      Exceptions exceptions = span.get(switchKey);
+      exceptions.replaced.add(commonRule);
+      exceptions.digest -= commonRule;
+      addOwn(switchKey, ownRule);
+    }
+  }
+
+  void compareWith(HashedRules before, Difference difference) {
+    LongArrayList newCommon = commonButNotIn(before);
+    LongArrayList oldCommon = before.commonButNotIn(this);
+    var switches = new IntOpenHashSet(span.keySet());
+    switches.addAll(before.span.keySet());
+    switches.forEach(
+        (int key) -> {
+          long digestChange = digestOn(key) - before.digestOn(key);
+          if (digestChange != 0) {
+            difference.on(
+                key,
+                digestChange,
+                countNotIn(before, key, newCommon),
+                before.countNotIn(this, key, oldCommon));
+          }
+        });
+  }
+
+  private long digestOn(int switchKey) {
+    Exceptions exceptions = span.get(switchKey);
+    return exceptions == null ? 0 : commonDigest + exceptions.digest;
+  }
+
+  private LongArrayList commonButNotIn(HashedRules other) {
+    var only = new LongArrayList();
+    common.forEach(
+        (long rule) -> {
+          if (!other.common.contains(rule)) {
+            only.add(rule);
+          }
+        });
+    return only;
+  }
+
+  /** How many of this version's rules on a switch the other version lacks there. */
+  private int countNotIn(HashedRules other, int switchKey, LongArrayList commonOnlyHere) {
+    Exceptions here = span.get(switchKey);
+    Exceptions there = other.span.get(switchKey);
+    if (here == null) {
+      return 0;
+    }
+    if (there == null) {
+      return common.size() - here.replaced.size() + here.own.size();
+    }
+    if (here.digest == there.digest) {
+      return commonOnlyHere.size();
+    }
+    var lacking = new LongOpenHashSet(commonOnlyHere);
+    there.replaced.longStream().filter(common::contains).forEach(lacking::add);
+    here.replaced.forEach((long rule) -> lacking.remove(rule));
+    lacking.addAll(here.own);
+    there.own.forEach((long rule) -> lacking.remove(rule));
+    return lacking.size();
+  }
+}

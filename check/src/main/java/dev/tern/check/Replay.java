@@ -1,0 +1,141 @@
+package dev.tern.check;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Change;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
+import dev.tern.config.JsonWritable;
+import dev.tern.config.OperationParser;
+import dev.tern.config.Refusal;
+import dev.tern.config.ResourceName;
+import dev.tern.config.Result;
+import dev.tern.load.ChangeId;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Tenant;
+import dev.tern.node.Json;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the committed order through a fresh state machine, and feeds the audits from it. */
+final class Replay {
+  private final ConfigMachine machine = new ConfigMachine();
+  private final ChangeAudit changes;
+  private final ReadAudit reads;
+  private final Expectations expectations;
+  private final Findings findings;
+
+  /** Each name's latest key. A deleted tenant stays, since its deletion is timed too. */
+  private final Map<String, Integer> tenantKeys = new HashMap<>();
+
+  private long lastGroup;
+
+  Replay(ClientHistory history, ChangeAudit changes, Expectations expectations, Findings findings) {
+    this.changes = changes;
+    this.expectations = expectations;
+    this.findings = findings;
+    reads = new ReadAudit(history.reads(), this::resourceAt);
+  }
+
+  long lastGroup() {
+    return lastGroup;
+  }
+
+  /** Takes the next group, as {@code GET /v1/groups} shows it. */
+  void group(JsonNode group) {
+    long number = group.path("group").asLong();
+    if (number != ++lastGroup) {
+      throw new IllegalArgumentException(
+          "the committed order has group " + number + " where " + lastGroup + " should be");
+    }
+    JsonNode listed = group.path("changes");
+    ConfigMachine.Applied applied =
+        machine.replay(
+            listed
+                .valueStream()
+                .map(change -> new Change(OperationParser.operations(change.path("ops")), null))
+                .toList());
+    Map<Integer, Effect> effects = applied.group() == null ? Map.of() : expect(applied.group());
+    var tenantsChanged = new HashSet<String>();
+    for (int i = 0; i < listed.size(); i++) {
+      JsonNode ops = listed.get(i).path("ops");
+      String tenant = ops.path(0).path("tenant").asString(ops.path(0).path("name").asString(""));
+      tenantsChanged.add(tenant);
+      Result result = applied.results().get(i);
+      if (result instanceof Result.Refused refused) {
+        findings.add(
+            Promise.EVIDENCE,
+            "group " + number + " does not replay: " + refused.problem().detail());
+      }
+      // A generated change concerns one tenant. Which, is not taken from the state machine's word.
+      Effect effect = effects.get(tenantKeys.getOrDefault(tenant, -1));
+      ChangeId.parse(listed.get(i).path("idempotency_key").asString(""))
+          .ifPresent(
+              id ->
+                  changes.committed(
+                      id,
+                      tenant,
+                      ops,
+                      effect == null ? new Effect(number) : effect,
+                      () -> resources(result)));
+    }
+    reads.afterGroup(number, tenantsChanged);
+  }
+
+  /** Returns how many reads were judged. */
+  int finishReads() {
+    return reads.finish(findings);
+  }
+
+  private Map<Integer, Effect> expect(Group group) {
+    var effects = new HashMap<Integer, Effect>();
+    for (ConfigRecord record : group.records()) {
+      if (record instanceof ConfigRecord.Put(Tenant tenant)) {
+        tenantKeys.put(tenant.name(), tenant.key());
+      }
+    }
+    Map<Integer, List<ConfigRecord>> byTenant =
+        group.records().stream().collect(Collectors.groupingBy(ConfigRecord::tenant));
+    byTenant.forEach(
+        (tenant, records) -> {
+          var effect = new Effect(lastGroup);
+          effects.put(tenant, effect);
+          expectations.add(tenant, effect, records);
+        });
+    return effects;
+  }
+
+  private static JsonNode resources(Result result) {
+    var resources = Json.MAPPER.createArrayNode();
+    if (result instanceof Result.Accepted accepted) {
+      accepted.resources().forEach(view -> resources.add(tree(view)));
+    }
+    return resources;
+  }
+
+  /** The resource at {@code /v1/tenants/TENANT/COLLECTION/NAME}. */
+  private Optional<JsonNode> resourceAt(String path) {
+    String[] parts = path.split("/", -1);
+    Kind kind =
+        Arrays.stream(Kind.values())
+            .filter(each -> each.collection().equals(parts[4]))
+            .findFirst()
+            .orElseThrow();
+    try {
+      return Optional.of(
+          tree(machine.get(Caller.OPERATOR, new ResourceName(kind, parts[3], parts[5]))));
+    } catch (Refusal _) {
+      return Optional.empty();
+    }
+  }
+
+  private static JsonNode tree(JsonWritable value) {
+    return Json.MAPPER.readTree(value.toJson());
+  }
+}

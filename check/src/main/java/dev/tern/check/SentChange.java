@@ -1,0 +1,86 @@
+package dev.tern.check;
+
+import dev.tern.load.Exchange;
+import dev.tern.load.Exchange.Attempt;
+import dev.tern.node.Json;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What a client knows of one change, cut down so that millions fit in memory.
+ *
+ * @param ops a hash of its operations
+ * @param waitingSinceUs its first sending, or the last time that it was turned away before it saved
+ * @param group the group that acknowledged it, or 0
+ * @param resources a hash of the resources in the acknowledgement
+ * @param installedUs when an answer first said "installed", or {@link #NEVER}
+ * @param mayBeApplied false if every attempt was definitely refused
+ */
+record SentChange(
+    String key,
+    int ops,
+    boolean waited,
+    long scheduledUs,
+    long firstSentUs,
+    long waitingSinceUs,
+    long answeredUs,
+    long group,
+    int resources,
+    long installedUs,
+    boolean mayBeApplied) {
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** Also reports attempts whose answers contradict each other. */
+  static SentChange of(String key, Exchange exchange, Findings findings) {
+    long firstSentUs = NEVER;
+    long answeredUs = NEVER;
+    long installedUs = NEVER;
+    long group = 0;
+    int resources = 0;
+    boolean mayBeApplied = false;
+    for (Attempt attempt : exchange.attempts()) {
+      firstSentUs = Math.min(firstSentUs, attempt.sentUs());
+      mayBeApplied |= attempt.status() == 200 || attempt.outcomeUnknown();
+      if (attempt.status() != 200) {
+        continue;
+      }
+      JsonNode answer = Json.MAPPER.readTree(attempt.answer());
+      long answeredGroup = answer.path("group").asLong();
+      int answeredResources = answer.path("resources").hashCode();
+      if (group != 0 && (answeredGroup != group || answeredResources != resources)) {
+        findings.add(
+            Promise.ONCE,
+            key + " got two different answers, in groups " + group + " and " + answeredGroup);
+      }
+      group = answeredGroup;
+      resources = answeredResources;
+      answeredUs = Math.min(answeredUs, attempt.answeredUs());
+      if (answer.path("installed").asBoolean(false)) {
+        installedUs = Math.min(installedUs, attempt.answeredUs());
+      }
+    }
+    long waitingSinceUs = firstSentUs;
+    for (Attempt attempt : exchange.attempts()) {
+      if (attempt.turnedAway() && attempt.answeredUs() < answeredUs) {
+        waitingSinceUs = Math.max(waitingSinceUs, attempt.answeredUs());
+      } else if (group != 0 && attempt.status() / 100 == 4 && !attempt.turnedAway()) {
+        findings.add(Promise.ONCE, key + " was both saved and refused: " + attempt.answer());
+      }
+    }
+    return new SentChange(
+        key,
+        Json.MAPPER.readTree(String.valueOf(exchange.body())).path("ops").hashCode(),
+        exchange.path().contains("wait=installed"),
+        exchange.scheduledUs(),
+        firstSentUs,
+        waitingSinceUs,
+        answeredUs,
+        group,
+        resources,
+        installedUs,
+        mayBeApplied);
+  }
+
+  boolean acknowledged() {
+    return answeredUs != NEVER;
+  }
+}

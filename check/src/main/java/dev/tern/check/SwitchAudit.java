@@ -1,0 +1,149 @@
+package dev.tern.check;
+
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Rebuilds one switch's table from its log, and after every bundle compares it with the table that
+ * the bundle's group calls for. Tables are compared by the sum of their rules' 64-bit hashes.
+ */
+final class SwitchAudit {
+  /** One tenant's part in one group, on this switch. */
+  private record Step(Effect effect, long digestChange, int sizeChange) {}
+
+  private final String name;
+  private final LogCursor cursor;
+  private final Findings findings;
+
+  private final List<Step> unsorted = new ArrayList<>();
+  private final ArrayDeque<Step> due = new ArrayDeque<>();
+  private long expectedDigest;
+  private int expectedSize;
+
+  /** From the hash of table, priority and match to the hash of the whole rule. */
+  private final Long2LongOpenHashMap table = new Long2LongOpenHashMap();
+
+  private long digest;
+  private long version;
+  private long highestVersion;
+  private long bundles;
+  private long rulesWritten;
+  private long boots;
+
+  SwitchAudit(String name, Path log, Findings findings) {
+    this.name = name;
+    this.cursor = new LogCursor(log);
+    this.findings = findings;
+  }
+
+  /** Any thread may call this, in any order, but not during {@link #readThrough}. */
+  synchronized void expect(Effect effect, long digestChange, int sizeChange) {
+    unsorted.add(new Step(effect, digestChange, sizeChange));
+  }
+
+  /** Judges the bundles up to a group, all of whose steps must have been given. */
+  synchronized void readThrough(long group) {
+    unsorted.sort(Comparator.comparingLong(step -> step.effect().group));
+    due.addAll(unsorted);
+    unsorted.clear();
+    var entry = new LogEntry();
+    try {
+      cursor.read((bytes, start, stop) -> line(entry, bytes, start, stop, group));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Judges the end of the log, once {@link #readThrough} has had the last committed group. */
+  synchronized CheckReport.Totals finish(long lastGroup) {
+    try {
+      cursor.read(
+          (_, _, _) -> {
+            report(Promise.PREFIX, "goes past group " + lastGroup + ", the last one recorded");
+            return false;
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    if (!due.isEmpty()) {
+      findings.add(
+          Promise.DELIVERED,
+          name + " ends at group " + version + " without group " + due.element().effect().group);
+    } else if (version < highestVersion && table.isEmpty()) {
+      findings.add(Promise.DELIVERED, name + " restarted and was never filled again");
+    }
+    return new CheckReport.Totals(1, bundles, rulesWritten, table.size(), Math.max(0, boots - 1));
+  }
+
+  private boolean line(LogEntry entry, byte[] bytes, int start, int stop, long throughGroup) {
+    try {
+      entry.parse(bytes, start, stop);
+    } catch (IllegalArgumentException e) {
+      report(Promise.EVIDENCE, "cannot be read: " + e.getMessage());
+      return true;
+    }
+    if (entry.boot) {
+      boots++;
+      table.clear();
+      digest = 0;
+      version = 0;
+    } else if (entry.to > throughGroup) {
+      return false;
+    } else {
+      bundle(entry);
+    }
+    return true;
+  }
+
+  private void bundle(LogEntry entry) {
+    int sizeBefore = table.size();
+    apply(entry);
+    while (!due.isEmpty() && due.element().effect().group <= entry.to) {
+      Step step = due.remove();
+      expectedDigest += step.digestChange();
+      expectedSize += step.sizeChange();
+      step.effect().installedAt(entry.timeUs);
+    }
+    if (entry.to < highestVersion) {
+      report(Promise.FORWARD_ONLY, "goes back from group " + highestVersion + " to " + entry.to);
+    } else if (entry.from < version) {
+      report(Promise.ONCE, "applies the groups after " + entry.from + " again, at " + version);
+    } else if (entry.from > version) {
+      report(
+          Promise.PREFIX, "starts from group " + entry.from + ", but the switch held " + version);
+    } else if (digest != expectedDigest) {
+      report(Promise.PREFIX, "does not hold the rules of group " + entry.to + sizes());
+    }
+    if (2 * table.size() < Math.min(sizeBefore, expectedSize)) {
+      report(Promise.NEVER_FLUSHED, "strips the table at group " + entry.to + sizes());
+    }
+    version = entry.to;
+    highestVersion = Math.max(highestVersion, version);
+  }
+
+  private void apply(LogEntry entry) {
+    for (int i = 0; i < entry.deleted.size(); i++) {
+      digest -= table.remove(entry.deleted.getLong(i));
+    }
+    for (int i = 0; i < entry.added.size(); i += 2) {
+      long rule = entry.added.getLong(i + 1);
+      digest += rule - table.put(entry.added.getLong(i), rule);
+    }
+    bundles++;
+    rulesWritten += entry.deleted.size() + entry.added.size() / 2;
+  }
+
+  private String sizes() {
+    return " (" + table.size() + " rules, " + expectedSize + " expected)";
+  }
+
+  private void report(Promise promise, String what) {
+    findings.add(promise, name + ", log line " + cursor.lineNumber() + ", " + what);
+  }
+}

@@ -1,0 +1,280 @@
+package dev.tern.check;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.tern.check.IdealRun.Boot;
+import dev.tern.check.IdealRun.Bundle;
+import dev.tern.load.ChangeKind;
+import dev.tern.load.Exchange;
+import dev.tern.load.Exchange.Attempt;
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test damages the evidence of a faultless run in one way, and names what must be found. */
+class CheckTest {
+  private static final String PORT = "{'op':'put','kind':'port','tenant':'t','subnet':'s',";
+  private static final int LAST = 6;
+
+  private final IdealRun run = new IdealRun();
+  private final List<Object> log = run.logs.getFirst();
+  private String portBeforeMigration;
+  @TempDir Path dir;
+
+  @BeforeEach
+  void play() {
+    run.change(
+        ChangeKind.POPULATE,
+        """
+        {'op':'put','kind':'tenant','name':'t'},
+        {'op':'put','kind':'network','tenant':'t','name':'n'},
+        {'op':'put','kind':'subnet','tenant':'t','name':'s','network':'n','cidr':'10.0.0.0/24'},
+        """
+            + PORT
+            + "'name':'a','switch':'hv-0'}");
+    run.change(ChangeKind.PORT_CREATE, PORT + "'name':'b','switch':'hv-1'}");
+    portBeforeMigration = run.view("b");
+    run.change(ChangeKind.PORT_MIGRATE, PORT + "'name':'b','switch':'hv-2'}");
+    run.change(
+        ChangeKind.SUBNET_MOVE,
+        "{'op':'patch','kind':'subnet','tenant':'t','name':'s','cidr':'10.1.0.0/24'}");
+    run.change(ChangeKind.PORT_CREATE, PORT + "'name':'c','switch':'hv-0'}");
+  }
+
+  @Test
+  void aFaultlessRunPassesAndIsTimedToItsLastSwitch() throws IOException {
+    CheckReport report = check();
+    assertThat(report.passed()).as(report.text()).isTrue();
+    assertThat(report.install().count()).isEqualTo(4);
+    assertThat(report.install().worstMs()).isCloseTo(4, within(0.01));
+    assertThat(report.installByKind().get("port-create").p50Ms()).isCloseTo(3, within(0.01));
+    assertThat(report.acknowledge().worstMs()).isCloseTo(1, within(0.01));
+    assertThat(report.perSecond()).hasSize(4);
+    assertThat(report.meanFanOut()).isEqualTo((2 + 3 + 2 + 2) / 4.0);
+    assertThat(report.switches().rulesInstalled())
+        .isEqualTo(run.tables.stream().mapToInt(each -> each.getLast().size()).sum());
+    assertThat(report.sizeByKind().get("port-migrate").rules()).isEqualTo(rewrittenBy(4));
+    assertThat(report.sizeByKind().get("subnet-move").rules()).isEqualTo(rewrittenBy(5));
+  }
+
+  @Test
+  void mergedGroupsAndARefillAreRight() throws IOException {
+    log.subList(2, log.size()).clear();
+    log.addAll(List.of(run.bundle(0, 1, 4), new Boot(0, true), run.bundle(0, 0, LAST)));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aHalfGroupIsFoundThoughTheNextBundleMendsIt() throws IOException {
+    bundleTo(4).add().add(bundleTo(3).add().removeFirst());
+    assertThat(check().violations().get(Promise.PREFIX).examples().getFirst())
+        .contains("hv-0", "group 3");
+  }
+
+  @Test
+  void aWrongActionIsFound() throws IOException {
+    List<String> added = bundleTo(LAST).add();
+    added.set(0, IdealRun.match(added.getFirst()) + " actions=output:99");
+    assertThat(broken()).containsExactly(Promise.PREFIX);
+  }
+
+  @Test
+  void aDuplicateBundleIsFound() throws IOException {
+    log.add(log.getLast());
+    assertThat(broken()).containsExactly(Promise.ONCE);
+  }
+
+  @Test
+  void aStepBackIsFound() throws IOException {
+    log.addAll(List.of(run.bundle(0, LAST, 5), run.bundle(0, 5, LAST)));
+    assertThat(broken()).containsExactly(Promise.FORWARD_ONLY);
+  }
+
+  @Test
+  void aRefillFromAnOlderGroupIsFound() throws IOException {
+    log.addAll(List.of(new Boot(0, true), run.bundle(0, 0, 5), run.bundle(0, 5, LAST)));
+    assertThat(broken()).containsExactly(Promise.FORWARD_ONLY);
+  }
+
+  @Test
+  void aFlushIsFound() throws IOException {
+    List<String> rules = List.copyOf(run.tables.getFirst().getLast());
+    log.add(new Bundle(0, LAST, LAST, rules.stream().map(IdealRun::match).toList(), List.of()));
+    log.add(new Bundle(0, LAST, LAST, List.of(), rules));
+    assertThat(broken()).containsExactly(Promise.PREFIX, Promise.NEVER_FLUSHED);
+  }
+
+  @Test
+  void aChangeThatNeverArrivesIsFound() throws IOException {
+    log.removeLast();
+    assertThat(broken()).containsExactly(Promise.DELIVERED);
+  }
+
+  @Test
+  void aSwitchLeftEmptyIsFound() throws IOException {
+    log.add(new Boot(0, true));
+    assertThat(broken()).containsExactly(Promise.DELIVERED);
+  }
+
+  @Test
+  void aLostAcknowledgedChangeIsFound() throws IOException {
+    run.groups.removeLast();
+    run.logs.forEach(each -> each.removeIf(line -> line instanceof Bundle b && b.to() == LAST));
+    assertThat(broken()).containsExactly(Promise.SAVED);
+  }
+
+  @Test
+  void aBundleOfAnUncommittedGroupIsFound() throws IOException {
+    run.groups.removeLast();
+    run.exchanges.removeLast();
+    assertThat(broken()).containsExactly(Promise.PREFIX);
+  }
+
+  @Test
+  void aChangeCommittedTwiceIsFound() throws IOException {
+    run.groups.add(Map.of("group", LAST + 1, "changes", run.groups.getLast().get("changes")));
+    assertThat(broken()).containsExactly(Promise.ONCE);
+  }
+
+  @Test
+  void aRefusedChangeThatTookEffectIsFound() throws IOException {
+    answer(a -> new Attempt(0, a.sentUs(), a.answeredUs(), 503, "{}"));
+    assertThat(broken()).containsExactly(Promise.ALL_OR_NOTHING);
+  }
+
+  @Test
+  void aChangeWithNoAnswerMayTakeEffect() throws IOException {
+    answer(a -> new Attempt(0, a.sentUs(), a.answeredUs(), Attempt.NO_ANSWER, "closed"));
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void aChangeCommittedInPartIsFound() throws IOException {
+    Exchange sent = run.exchanges.removeLast();
+    String more =
+        sent.body().replace("}]", "},{\"op\":\"put\",\"kind\":\"tenant\",\"name\":\"u\"}]");
+    run.exchanges.add(
+        new Exchange(sent.path(), sent.key(), more, "t", sent.scheduledUs(), sent.attempts()));
+    assertThat(broken()).containsExactly(Promise.ALL_OR_NOTHING);
+  }
+
+  @Test
+  void aRetryWithAnotherAnswerIsFound() throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    attempts.addFirst(withAnswer(attempts.getFirst(), 2000, "10.1.0.", "10.9.0."));
+    assertThat(broken()).containsExactly(Promise.ONCE);
+  }
+
+  @Test
+  void aWrongAnswerIsFound() throws IOException {
+    answer(a -> withAnswer(a, 1000, "10.1.0.", "10.9.0."));
+    assertThat(broken()).containsExactly(Promise.RIGHT_ANSWERS);
+  }
+
+  @Test
+  void installedIsTrueOnlyAfterTheLastSwitch() throws IOException {
+    answer(a -> withAnswer(a, 4001, "\"installed\":false", "\"installed\":true"));
+    assertThat(broken()).isEmpty();
+    answer(a -> withAnswer(a, 3999, "", ""));
+    assertThat(broken()).containsExactly(Promise.INSTALLED);
+  }
+
+  @Test
+  void aReadMayBeOldOnlyIfSentBeforeTheAcknowledgement() throws IOException {
+    readOldPortAt(4_000_999);
+    assertThat(broken()).isEmpty();
+    readOldPortAt(4_001_001);
+    assertThat(broken()).containsExactly(Promise.RIGHT_ANSWERS);
+  }
+
+  @Test
+  void aLateInstallIsFound() throws IOException {
+    Bundle last = (Bundle) log.removeLast();
+    log.add(new Bundle(last.timeUs() + 10_000_000, last.from(), last.to(), last.del(), last.add()));
+    assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+  }
+
+  @Test
+  void aDamagedLogLineIsFound() throws IOException {
+    log.add(Map.of("from", 1));
+    assertThat(broken()).containsExactly(Promise.EVIDENCE);
+  }
+
+  @Test
+  void reportsOfSeveralMachinesAddUpToTheWhole() throws IOException {
+    bundleTo(LAST).add().removeFirst();
+    answer(a -> withAnswer(a, 5000, "\"installed\":false", "\"installed\":true"));
+    List<CheckReport> parts =
+        List.of(
+            run.check(dir.resolve("a"), Set.of(0), false),
+            run.check(dir.resolve("b"), Set.of(1, 2), false),
+            run.check(dir.resolve("generator"), Set.of(), true));
+    CheckReport merged =
+        CheckReport.merge(
+            parts.stream()
+                .map(
+                    part ->
+                        Json.MAPPER.readValue(
+                            Json.MAPPER.writeValueAsString(part), CheckReport.class))
+                .toList());
+    CheckReport whole = check();
+    assertThat(merged.passed()).isFalse();
+    assertThat(merged.violations()).isEqualTo(whole.violations());
+    assertThat(merged.switches()).isEqualTo(whole.switches());
+    assertThat(merged.clients()).isEqualTo(whole.clients());
+    assertThat(merged.meanFanOut()).isEqualTo(whole.meanFanOut());
+    assertThat(merged.install().count()).isEqualTo(1);
+    assertThat(merged.install().worstMs()).isCloseTo(5, within(0.01));
+  }
+
+  private CheckReport check() throws IOException {
+    return run.check(dir, Set.of(0, 1, 2), true);
+  }
+
+  private Set<Promise> broken() throws IOException {
+    return check().violations().keySet();
+  }
+
+  private Bundle bundleTo(int group) {
+    return (Bundle) log.get(group);
+  }
+
+  private long rewrittenBy(int group) {
+    return run.logs.stream()
+        .flatMap(List::stream)
+        .mapToLong(
+            line ->
+                line instanceof Bundle b && b.to() == group
+                    ? Math.max(b.add().size(), b.del().size())
+                    : 0)
+        .sum();
+  }
+
+  private void answer(UnaryOperator<Attempt> damage) {
+    run.exchanges.getLast().attempts().replaceAll(damage);
+  }
+
+  private static Attempt withAnswer(
+      Attempt attempt, long afterUs, String text, String replacement) {
+    return new Attempt(
+        0,
+        attempt.sentUs(),
+        attempt.sentUs() + afterUs,
+        200,
+        attempt.answer().replace(text, replacement));
+  }
+
+  private void readOldPortAt(long timeUs) {
+    var attempt = new Attempt(1, timeUs, timeUs + 500, 200, portBeforeMigration);
+    run.exchanges.add(
+        new Exchange("/v1/tenants/t/ports/b", null, null, "t", timeUs, List.of(attempt)));
+  }
+}
