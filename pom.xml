@@ -26,6 +26,7 @@
     <module>launcher</module>
     <module>load</module>
     <module>check</module>
+    <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
     <module>system-tests</module>

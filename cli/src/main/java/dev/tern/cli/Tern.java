@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
     },
     subcommands = {
       // Trying it on one machine.
+      DemoCommand.class,
       UpCommand.class,
       DownCommand.class,
       ResizeCommand.class,
@@ -32,6 +33,7 @@ import picocli.CommandLine.ScopeType;
 
       // Testing.
       ChaosCommand.class,
+      BenchCommand.class,
       LoadCommand.class,
       CheckCommand.class,
 

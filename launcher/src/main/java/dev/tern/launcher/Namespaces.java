@@ -67,12 +67,12 @@ public record Namespaces(int basePort) {
         ip netns exec ROUTER sh -ec '%s; echo 1 >/proc/sys/net/ipv4/ip_forward'
         ip link add ROUTER type veth peer name machine netns ROUTER
         %s
-        ip addr add CLIENTS/32 dev ROUTER
-        ip addr add SWITCHES/32 dev ROUTER
+        ip addr add CLIENTS/32 dev ROUTER scope link
+        ip addr add SWITCHES/32 dev ROUTER scope link
         ip link set ROUTER up
         ip route add table local GATEWAY dev ROUTER scope link
         ip route add table local SUBNET via GATEWAY dev ROUTER onlink src CLIENTS
-        ip -n ROUTER addr add GATEWAY/32 dev machine
+        ip -n ROUTER addr add GATEWAY/32 dev machine scope link
         ip -n ROUTER link set machine up
         ip -n ROUTER route add SUBNET dev machine
         """
@@ -92,11 +92,11 @@ public record Namespaces(int basePort) {
         ip -n INSIDE addr add 127.0.0.1/32 dev lo
         ip -n INSIDE addr del 127.0.0.1/8 dev lo
         ip -n ROUTER link add LINK type veth peer name eth0 netns INSIDE
-        ip -n ROUTER addr add GATEWAY peer HOST dev LINK
+        ip -n ROUTER addr add GATEWAY peer HOST dev LINK scope link
         ip -n ROUTER link set LINK up
-        ip -n INSIDE addr add HOST peer GATEWAY dev eth0
+        ip -n INSIDE addr add HOST peer GATEWAY dev eth0 scope link
         ip -n INSIDE link set eth0 up
-        ip -n INSIDE route add SUBNET via GATEWAY dev eth0 onlink
+        ip -n INSIDE route add SUBNET via GATEWAY dev eth0 onlink src HOST
         """
         .formatted(ROUTE_LOOPBACK.formatted("all"))
         .replace("INSIDE", router() + "-" + node.name())

@@ -1,0 +1,120 @@
+package dev.tern.bench;
+
+import dev.tern.check.Check;
+import dev.tern.check.CheckOptions;
+import dev.tern.check.CheckReport;
+import dev.tern.launcher.Chaos;
+import dev.tern.launcher.Cleanup;
+import dev.tern.launcher.ClusterSpec;
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Ports;
+import dev.tern.launcher.Role;
+import dev.tern.launcher.Startup;
+import dev.tern.launcher.UsageMeter;
+import dev.tern.launcher.UsageMeter.Usage;
+import dev.tern.load.Load;
+import dev.tern.load.LoadOptions;
+import dev.tern.load.LoadSummary;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One run: up, populate, load and disturb, settle, down, check. No node outlives it. */
+public record Bench(
+    ClusterSpec spec,
+    LoadOptions load,
+    Disturbance disturbance,
+    CheckOptions check,
+    Consumer<String> progress) {
+  private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
+
+  private record Played(LoadSummary load, Map<Role, Usage> usage, @Nullable Recovery recovery) {}
+
+  /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
+  public BenchReport run(Scratch scratch, boolean keep) throws IOException {
+    boolean passed = false;
+    try {
+      BenchReport report = run(scratch);
+      passed = report.check().passed();
+      return report;
+    } finally {
+      if ((keep || !passed) && LocalCluster.exists(scratch.dir()) && !Cleanup.exiting()) {
+        progress.accept(scratch.keep());
+      }
+    }
+  }
+
+  private BenchReport run(Scratch scratch) throws IOException {
+    Path record = scratch.dir().resolve("record");
+    LocalCluster cluster;
+    Played played;
+    try (Ports ports = Ports.reserve(spec.basePort() == 0 ? spec.ports() : 0)) {
+      ClusterSpec placed = spec.basePort() == 0 ? spec.at(ports.base()) : spec;
+      cluster = LocalCluster.create(scratch.dir(), placed.loggingTo(scratch.switchLogs()));
+      try (var _ = new Cleanup(cluster::down)) {
+        Startup.run(cluster, progress);
+        disturbance.choose(cluster); // A mistyped target should not cost a whole run.
+        played = play(cluster, record);
+      }
+    }
+    progress.accept("Checking every bundle on every switch");
+    CheckReport verdict = Check.run(record, cluster.switchLogs(), check, progress);
+    return new BenchReport(
+        disturbance.scenario(),
+        load.scale,
+        load.rate(),
+        Runtime.getRuntime().availableProcessors(),
+        cluster.spec(),
+        new Chaos(cluster, progress).events(),
+        played.load,
+        played.usage,
+        played.recovery,
+        verdict);
+  }
+
+  private Played play(LocalCluster cluster, Path record) throws IOException {
+    var chaos = new Chaos(cluster, progress);
+    try (var generator = new Load(cluster.access(), load, record, progress)) {
+      progress.accept("Loading tenants");
+      generator.populate();
+      var meter = new CompletableFuture<UsageMeter>();
+      var disturbed =
+          meter.thenRunAsync(
+              () -> disturbance.play(cluster, chaos, load.duration),
+              Thread.ofPlatform().daemon()::start);
+      progress.accept("Sending %,.0f changes a second".formatted(load.rate()));
+      LoadSummary summary = generator.run(() -> meter.complete(new UsageMeter(cluster)));
+      Map<Role, Usage> usage = meter.join().stop();
+      if (!disturbed.isDone()) {
+        progress.accept(
+            "The load ended before the scenario did; a longer --duration would cover it");
+      }
+      await(disturbed);
+      cluster.awaitReady(cluster.nodes()); // A node that died by itself fails the run.
+      Recovery recovery =
+          switch (disturbance.scenario()) {
+            case RESTART_ALL -> Recovery.ofControllers(cluster, chaos, progress);
+            case REFILL -> Recovery.ofSwitches(cluster, chaos, progress);
+            default -> null;
+          };
+      if (!generator.settle(SETTLE_LIMIT)) {
+        progress.accept("Some changes were still not installed a minute after the load");
+      }
+      cluster.saveMetrics();
+      return new Played(summary, usage, recovery);
+    }
+  }
+
+  private static void await(CompletableFuture<Void> step) {
+    try {
+      step.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tern.bench;
+
+import dev.tern.check.CheckReport;
+import dev.tern.launcher.Chaos;
+import dev.tern.launcher.ClusterSpec;
+import dev.tern.launcher.Role;
+import dev.tern.launcher.UsageMeter.Usage;
+import dev.tern.load.Latency;
+import dev.tern.load.LoadSummary;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The outcome of one run, on simulated switches.
+ *
+ * @param rate the changes a second that were asked for
+ * @param cores how many the machine has
+ */
+public record BenchReport(
+    Scenario scenario,
+    double scale,
+    double rate,
+    int cores,
+    ClusterSpec cluster,
+    List<Chaos.Event> events,
+    LoadSummary load,
+    Map<Role, Usage> usage,
+    @Nullable Recovery recovery,
+    CheckReport check) {
+
+  /** Whether every change was saved, and the p99 of their install times is under a limit. */
+  public boolean sustained(double p99LimitMs) {
+    return load.saved() == load.changes() && check.install().p99Ms() < p99LimitMs;
+  }
+
+  public String text() {
+    var text = new StringBuilder(load.text()).append('\n').append(check.text());
+    text.append(format("%n%-10s %10s %10s %12s%n", "layer", "processes", "cores", "memory MB"));
+    usage.forEach(
+        (role, used) ->
+            text.append(
+                format(
+                    "%-10s %,10d %10.2f %,12d%n",
+                    role, used.processes(), used.cores(), used.memoryMb())));
+    return text.append('\n').append(summary()).append('\n').toString();
+  }
+
+  /** The run in one line. */
+  public String summary() {
+    Latency install = check.install();
+    long controllerMb =
+        Role.CONTROLLERS.stream()
+            .filter(usage::containsKey)
+            .map(usage::get)
+            .mapToLong(Usage::memoryMb)
+            .sum();
+    return format(
+            "%s: %d simulated switches, %.0f changes/s, %d not saved; install p50 %.2f ms, p99 %.2f ms,"
+                + " p99.9 %.2f ms, worst %.2f ms; controllers %d MB; ",
+            scenario,
+            cluster.switches(),
+            load.perSecond(),
+            load.changes() - load.saved(),
+            install.p50Ms(),
+            install.p99Ms(),
+            install.p999Ms(),
+            install.worstMs(),
+            controllerMb)
+        + (scenario == Scenario.WIDE
+            ? format("other tenants p99 %.2f ms; ", check.otherTenants().p99Ms())
+            : "")
+        + (recovery == null
+            ? ""
+            : format(
+                "%s in %.2f s, %d rules written; ",
+                recovery.until(), recovery.seconds(), recovery.rulesWritten()))
+        + (check.passed() ? "checker passed" : "CHECKER FAILED");
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // Its annotation is not a dependency.
+  private static String format(String pattern, Object... values) {
+    return String.format(Locale.ROOT, pattern, values);
+  }
+}

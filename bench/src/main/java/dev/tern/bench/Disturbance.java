@@ -1,0 +1,52 @@
+package dev.tern.bench;
+
+import dev.tern.launcher.Chaos;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.RandomFaults;
+import dev.tern.launcher.Resize;
+import dev.tern.launcher.Targets;
+import dev.tern.launcher.Waiting;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+
+/**
+ * A scenario's part while the load is measured. A fault begins a quarter of the way in, so that the
+ * run also covers its nodes' return.
+ *
+ * @param targets as {@link Targets} reads them, or none for the scenario's own
+ * @param hold how long a fault lasts
+ */
+public record Disturbance(Scenario scenario, List<String> targets, Duration hold, long seed) {
+  void play(LocalCluster cluster, Chaos chaos, Duration measured) {
+    switch (scenario) {
+      case CALM, WIDE, RATE, RESTART_ALL, REFILL -> {}
+      case RANDOM ->
+          new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
+              .run(cluster, chaos, measured.minus(hold));
+      case ROLL -> chaos.roll(choose(cluster));
+      case RESIZE -> {
+        Waiting.sleep(measured.dividedBy(10));
+        Resize.run(cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1);
+      }
+      default -> {
+        Waiting.sleep(measured.dividedBy(4));
+        List<Node> nodes = choose(cluster);
+        Fault fault = scenario.fault;
+        if (fault == null) {
+          chaos.restart(nodes);
+        } else {
+          chaos.inflict(fault, nodes, hold);
+          chaos.awaitReady(nodes);
+        }
+      }
+    }
+  }
+
+  List<Node> choose(LocalCluster cluster) {
+    return new Targets(cluster, new Random(seed))
+        .select(targets.isEmpty() ? scenario.defaultTargets() : targets);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tern.bench;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tern.launcher.Fault;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** What happens to the cluster during a benchmark. */
+public enum Scenario {
+  CALM(null),
+  KILL(Fault.KILL),
+  WIPE(Fault.WIPE),
+  PAUSE(Fault.PAUSE),
+  SLOW(Fault.SLOW),
+  CUT(Fault.CUT),
+  CUT_OUT(Fault.CUT_OUT),
+  CUT_IN(Fault.CUT_IN),
+  CUT_SWITCHES(Fault.CUT_SWITCHES),
+  /** As {@link #KILL}, sparing the input layer. */
+  LOWER(Fault.KILL),
+  /** A logical and a chassis controller restart at once, and load under traffic. */
+  COLD(null),
+  /** Every controller restarts in turn. */
+  ROLL(null),
+  /** The logical and chassis layers each gain a shard. */
+  RESIZE(null),
+  RANDOM(null),
+  /** The widest tenant adds and drops 500 ports every few seconds. */
+  WIDE(null),
+  /** After the load, all controllers restart at once. */
+  RESTART_ALL(null),
+  /** After the load, all switches restart empty. */
+  REFILL(null),
+  /** Calm runs at rising rates. */
+  RATE(null);
+
+  final @Nullable Fault fault;
+
+  Scenario(@Nullable Fault fault) {
+    this.fault = fault;
+  }
+
+  public boolean cuts() {
+    return fault != null && fault.cuts();
+  }
+
+  List<String> defaultTargets() {
+    return switch (this) {
+      case LOWER, COLD -> List.of("logical", "chassis");
+      case CUT_SWITCHES -> List.of("chassis");
+      case ROLL -> List.of("controllers");
+      default -> List.of("leader", "logical", "chassis");
+    };
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

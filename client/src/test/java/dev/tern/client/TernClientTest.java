@@ -1,0 +1,123 @@
+package dev.tern.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TernClientTest {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+  private static final Duration AMPLE = Duration.ofSeconds(60);
+  private static final Duration BRIEF = Duration.ofMillis(300);
+
+  private final List<AutoCloseable> open = new ArrayList<>();
+  private final List<String> keys = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : open) {
+      each.close();
+    }
+  }
+
+  @Test
+  void triesEachControllerUnderOneKeyUntilOneAnswers() throws IOException {
+    URI silent = serve(_ -> {});
+    URI broken = serve(HttpExchange::close);
+    var client =
+        client(
+            AMPLE, dead(), silent, broken, answering(504, "{}"), answering(200, "{\"group\":7}"));
+
+    assertThat(client.change(List.of()).path("group").asInt()).isEqualTo(7);
+    assertThat(keys).hasSizeGreaterThanOrEqualTo(3).containsOnly(keys.getFirst());
+  }
+
+  @Test
+  void staysWithTheControllerThatAnswered() throws IOException {
+    var client = client(AMPLE, answering(503, "{}"), answering(200, "{}"));
+    client.change(List.of());
+    keys.clear();
+
+    client.change(List.of());
+    client.change(List.of());
+    assertThat(keys).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aRefusalIsFinal() throws IOException {
+    var client = client(AMPLE, answering(409, "{\"detail\":\"web is in use\"}"));
+
+    assertThatThrownBy(() -> client.change(List.of()))
+        .isInstanceOf(RefusedException.class)
+        .hasMessage("web is in use");
+    assertThat(keys).hasSize(1);
+  }
+
+  @Test
+  void saysNothingWasAppliedOnlyWhenThatIsCertain() throws IOException {
+    assertThatThrownBy(() -> client(BRIEF, dead()).change(List.of()))
+        .isInstanceOfSatisfying(
+            UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isFalse());
+    for (URI doubtful : List.of(answering(504, "{}"), serve(_ -> {}), serve(HttpExchange::close))) {
+      assertThatThrownBy(() -> client(BRIEF, doubtful, dead()).change(List.of()))
+          .isInstanceOfSatisfying(
+              UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isTrue());
+    }
+  }
+
+  @Test
+  void refusesAnAddressWithoutAScheme() {
+    assertThatThrownBy(() -> new ApiAccess(List.of(URI.create("localhost:8400")), "t", null))
+        .hasMessageContaining("https://HOST:8400");
+  }
+
+  private TernClient client(Duration patience, URI... api) {
+    var client = new TernClient(new ApiAccess(List.of(api), "token\r\n", null), patience);
+    open.add(client);
+    return client;
+  }
+
+  /** A port that this test holds and does not listen on. */
+  private URI dead() throws IOException {
+    var socket = new Socket();
+    socket.bind(new InetSocketAddress(LOOPBACK, 0));
+    open.add(socket);
+    return URI.create("http://127.0.0.1:" + socket.getLocalPort());
+  }
+
+  private URI answering(int status, String body) throws IOException {
+    return serve(
+        exchange -> {
+          exchange.sendResponseHeaders(status, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+  }
+
+  private URI serve(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+          handler.handle(exchange);
+        });
+    server.start();
+    open.add(() -> server.stop(0));
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+}
