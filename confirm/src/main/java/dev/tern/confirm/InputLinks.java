@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A chassis replica's links to all input controllers. Everything here runs on the one loop. */
 public final class InputLinks {
@@ -39,11 +40,11 @@ public final class InputLinks {
   private final Reporter reporter;
   private final List<ToInput> open = new ArrayList<>();
 
-  /** Those who asked before the current question was first sent, and those who asked since. */
-  private List<Consumer<CommitPoint>> asking = new ArrayList<>();
-
-  private List<Consumer<CommitPoint>> askingNext = new ArrayList<>();
-  private long question;
+  // Questions about the commit point are numbered, and one is open at a time.
+  private long asked;
+  private long answered;
+  private long wanted;
+  private @Nullable CommitPoint lastAnswer;
 
   public InputLinks(Loop loop, String node, Shard shard, Reporter reporter) {
     this.loop = loop;
@@ -72,29 +73,32 @@ public final class InputLinks {
   }
 
   /**
-   * Gets a commit point from a question that is first sent after this call. Callers share
-   * questions, and wait for as long as there is no majority.
+   * Asks for a commit point, and returns the number of a question that is first sent during or
+   * after this call. Callers share questions, which stay open for as long as there is no majority.
    */
-  public void commitPoint(Consumer<CommitPoint> answer) {
-    askingNext.add(answer);
+  public long askCommitPoint() {
+    wanted = asked + 1;
     askNext();
+    return wanted;
+  }
+
+  /** The answer to that question or to a later one, once there is one. */
+  public @Nullable CommitPoint commitPoint(long question) {
+    return answered >= question ? lastAnswer : null;
   }
 
   private void askNext() {
-    if (asking.isEmpty() && !askingNext.isEmpty()) {
-      asking = askingNext;
-      askingNext = new ArrayList<>();
-      question++;
+    if (answered == asked && wanted > asked) {
+      asked++;
       open.forEach(ToInput::ask);
     }
   }
 
-  private void answered(long number, CommitPoint point) {
-    if (number == question) {
-      var askers = asking;
-      asking = new ArrayList<>();
+  private void answered(long question, CommitPoint point) {
+    if (question == asked && answered < asked) {
+      answered = question;
+      lastAnswer = point;
       askNext();
-      askers.forEach(asker -> asker.accept(point));
     }
   }
 
@@ -132,8 +136,8 @@ public final class InputLinks {
     }
 
     void ask() {
-      if (!asking.isEmpty() && link.writable()) {
-        Wire.send(link, Frames.ASK_COMMIT_POINT, out -> out.writeLong(question));
+      if (answered < asked && link.writable()) {
+        Wire.send(link, Frames.ASK_COMMIT_POINT, out -> out.writeLong(asked));
       }
     }
 
@@ -141,11 +145,8 @@ public final class InputLinks {
     public void frame(ByteBuf frame) {
       int type = frame.readByte();
       switch (type) {
-        case Frames.COMMIT_POINT -> {
-          long number = frame.readLong();
-          var point = new CommitPoint(frame.readLong(), frame.readLong());
-          loop.execute(() -> answered(number, point));
-        }
+        case Frames.COMMIT_POINT ->
+            answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ASK_RULES -> {
           if (answeringRules) {
             throw new ProtocolException("two questions about rules at once");

@@ -1,0 +1,91 @@
+package dev.tern.chassis;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** Rations the work that competes with live updates: resyncs, audits, hand-backs and chores. */
+final class Allowance {
+  /** Chores are the reads and version-only bundles that no update is waiting for. */
+  private static final int CHORES_PER_TICK = 128;
+
+  private static final int HAND_BACKS_PER_TICK = 8;
+
+  /** While small bundles take longer than this, resyncs get a quarter of their room. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(10);
+
+  private final Pace pace;
+  private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private int resyncs;
+  private int chores;
+  private int handBacks;
+  private double auditRules;
+  private int slowBundles;
+  private int promptBundles;
+  private boolean yielding;
+
+  Allowance(Pace pace) {
+    this.pace = pace;
+  }
+
+  void tick() {
+    chores = CHORES_PER_TICK;
+    handBacks = HAND_BACKS_PER_TICK;
+    double earned = (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(1);
+    auditRules = Math.min(auditRules + earned, earned);
+    yielding = slowBundles * 50 > promptBundles;
+    slowBundles = 0;
+    promptBundles = 0;
+  }
+
+  void liveBundleTook(long nanos) {
+    if (nanos > SLOW_NANOS) {
+      slowBundles++;
+    } else {
+      promptBundles++;
+    }
+  }
+
+  boolean takeChore() {
+    return chores-- > 0;
+  }
+
+  boolean takeHandBack() {
+    return handBacks-- > 0;
+  }
+
+  boolean mayAudit() {
+    return auditRules > 0 && !yielding && resyncs == 0 && waiting.isEmpty();
+  }
+
+  void audited(int rules) {
+    auditRules -= rules + 1;
+  }
+
+  /** Takes room for a resync, or puts the switch in line for it. */
+  boolean takeResync(SwitchControl control) {
+    if (hasRoom()) {
+      waiting.remove(control);
+      resyncs++;
+      return true;
+    }
+    waiting.add(control);
+    return false;
+  }
+
+  void resyncEnded() {
+    resyncs--;
+  }
+
+  /** The switch that has waited longest, if there is room for it now. */
+  @Nullable SwitchControl nextInLine() {
+    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
+  }
+
+  private boolean hasRoom() {
+    return resyncs < (yielding ? Math.max(1, pace.resyncs() / 4) : pace.resyncs());
+  }
+}

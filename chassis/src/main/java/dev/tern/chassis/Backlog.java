@@ -1,0 +1,157 @@
+package dev.tern.chassis;
+
+import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Lack;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one switch has yet to confirm. It is empty only once the switch's version has passed every
+ * group that touched it, even groups that cancel out: until then a paused peer could still commit a
+ * bundle that stops between them.
+ *
+ * <p>Each unconfirmed update is reported in exactly one way: in {@link InFlight} while the switch
+ * is prompt, or in its {@link Lacks} once it lags. Past its bounds the backlog drops the updates
+ * and remembers only how far they went, and the switch will need a resync.
+ */
+final class Backlog {
+  private static final int MAX_UPDATES = 2048;
+  private static final int MAX_RULES = 100_000;
+
+  private record Entry(Update update, long addedAt, InFlight.@Nullable Step step) {}
+
+  private final ArrayDeque<Entry> entries = new ArrayDeque<>(4);
+  private @Nullable Lacks lacks;
+  private boolean lacksChanged;
+  private int rules;
+
+  /** The last group that may have touched the switch and has no entry, or 0. */
+  private long unlistedThrough;
+
+  private long lastConfirmed;
+
+  boolean isEmpty() {
+    return entries.isEmpty() && unlistedThrough == 0;
+  }
+
+  boolean hasUpdates() {
+    return !entries.isEmpty();
+  }
+
+  boolean lagging() {
+    return lacks != null;
+  }
+
+  int rules() {
+    return rules;
+  }
+
+  long age(long now) {
+    return entries.isEmpty() ? 0 : now - entries.getFirst().addedAt;
+  }
+
+  /** The switch's version is known to have reached this group. */
+  long lastConfirmed() {
+    return lastConfirmed;
+  }
+
+  /** The digest of the table to which {@link #edits} apply, given that of the desired table. */
+  long startDigest(long desiredDigest) {
+    return entries.isEmpty() ? desiredDigest : entries.getFirst().update.digestBefore();
+  }
+
+  List<Edit> edits() {
+    var edits = new ArrayList<Edit>(2 * entries.size());
+    for (Entry entry : entries) {
+      edits.add(entry.update.shared());
+      edits.add(entry.update.local());
+    }
+    return edits;
+  }
+
+  /** A replica that loaded a snapshot cannot know which earlier groups touched the switch. */
+  void startCold(long group, Iterable<Integer> carriedTenants) {
+    unlistedThrough = group;
+    lag().anythingThrough(group, carriedTenants);
+  }
+
+  void add(Update update, InFlight inFlight, long now) {
+    if (entries.size() >= MAX_UPDATES || (rules > MAX_RULES && age(now) > Pace.LAGGING_NANOS)) {
+      dropUpdates();
+    }
+    if (lacks == null) {
+      entries.add(new Entry(update, now, inFlight.hold(update.group(), update.tenant(), now)));
+    } else {
+      entries.add(new Entry(update, now, null));
+      lacksChanged |= lacks.add(update.tenant(), update.group(), update.leaves());
+    }
+    rules += update.size();
+  }
+
+  /** Moves the switch's updates from the count in flight to its own list. */
+  Lacks lag() {
+    if (lacks == null) {
+      lacks = new Lacks();
+      lacksChanged = true;
+      for (Entry entry : entries) {
+        lacks.add(entry.update.tenant(), entry.update.group(), entry.update.leaves());
+        if (entry.step != null) {
+          entry.step.release();
+        }
+      }
+    }
+    return lacks;
+  }
+
+  void dropUpdates() {
+    lag();
+    if (!entries.isEmpty()) {
+      unlistedThrough = entries.getLast().update.group();
+      entries.clear();
+      rules = 0;
+    }
+  }
+
+  /**
+   * The switch has every update through the group, which the replica has computed.
+   *
+   * @return when the oldest step that this completed was computed, or {@link Long#MIN_VALUE}
+   */
+  long confirm(long group) {
+    long before = lastConfirmed;
+    long completed = Long.MIN_VALUE;
+    if (unlistedThrough != 0 && unlistedThrough <= group) {
+      lastConfirmed = unlistedThrough;
+      unlistedThrough = 0;
+    }
+    while (!entries.isEmpty() && entries.getFirst().update.group() <= group) {
+      Entry entry = entries.removeFirst();
+      rules -= entry.update.size();
+      lastConfirmed = entry.update.group();
+      if (lacks == null && entry.step != null && entry.step.release()) {
+        completed = completed == Long.MIN_VALUE ? entry.step.computedAt : completed;
+      }
+    }
+    if (lacks != null && (lastConfirmed != before || isEmpty())) {
+      lacks.confirm(group);
+      lacksChanged = true;
+      if (isEmpty()) {
+        lacks = null;
+      }
+    }
+    return completed;
+  }
+
+  /** Whether {@link #takeLacks} would give something new. */
+  boolean lacksChanged() {
+    return lacksChanged;
+  }
+
+  List<Lack> takeLacks() {
+    lacksChanged = false;
+    return lacks == null ? List.of() : lacks.list();
+  }
+}

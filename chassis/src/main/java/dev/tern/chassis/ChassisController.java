@@ -1,0 +1,79 @@
+package dev.tern.chassis;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Host;
+import dev.tern.node.Loop;
+import dev.tern.node.Replica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One chassis controller: the first replica of one shard and the second of another. Each has a
+ * compute loop of its own. They share the driver loops, so a takeover runs on warm code and adds no
+ * threads.
+ */
+public final class ChassisController {
+  private static final int MAX_DEFAULT_DRIVERS = 6;
+
+  /** What {@code /status} shows. */
+  public record Status(String name, List<ShardStatus> shards) {}
+
+  /**
+   * One replica on this node.
+   *
+   * @param group the last group computed
+   * @param served the switches that it writes to
+   */
+  public record ShardStatus(
+      int shard,
+      boolean first,
+      boolean loaded,
+      long group,
+      boolean twinFit,
+      int switches,
+      int connected,
+      int served,
+      int lagging) {
+    static ShardStatus cold(Replica replica) {
+      return new ShardStatus(replica.shard().index(), replica.first(), false, 0, false, 0, 0, 0, 0);
+    }
+  }
+
+  private final String name;
+  private final List<ChassisReplica> replicas;
+
+  private ChassisController(String name, List<ChassisReplica> replicas) {
+    this.name = name;
+    this.replicas = replicas;
+  }
+
+  /** Starts the named node's replicas. They run until the host stops. */
+  public static ChassisController start(Host host, ClusterFile cluster, String name) {
+    List<Replica> own = cluster.replicasOn(cluster.chassis(), name);
+    int byCores =
+        Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), MAX_DEFAULT_DRIVERS);
+    List<Loop> drivers =
+        IntStream.range(0, Math.clamp(cluster.tuning().get("chassis_drivers", byCores), 1, 256))
+            .mapToObj(index -> host.newLoop("driver-" + index))
+            .toList();
+    Loop background = host.newLoop("background");
+    var replicas = new ArrayList<ChassisReplica>();
+    for (Replica replica : own) {
+      Loop compute = host.newLoop("shard-" + replica.shard().index());
+      replicas.add(new ChassisReplica(compute, drivers, background, cluster, replica));
+      replicas.getLast().start(cluster);
+    }
+    return new ChassisController(name, replicas);
+  }
+
+  /** Whether both replicas are loaded. Any thread may call this. */
+  public boolean ready() {
+    return replicas.stream().allMatch(replica -> replica.status().loaded());
+  }
+
+  /** Any thread may call this. */
+  public Status status() {
+    return new Status(name, replicas.stream().map(ChassisReplica::status).toList());
+  }
+}

@@ -1,0 +1,262 @@
+package dev.tern.chassis;
+
+import dev.tern.chassis.session.Driver;
+import dev.tern.chassis.session.Session;
+import dev.tern.chassis.table.DesiredTable;
+import dev.tern.chassis.table.RuleStore;
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Progress;
+import dev.tern.confirm.ReplicaView;
+import dev.tern.node.Loop;
+import dev.tern.node.Replica;
+import dev.tern.stream.Position;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The switches of a loaded replica, and what their controls share. A cold replica has no fleet, so
+ * it cannot write. Events only queue their switches; {@link #decide} acts on them between groups.
+ */
+final class Fleet implements RuleStore.Listener {
+  /**
+   * What outlives a fleet when its replica loads again.
+   *
+   * @param lagging what reports say, kept up to date by {@link #progress}
+   * @param laggingChanged told of each key whose entry there changes
+   */
+  record Context(
+      Loop loop,
+      Replica replica,
+      Pace pace,
+      List<Driver> drivers,
+      Twin twin,
+      InputLinks inputs,
+      Int2ObjectMap<LaggingSwitch> lagging,
+      IntConsumer laggingChanged) {}
+
+  private final Context context;
+  private final RuleStore store;
+  private final long cluster;
+  private final Allowance allowance;
+  private final InFlight inFlight = new InFlight();
+  private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<SwitchControl> toDecide = new ArrayList<>();
+  private final List<SwitchControl> toReport = new ArrayList<>();
+  private long head;
+  private long now;
+  private boolean progressed = true;
+
+  Fleet(Context context, RuleStore store, Position loaded) {
+    this.context = context;
+    this.store = store;
+    this.cluster = loaded.cluster();
+    this.head = loaded.group();
+    this.allowance = new Allowance(context.pace);
+    this.now = context.loop.nanoTime();
+    store.announce(this);
+    switches.values().forEach(control -> control.startCold(head));
+  }
+
+  void apply(long group, List<byte[]> records) {
+    now = context.loop.nanoTime();
+    head = group;
+    int queued = toDecide.size();
+    store.apply(group, records, this);
+    // A group that no driven switch must confirm is done, and waits may hang on just that news.
+    progressed |= toDecide.size() == queued;
+  }
+
+  @Override
+  public void put(SwitchPut record, DesiredTable table) {
+    switches
+        .computeIfAbsent(
+            record.key(), _ -> new SwitchControl(this, record, table, context.replica.first()))
+        .put(record);
+  }
+
+  @Override
+  public void dropped(int switchKey) {
+    SwitchControl control = switches.remove(switchKey);
+    if (control != null) {
+      control.drop();
+    }
+  }
+
+  @Override
+  public void updated(int switchKey, Update update) {
+    switches.get(switchKey).add(update);
+  }
+
+  /** Lets go of every switch. */
+  void close() {
+    switches.values().forEach(SwitchControl::drop);
+    publish();
+    context.drivers.forEach(Driver::flush);
+  }
+
+  /** Acts on all that has happened since the last call. */
+  void decide() {
+    now = context.loop.nanoTime();
+    for (int i = 0; i < toDecide.size(); i++) {
+      SwitchControl control = toDecide.get(i);
+      control.queuedToDecide = false;
+      control.decide();
+    }
+    toDecide.clear();
+    for (SwitchControl next; (next = allowance.nextInLine()) != null; ) {
+      next.decide();
+    }
+    context.drivers.forEach(Driver::flush);
+  }
+
+  void tick() {
+    now = context.loop.nanoTime();
+    allowance.tick();
+    context.twin.judge(cluster, head);
+    ReplicaView twin = context.twin.view(cluster);
+    SwitchControl toAudit = null;
+    long longest = allowance.mayAudit() ? context.pace.auditPeriodNanos() : Long.MAX_VALUE;
+    for (SwitchControl control : switches.values()) {
+      control.tick(twin);
+      if (longest != Long.MAX_VALUE && control.unauditedNanos() > longest) {
+        longest = control.unauditedNanos();
+        toAudit = control;
+      }
+    }
+    if (toAudit != null) {
+      toAudit.audit();
+    }
+    decide();
+    progressed = true;
+  }
+
+  /** Takes over at once, without waiting for a tick. */
+  void twinLost() {
+    switches.values().forEach(SwitchControl::review);
+    decide();
+  }
+
+  /** Whether there is news for input controllers since the last call. */
+  boolean takeProgressed() {
+    boolean before = progressed;
+    progressed = false;
+    return before;
+  }
+
+  /** Brings the lagging switches up to date too, so that the two cover every switch. */
+  Progress progress() {
+    publish();
+    return new Progress(cluster, head, inFlight.firstGroups());
+  }
+
+  private void publish() {
+    for (SwitchControl control : toReport) {
+      control.queuedToReport = false;
+      LaggingSwitch entry = control.report();
+      LaggingSwitch old =
+          entry == null
+              ? context.lagging.remove(control.key)
+              : context.lagging.put(control.key, entry);
+      if (entry == null ? old != null : !entry.equals(old)) {
+        context.laggingChanged.accept(control.key);
+      }
+    }
+    toReport.clear();
+  }
+
+  /** The table of a live switch. */
+  @Nullable DesiredTable table(int switchKey) {
+    SwitchControl control = switches.get(switchKey);
+    return control == null || control.deleted() ? null : control.table();
+  }
+
+  ChassisController.ShardStatus status() {
+    int live = 0;
+    int connected = 0;
+    int serving = 0;
+    for (SwitchControl control : switches.values()) {
+      live += control.deleted() ? 0 : 1;
+      connected += control.isConnected() ? 1 : 0;
+      serving += control.serving() ? 1 : 0;
+    }
+    return new ChassisController.ShardStatus(
+        context.replica.shard().index(),
+        context.replica.first(),
+        true,
+        head,
+        context.twin.fit(),
+        live,
+        connected,
+        serving,
+        context.lagging.size());
+  }
+
+  // What follows is for the controls.
+
+  void toDecide(SwitchControl control) {
+    if (!control.queuedToDecide) {
+      control.queuedToDecide = true;
+      toDecide.add(control);
+    }
+  }
+
+  void toReport(SwitchControl control) {
+    if (!control.queuedToReport) {
+      control.queuedToReport = true;
+      toReport.add(control);
+    }
+  }
+
+  void progressed() {
+    progressed = true;
+  }
+
+  Session open(SwitchPut record, Session.Listener listener) {
+    int indexInShard = record.key() / context.replica.shard().count();
+    return context
+        .drivers
+        .get(indexInShard % context.drivers.size())
+        .open(record.key(), record.address(), record.datapathId(), listener);
+  }
+
+  long cluster() {
+    return cluster;
+  }
+
+  /** The last group computed. */
+  long head() {
+    return head;
+  }
+
+  /** The time when the current batch of work began. */
+  long now() {
+    return now;
+  }
+
+  Pace pace() {
+    return context.pace;
+  }
+
+  Twin twin() {
+    return context.twin;
+  }
+
+  InputLinks inputs() {
+    return context.inputs;
+  }
+
+  Allowance allowance() {
+    return allowance;
+  }
+
+  InFlight inFlight() {
+    return inFlight;
+  }
+}

@@ -1,0 +1,180 @@
+package dev.tern.chassis;
+
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Progress;
+import dev.tern.confirm.ReplicaView;
+import dev.tern.confirm.ReportWriter;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shard's other replica, as this one hears it. On each tick the two trade the report that input
+ * controllers get, and say which switches they are serving. The twin is <em>fit</em> while it is
+ * heard and keeps up with the groups; only then does its claim to a switch count. Time is counted
+ * in ticks, so a replica that was itself paused does not blame its twin.
+ */
+final class Twin {
+  private static final int FORMAT = 1;
+
+  // Frame types, beside those of a report.
+  private static final int HELLO = 64;
+  private static final int SERVING = 65;
+  private static final int VERDICT = 66;
+
+  private final Shard shard;
+  private final Int2ObjectMap<LaggingSwitch> lagging;
+  private final Runnable afterClose;
+  private final IntSet served = new IntOpenHashSet();
+
+  /** This replica's head at each of the last ticks. */
+  private final long[] ownHeads;
+
+  private int oldestHead;
+  private @Nullable Connection connection;
+  private boolean fit;
+
+  Twin(Shard shard, Pace pace, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterClose) {
+    this.shard = shard;
+    this.lagging = lagging;
+    this.afterClose = afterClose;
+    this.ownHeads = new long[pace.takeoverTicks()];
+  }
+
+  LinkHandler newHandler() {
+    return new Connection();
+  }
+
+  boolean fit() {
+    return fit;
+  }
+
+  boolean serves(int switchKey) {
+    return fit && connection != null && connection.serving.contains(switchKey);
+  }
+
+  /** Whether this replica is purely a standby. */
+  boolean servesAll() {
+    return fit && served.isEmpty() && connection != null && !connection.serving.isEmpty();
+  }
+
+  boolean findsUsFit() {
+    return connection != null && connection.findsUsFit;
+  }
+
+  /** What the twin has reported, if it is about this cluster. It is true even of an unfit twin. */
+  @Nullable ReplicaView view(long cluster) {
+    return connection != null && connection.view.cluster() == cluster ? connection.view : null;
+  }
+
+  /** Tells the twin, with the next report, whether this replica serves the switch. */
+  void serving(int switchKey, boolean serving) {
+    if ((serving ? served.add(switchKey) : served.remove(switchKey)) && connection != null) {
+      connection.servingSent = false;
+    }
+  }
+
+  void laggingChanged(int switchKey) {
+    if (connection != null) {
+      connection.writer.changed(switchKey);
+    }
+  }
+
+  /** Starts a tick. */
+  void judge(long cluster, long head) {
+    long headBefore = Math.min(head, ownHeads[oldestHead]);
+    ownHeads[oldestHead] = head;
+    oldestHead = (oldestHead + 1) % ownHeads.length;
+    fit =
+        connection != null
+            && ++connection.silentTicks <= ownHeads.length
+            && connection.view.cluster() == cluster
+            && connection.view.head() >= headBefore;
+  }
+
+  /** Ends a tick. */
+  void report(Progress progress) {
+    if (connection != null) {
+      connection.report(progress);
+    }
+  }
+
+  private final class Connection implements LinkHandler {
+    final ReplicaView view = new ReplicaView();
+
+    @SuppressWarnings("NullAway.Init") // Both are set before this becomes the connection.
+    ReportWriter writer;
+
+    @SuppressWarnings("NullAway.Init")
+    private Link link;
+
+    IntSet serving = IntSet.of();
+    boolean servingSent;
+    boolean findsUsFit;
+    int silentTicks;
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      Wire.send(
+          link, HELLO, out -> out.writeInt(FORMAT).writeInt(shard.index()).writeInt(shard.count()));
+    }
+
+    void report(Progress progress) {
+      if (!link.writable()) {
+        return;
+      }
+      ByteBuf out = writer.write(link.buffer(256), progress);
+      if (!servingSent) {
+        servingSent = true;
+        Wire.frame(
+            out,
+            SERVING,
+            body -> Wire.writeList(body, served, (to, key) -> Wire.writeVarLong(to, key)));
+      }
+      link.send(Wire.frame(out, VERDICT, body -> body.writeBoolean(fit)));
+    }
+
+    @Override
+    public void frame(ByteBuf frame) {
+      int type = frame.readByte();
+      if ((type == HELLO) == equals(connection)) {
+        throw new ProtocolException("a link starts with one hello");
+      }
+      silentTicks = 0;
+      switch (type) {
+        case HELLO -> hello(frame);
+        case SERVING -> serving = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
+        case VERDICT -> findsUsFit = frame.readBoolean();
+        default -> view.read(type, frame);
+      }
+    }
+
+    private void hello(ByteBuf frame) {
+      if (frame.readInt() != FORMAT || !shard.equals(new Shard(frame.readInt(), frame.readInt()))) {
+        throw new ProtocolException("it is not shard " + shard + " in format " + FORMAT);
+      }
+      if (connection != null) {
+        connection.link.close("the twin has dialed again");
+      }
+      writer = new ReportWriter(lagging);
+      connection = this;
+    }
+
+    @Override
+    public void closed(String reason) {
+      if (equals(connection)) {
+        connection = null;
+        fit = false;
+        afterClose.run();
+      }
+    }
+  }
+}

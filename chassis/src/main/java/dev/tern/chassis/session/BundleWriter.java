@@ -1,0 +1,95 @@
+package dev.tern.chassis.session;
+
+import static dev.tern.openflow.FlowCommand.ADD;
+import static dev.tern.openflow.FlowCommand.ADD_CHECKING_OVERLAP;
+import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
+
+import dev.tern.chassis.table.Delta;
+import dev.tern.node.Link;
+import dev.tern.openflow.BundleControl;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Messages;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one bundle up to its barrier: the compare-and-swap, the deletions, the additions. A small
+ * bundle is one write. A large one is encoded only as fast as the switch reads it.
+ */
+final class BundleWriter {
+  /** A connection has one bundle at a time, so all have the same id. */
+  static final int BUNDLE = 1;
+
+  private static final int CHUNK_BYTES = 60 << 10;
+  private static final int FIXED_BYTES = 800;
+  private static final int USUAL_RULE_BYTES = 224;
+
+  private final @Nullable EncodedRule from;
+  private final EncodedRule to;
+  private final Delta delta;
+  private final int xid;
+  private int written;
+  private boolean opened;
+  private boolean finished;
+
+  BundleWriter(@Nullable EncodedRule from, EncodedRule to, Delta delta, int xid) {
+    this.from = from;
+    this.to = to;
+    this.delta = delta;
+    this.xid = xid;
+  }
+
+  /** Sends as much as the link takes. */
+  void pump(Link link) {
+    while (!finished && link.writable()) {
+      long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * (delta.size() - written);
+      ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
+      if (!opened) {
+        opened = true;
+        Messages.bundleControl(out, xid, BUNDLE, BundleControl.OPEN);
+        compareAndSwap(out);
+      }
+      int deletes = delta.deletes().size();
+      for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
+        if (written < deletes) {
+          add(out, DELETE_STRICT, delta.deletes().get(written));
+        } else {
+          add(out, ADD, delta.adds().get(written - deletes));
+        }
+      }
+      if (written == delta.size()) {
+        finished = true;
+        Messages.barrier(out, xid);
+      }
+      link.send(out);
+    }
+  }
+
+  /**
+   * A checked add fails on overlap, unless the very same rule exists. So beside the guard, adding
+   * the expected version succeeds only if the switch holds it; and the guard itself can be added
+   * with the check only if the switch holds no version at all.
+   */
+  private void compareAndSwap(ByteBuf out) {
+    if (from == null) {
+      add(out, ADD_CHECKING_OVERLAP, Version.GUARD);
+      add(out, DELETE_STRICT, Version.GUARD);
+    } else {
+      add(out, ADD, Version.GUARD);
+      add(out, ADD_CHECKING_OVERLAP, from);
+      add(out, DELETE_STRICT, Version.GUARD);
+      add(out, DELETE_STRICT, from);
+    }
+    add(out, ADD, to);
+  }
+
+  private void add(ByteBuf out, FlowCommand command, EncodedRule rule) {
+    Messages.bundleAdd(out, xid, BUNDLE, command, rule);
+  }
+
+  /** Whether the barrier has been sent. */
+  boolean finished() {
+    return finished;
+  }
+}

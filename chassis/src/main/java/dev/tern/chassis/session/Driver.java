@@ -1,0 +1,96 @@
+package dev.tern.chassis.session;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Some of a replica's sessions, on one loop. Work crosses between that loop and the compute loop in
+ * batches, so a change that touches many switches costs one wake-up each way. A session has at most
+ * one job, which bounds both batches.
+ */
+public final class Driver {
+  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final Loop loop;
+  private final Loop compute;
+  private final Runnable afterNews;
+
+  /** The compute loop's. */
+  private List<Runnable> work = new ArrayList<>();
+
+  // The driver's.
+  private final Set<Session> sessions = new LinkedHashSet<>();
+  private List<Runnable> news = new ArrayList<>();
+
+  /**
+   * Starts a driver.
+   *
+   * @param afterNews run on the compute loop after each batch of calls to listeners
+   */
+  public Driver(Loop loop, Loop compute, Runnable afterNews) {
+    this.loop = loop;
+    this.compute = compute;
+    this.afterNews = afterNews;
+    loop.execute(() -> loop.every(TICK_NANOS, () -> sessions.forEach(Session::tick)));
+  }
+
+  /** Dials a switch, from the next flush until the session is closed. */
+  public Session open(int switchKey, Endpoint address, long datapathId, Session.Listener listener) {
+    var session = new Session(this, switchKey, address, datapathId, listener);
+    toDriver(
+        () -> {
+          sessions.add(session);
+          session.dial();
+        });
+    return session;
+  }
+
+  /** Hands the queued work to the driver's loop. */
+  public void flush() {
+    if (work.isEmpty()) {
+      return;
+    }
+    List<Runnable> batch = work;
+    work = new ArrayList<>();
+    long handedAt = compute.nanoTime();
+    loop.execute(
+        () -> {
+          batch.forEach(Runnable::run);
+          Stage.DISPATCH.observe(loop.nanoTime() - handedAt);
+        });
+  }
+
+  void toDriver(Runnable task) {
+    work.add(task);
+  }
+
+  void toCompute(Runnable task) {
+    if (news.isEmpty()) {
+      loop.execute(this::sendNews);
+    }
+    news.add(task);
+  }
+
+  private void sendNews() {
+    List<Runnable> batch = news;
+    news = new ArrayList<>();
+    compute.execute(
+        () -> {
+          batch.forEach(Runnable::run);
+          afterNews.run();
+        });
+  }
+
+  void forget(Session session) {
+    sessions.remove(session);
+  }
+
+  Loop loop() {
+    return loop;
+  }
+}

@@ -1,0 +1,200 @@
+package dev.tern.chassis.session;
+
+import dev.tern.chassis.session.Job.Outcome;
+import dev.tern.chassis.table.Delta;
+import dev.tern.node.Link;
+import dev.tern.node.Loop;
+import dev.tern.node.ProtocolException;
+import dev.tern.openflow.BundleControl;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ErrorCode;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The exchange with the switch for one job.
+ *
+ * <pre>
+ * Read:     READING
+ * Advance:             STAGING -> COMMITTING
+ * Resync:   DUMPING -> STAGING -> COMMITTING
+ * any error in a bundle:  -> DISCARDING -> READING
+ * </pre>
+ *
+ * The commit is sent only after a barrier with no error before it. Open vSwitch leaves a rejected
+ * message out of a bundle, and reopens an expired bundle at the next add; it reports both, and
+ * would commit the rest.
+ */
+final class JobRun {
+  private static final int MAX_DUMPED_RULES = 4 << 20;
+  private static final int TIMED_ONE_IN = 16;
+
+  private enum Phase {
+    READING,
+    DUMPING,
+    STAGING,
+    COMMITTING,
+    DISCARDING
+  }
+
+  private final Loop loop;
+  private final Link link;
+  private final int switchKey;
+  private final Job job;
+
+  /** Of every message of this job but those that discard. */
+  private final int xid;
+
+  private Phase phase = Phase.READING;
+  private List<EncodedRule> dumped = List.of();
+  private @Nullable Version from;
+  private @Nullable Version to;
+  private @Nullable BundleWriter writer;
+  private @Nullable ErrorCode failure;
+  private int size;
+  private long phaseBegan;
+
+  /** Uses the xid and the one after it. */
+  JobRun(Loop loop, Link link, int switchKey, Job job, int xid) {
+    this.loop = loop;
+    this.link = link;
+    this.switchKey = switchKey;
+    this.job = job;
+    this.xid = xid;
+  }
+
+  void start() {
+    switch (job) {
+      case Job.Read _ -> dump(Phase.READING, Version.TABLE);
+      case Job.Resync _ -> dump(Phase.DUMPING, Messages.ALL_TABLES);
+      case Job.Advance advance ->
+          stage(advance.from(), advance.to(), Delta.of(advance.edits(), switchKey));
+    }
+  }
+
+  /** The flow-mods in the bundle, if there is one. */
+  int size() {
+    return size;
+  }
+
+  void writable() {
+    if (writer != null && phase == Phase.STAGING) {
+      writer.pump(link);
+    }
+  }
+
+  /** Returns the outcome once the job is over. */
+  @Nullable Outcome handle(Reply reply) {
+    if (reply instanceof Reply.Failure(int _, ErrorCode error)) {
+      failed(error);
+    } else if (phase == Phase.DISCARDING) {
+      if (reply instanceof Reply.Barrier && reply.xid() == xid + 1) {
+        dump(Phase.READING, Version.TABLE);
+      }
+    } else if (reply.xid() == xid) {
+      return answered(reply);
+    }
+    return null;
+  }
+
+  private @Nullable Outcome answered(Reply reply) {
+    if (reply instanceof Reply.Barrier && writer != null && writer.finished()) {
+      writer = null;
+      phase = Phase.COMMITTING;
+      link.send(
+          Messages.bundleControl(link.buffer(16), xid, BundleWriter.BUNDLE, BundleControl.COMMIT));
+      lap(Stage.BARRIER);
+    } else if (reply instanceof Reply.Bundle bundle
+        && bundle.done() == BundleControl.COMMIT
+        && phase == Phase.COMMITTING) {
+      lap(Stage.COMMIT);
+      SessionMetrics.committed(job, size);
+      return new Outcome(to, null);
+    } else if (reply instanceof Reply.Flows flows
+        && (phase == Phase.READING || phase == Phase.DUMPING)) {
+      if (dumped.size() > MAX_DUMPED_RULES) {
+        throw new ProtocolException("it holds more than " + MAX_DUMPED_RULES + " rules");
+      }
+      dumped.addAll(flows.rules());
+      if (!flows.more()) {
+        return phase == Phase.DUMPING && job instanceof Job.Resync resync
+            ? compare(resync)
+            : versionRead();
+      }
+    }
+    return null;
+  }
+
+  private void failed(ErrorCode error) {
+    switch (phase) {
+      case READING, DUMPING -> throw new ProtocolException("it will not list its rules: " + error);
+      case STAGING, COMMITTING -> {
+        failure = error;
+        writer = null;
+        phase = Phase.DISCARDING;
+        var out = link.buffer(24);
+        Messages.bundleControl(out, xid + 1, BundleWriter.BUNDLE, BundleControl.DISCARD);
+        link.send(Messages.barrier(out, xid + 1));
+      }
+      case DISCARDING -> {} // More of the same failure, or the bundle was already gone.
+    }
+  }
+
+  private void dump(Phase next, int table) {
+    phase = next;
+    dumped = new ArrayList<>();
+    link.send(Messages.dumpFlows(link.buffer(64), xid, table));
+  }
+
+  private Outcome versionRead() {
+    Version held = Version.in(dumped);
+    if (failure == null) {
+      return new Outcome(held, null);
+    }
+    boolean refused = Objects.equals(held, from);
+    (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
+    return new Outcome(held, refused ? failure.toString() : null);
+  }
+
+  private @Nullable Outcome compare(Job.Resync resync) {
+    List<EncodedRule> rules = dumped;
+    dumped = List.of();
+    Version held = Version.in(rules);
+    if (!Objects.equals(held, resync.from())) {
+      return new Outcome(held, null);
+    }
+    if (held != null) {
+      EncodedRule.Key versionKey = held.rule().key();
+      rules.removeIf(rule -> rule.table() == Version.TABLE && rule.key().equals(versionKey));
+    }
+    Delta delta = Delta.between(rules, Delta.of(resync.fill(), switchKey).adds());
+    if (resync.audit() && delta.size() == 0) {
+      SessionMetrics.CLEAN_AUDITS.inc();
+      return new Outcome(held, null);
+    }
+    stage(held, resync.to(), delta);
+    return null;
+  }
+
+  private void stage(@Nullable Version base, Version target, Delta delta) {
+    from = base;
+    to = target;
+    size = delta.size();
+    phase = Phase.STAGING;
+    phaseBegan = loop.nanoTime();
+    writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, xid);
+    writer.pump(link);
+  }
+
+  private void lap(Stage stage) {
+    if ((xid / 2 + switchKey) % TIMED_ONE_IN == 0) {
+      long now = loop.nanoTime();
+      stage.observe(now - phaseBegan);
+      phaseBegan = now;
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tern.chassis.session;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+
+/** Counts of what was done to switches. */
+final class SessionMetrics {
+  private static final Counter BUNDLES =
+      Counter.builder()
+          .name("tern_chassis_bundles_total")
+          .help("Bundles sent to switches, by how they ended")
+          .labelNames("result")
+          .withoutExemplars()
+          .register();
+  private static final CounterDataPoint ADVANCED = BUNDLES.labelValues("advanced");
+  private static final CounterDataPoint FILLED = BUNDLES.labelValues("filled");
+  private static final CounterDataPoint RESYNCED = BUNDLES.labelValues("resynced");
+  private static final CounterDataPoint REPAIRED = BUNDLES.labelValues("repaired");
+  static final CounterDataPoint OVERTAKEN = BUNDLES.labelValues("overtaken");
+  static final CounterDataPoint REFUSED = BUNDLES.labelValues("refused");
+
+  private static final Counter RULES =
+      Counter.builder()
+          .name("tern_chassis_rule_writes_total")
+          .help("Rules added or deleted by committed bundles, without the version rule")
+          .withoutExemplars()
+          .register();
+
+  static final Counter CLEAN_AUDITS =
+      Counter.builder()
+          .name("tern_chassis_clean_audits_total")
+          .help("Audits that found a switch's table as it should be")
+          .withoutExemplars()
+          .register();
+
+  private SessionMetrics() {}
+
+  static void committed(Job job, int rules) {
+    if (job instanceof Job.Resync resync) {
+      (resync.audit() ? REPAIRED : resync.from() == null ? FILLED : RESYNCED).inc();
+    } else {
+      ADVANCED.inc();
+    }
+    RULES.inc(rules);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tern.chassis.table;
+
+import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rules by id, and how they have changed since that was last taken. */
+final class RuleSet {
+  private final Long2ObjectMap<UniversalRule> byId = new Long2ObjectOpenHashMap<>(4);
+  private Edit edit = Edit.NONE;
+  private @Nullable List<UniversalRule> snapshot;
+
+  void add(long id, UniversalRule rule) {
+    if (byId.put(id, rule) != null) {
+      throw new IllegalStateException("a rule was added twice: " + rule);
+    }
+    editing().added().add(rule);
+  }
+
+  UniversalRule remove(long id) {
+    UniversalRule rule = byId.remove(id);
+    if (rule == null) {
+      throw new IllegalStateException("there is no rule " + Long.toHexString(id) + " to remove");
+    }
+    editing().removed().add(rule);
+    return rule;
+  }
+
+  private Edit editing() {
+    snapshot = null;
+    if (!edited()) {
+      edit = new Edit(new ArrayList<>(), new ArrayList<>());
+    }
+    return edit;
+  }
+
+  boolean edited() {
+    return edit.size() > 0;
+  }
+
+  Edit takeEdit() {
+    Edit taken = edit;
+    edit = Edit.NONE;
+    return taken;
+  }
+
+  int size() {
+    return byId.size();
+  }
+
+  /** All the rules, as a list that is shared until the next change. */
+  List<UniversalRule> snapshot() {
+    if (snapshot == null) {
+      snapshot = new ArrayList<>(byId.values());
+    }
+    return snapshot;
+  }
+}

@@ -1,0 +1,16 @@
+package dev.tern.chassis.table;
+
+/**
+ * What one group does to one tenant's rules on one switch.
+ *
+ * @param digestBefore the digest of the whole table that this applies to
+ * @param shared the part that other switches of the span get too
+ * @param leaves whether the switch no longer carries the tenant after this
+ */
+public record Update(
+    long group, int tenant, long digestBefore, Edit shared, Edit local, boolean leaves) {
+
+  public int size() {
+    return shared.size() + local.size();
+  }
+}
