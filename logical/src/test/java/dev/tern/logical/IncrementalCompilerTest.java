@@ -1,0 +1,196 @@
+package dev.tern.logical;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Group;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.node.Json;
+import dev.tern.node.Shard;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.RandomChanges;
+import dev.tern.pipeline.Saved;
+import dev.tern.stream.GroupOutput;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/** Seeded properties. {@code -Dtern.seeds=N} runs more seeds. */
+class IncrementalCompilerTest {
+  private static final Shard WHOLE = new Shard(0, 1);
+  private static final int SWITCHES = 9;
+  private static final int CHANGES = 150;
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("tern.seeds", 12));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void equalsThePlainCompilerAfterEveryGroup(int seed) {
+    var run = new Run(1 + seed % 5);
+    for (List<JsonNode> batch : batches(changes(seed), new Random(seed), 4)) {
+      run.apply(batch);
+      assertThat(run.tables()).isEqualTo(fromScratch(run.saved));
+    }
+    assertThat(run.accepted).as("groups that were accepted").isGreaterThan(CHANGES / 5);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void givesTheSameTablesForAnyBatchingAndSharding(int seed) {
+    var single = new Run(1);
+    changes(seed).forEach(change -> single.apply(List.of(change)));
+    var batched = new Run(2 + seed % 7);
+    batches(changes(seed), new Random(seed), 60).forEach(batched::apply);
+
+    assertThat(batched.tables()).isNotEmpty().isEqualTo(single.tables());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aRestoredReplicaGivesTheSameBytesAsOneThatReplayed(int seed) {
+    var random = new Random(seed);
+    var run = new Run(2 + seed % 4);
+    IncrementalCompiler restored = run.restore(random);
+    for (List<JsonNode> batch : batches(changes(seed), random, 4)) {
+      Group group = run.saved.offer(batch).group();
+      if (group != null) {
+        GroupOutput replayed = run.compiler.apply(group.records());
+        GroupOutput other = restored.apply(group.records());
+        for (Shard shard : run.shards) {
+          assertThat(bytes(other.recordsFor(shard).iterator()))
+              .isEqualTo(bytes(replayed.recordsFor(shard).iterator()));
+        }
+      }
+      if (random.nextInt(8) == 0) {
+        restored = run.restore(random);
+        for (Shard shard : run.shards) {
+          assertThat(bytes(restored.snapshot(shard)))
+              .isEqualTo(bytes(run.compiler.snapshot(shard)));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aSnapshotShowsTheMomentOfItsCaptureHoweverLateItIsRead(int seed) {
+    var run = new Run(1 + seed % 3);
+    List<JsonNode> changes = changes(seed);
+    run.apply(changes.subList(0, CHANGES / 2));
+    var expected = fromScratch(run.saved);
+    var snapshots = run.shards.stream().map(run.compiler::snapshot).toList();
+    run.apply(changes.subList(CHANGES / 2, changes.size()));
+
+    Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
+    for (Shard shard : run.shards) {
+      var cold = new StrictChassis(shard);
+      snapshots.get(shard.index()).forEachRemaining(cold::apply);
+      tables.putAll(cold.tables());
+    }
+    assertThat(tables).isEqualTo(expected).isNotEqualTo(run.tables());
+  }
+
+  /**
+   * Random edits, and towards the end a switch that moves, one that goes, and a tenant that goes.
+   */
+  private static List<JsonNode> changes(int seed) {
+    var source = new RandomChanges(new Random(seed), Saved.switchNames(SWITCHES));
+    List<JsonNode> changes = new ArrayList<>(List.of(Saved.putSwitches(SWITCHES)));
+    RandomChanges.TENANTS.forEach(tenant -> changes.add(source.newTenant(tenant)));
+    IntStream.range(0, CHANGES).forEach(_ -> changes.add(source.next()));
+    String rare =
+        """
+        [[{"op":"patch","kind":"switch","name":"hv-1","tunnel_ip":"192.168.9.9"}],
+         [{"op":"delete","kind":"switch","name":"hv-2","cascade":true}],
+         [{"op":"delete","kind":"tenant","name":"blue","cascade":true}]]
+        """;
+    changes.addAll(changes.size() - 10, Json.MAPPER.readTree(rare).values());
+    return changes;
+  }
+
+  private static List<List<JsonNode>> batches(List<JsonNode> changes, Random random, int most) {
+    List<List<JsonNode>> batches = new ArrayList<>();
+    for (int from = 0; from < changes.size(); from += batches.getLast().size()) {
+      batches.add(changes.subList(from, Math.min(changes.size(), from + 1 + random.nextInt(most))));
+    }
+    return batches;
+  }
+
+  private static Map<Integer, Set<EncodedRule>> fromScratch(Saved saved) {
+    Map<Integer, List<Resource>> byTenant = new HashMap<>();
+    Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
+    for (Resource resource : saved.machine.capture().resources()) {
+      byTenant.computeIfAbsent(resource.tenant(), _ -> new ArrayList<>()).add(resource);
+      if (resource instanceof Switch node && !node.deleted()) {
+        tables.put(node.key(), new HashSet<>(Pipeline.BASE.stream().map(r -> r.on(0)).toList()));
+      }
+    }
+    for (List<Resource> resources : byTenant.values()) {
+      var rules = PlainCompiler.compile(resources);
+      rules.span().forEach(switchKey -> tables.get(switchKey).addAll(rules.on(switchKey)));
+    }
+    return tables;
+  }
+
+  private static List<ByteBuffer> bytes(Iterator<byte[]> records) {
+    List<ByteBuffer> all = new ArrayList<>();
+    records.forEachRemaining(record -> all.add(ByteBuffer.wrap(record)));
+    return all;
+  }
+
+  /** The state machine, one compiler and a chassis layer, joined without streams. */
+  private static final class Run {
+    final Saved saved = new Saved();
+    final List<Shard> shards;
+    final IncrementalCompiler compiler;
+    final List<StrictChassis> chassis;
+    int accepted;
+
+    Run(int count) {
+      shards = IntStream.range(0, count).mapToObj(index -> new Shard(index, count)).toList();
+      compiler = new IncrementalCompiler(WHOLE, count);
+      chassis = shards.stream().map(StrictChassis::new).toList();
+      shards.forEach(s -> compiler.snapshot(s).forEachRemaining(chassis.get(s.index())::apply));
+    }
+
+    void apply(List<JsonNode> changes) {
+      Group group = saved.offer(changes).group();
+      if (group != null) {
+        accepted++;
+        GroupOutput output = compiler.apply(group.records());
+        shards.forEach(
+            shard -> output.recordsFor(shard).forEach(chassis.get(shard.index())::apply));
+      }
+    }
+
+    IncrementalCompiler restore(Random random) {
+      var records = new ArrayList<>(saved.machine.capture().records(WHOLE));
+      Collections.shuffle(records, random);
+      var restored = new IncrementalCompiler(WHOLE, shards.size());
+      records.forEach(record -> restored.load(ConfigRecord.decode(record)));
+      return restored;
+    }
+
+    Map<Integer, Set<EncodedRule>> tables() {
+      Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
+      chassis.forEach(shard -> tables.putAll(shard.tables()));
+      return tables;
+    }
+  }
+}
