@@ -23,6 +23,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -176,7 +177,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       begin(request);
     }
     if (message instanceof HttpContent content && head != null) {
-      append(head, content.content());
+      append(content.content());
     }
     if (message instanceof LastHttpContent && head != null) {
       dispatch(head.withBody(body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength)));
@@ -196,15 +197,43 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       var uri = new QueryStringDecoder(request.uri());
       String method = request.method().name();
       parsed =
-          new Request(method, uri.path(), uri.parameters(), request.headers(), EMPTY, activeNanos);
+          new Request(
+              method,
+              uri.path(),
+              uri.parameters(),
+              request.headers(),
+              EMPTY,
+              activeNanos,
+              channel.eventLoop());
     } catch (IllegalArgumentException e) {
       refuseAndClose(Response.problem(400, "the URL has a bad percent escape"));
       return;
     }
-    Response refusal = makeRoom(parsed, HttpUtil.getContentLength(request, 0L));
+    long length = HttpUtil.getContentLength(request, 0L);
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
+    if (length <= SHORT_BODY_BYTES && !HttpUtil.isTransferEncodingChunked(request)) {
+      admit(parsed, makeRoom(length), awaitsContinue);
+      return;
+    }
+    unanswered = parsed;
+    handler
+        .screen(parsed)
+        .exceptionally(failure -> Optional.of(failed(failure)))
+        .thenAcceptAsync(
+            refusal -> {
+              unanswered = null;
+              if (!closing) {
+                admit(
+                    parsed, refusal.isPresent() ? refusal.get() : makeRoom(length), awaitsContinue);
+                drain();
+              }
+            },
+            channel.eventLoop());
+  }
+
+  private void admit(Request request, @Nullable Response refusal, boolean awaitsContinue) {
     if (refusal == null) {
-      head = parsed;
+      head = request;
       if (awaitsContinue) {
         channel.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -216,9 +245,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
-  private void append(Request request, ByteBuf piece) {
+  private void append(ByteBuf piece) {
     int length = piece.readableBytes();
-    Response refusal = makeRoom(request, (long) bodyLength + length);
+    Response refusal = makeRoom((long) bodyLength + length);
     if (refusal == null) {
       piece.readBytes(body, bodyLength, length);
       bodyLength += length;
@@ -229,7 +258,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Grows the body to hold this many bytes, or says why not. */
-  private @Nullable Response makeRoom(Request request, long bytes) {
+  private @Nullable Response makeRoom(long bytes) {
     if (bytes <= body.length) {
       return null;
     }
@@ -238,10 +267,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     int capacity = Math.clamp(2L * body.length, (int) bytes, limits.bodyBytes());
     if (capacity > SHORT_BODY_BYTES) {
-      Response refusal = reservedBytes == 0 ? handler.screen(request) : null;
-      if (refusal != null) {
-        return refusal;
-      }
       if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
         return Response.problem(429, "too many long requests are under way");
       }
@@ -267,9 +292,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       handler.handle(request, response -> answer(request, response));
     } catch (RuntimeException e) {
-      LOG.error("a request failed", e);
-      answer(request, Response.problem(500, "an internal error; see this controller's log"));
+      answer(request, failed(e));
     }
+  }
+
+  private static Response failed(Throwable cause) {
+    LOG.error("a request failed", cause);
+    return Response.problem(500, "an internal error; see this controller's log");
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal requests on one connection are still two.

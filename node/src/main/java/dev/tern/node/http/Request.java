@@ -3,6 +3,7 @@ package dev.tern.node.http;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path the decoded path, without the query
  * @param arrivedNanos when its first line arrived, on {@link System#nanoTime}
+ * @param thread its connection's thread, where an answer is sent without a further hop
  */
 public record Request(
     String method,
@@ -17,7 +19,8 @@ public record Request(
     Map<String, List<String>> query,
     HttpHeaders headers,
     byte[] body,
-    long arrivedNanos) {
+    long arrivedNanos,
+    Executor thread) {
 
   public @Nullable String header(CharSequence name) {
     return headers.get(name);
@@ -30,6 +33,6 @@ public record Request(
   }
 
   Request withBody(byte[] whole) {
-    return new Request(method, path, query, headers, whole, arrivedNanos);
+    return new Request(method, path, query, headers, whole, arrivedNanos, thread);
   }
 }

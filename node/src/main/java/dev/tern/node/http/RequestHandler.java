@@ -1,7 +1,8 @@
 package dev.tern.node.http;
 
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers requests. It is called on the server's threads, which it must not block. */
 public interface RequestHandler {
@@ -11,8 +12,11 @@ public interface RequestHandler {
    */
   void handle(Request request, Consumer<Response> respond);
 
-  /** May refuse a request from its head alone, so that a long body is never held in memory. */
-  default @Nullable Response screen(Request head) {
-    return null;
+  /**
+   * May refuse a request with a long body from its head alone, so that the body is never held in
+   * memory. The body is not read until this completes.
+   */
+  default CompletableFuture<Optional<Response>> screen(Request head) {
+    return CompletableFuture.completedFuture(Optional.empty());
   }
 }

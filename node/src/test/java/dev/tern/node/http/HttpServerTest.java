@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -34,8 +36,11 @@ class HttpServerTest {
         }
 
         @Override
-        public Response screen(Request head) {
-          return head.path().equals("/screened") ? Response.problem(401, "no token") : null;
+        public CompletableFuture<Optional<Response>> screen(Request head) {
+          return CompletableFuture.supplyAsync(
+              () ->
+                  Optional.of(Response.problem(401, "no token"))
+                      .filter(_ -> head.path().equals("/screened")));
         }
       };
   private HttpServer server = start(0, 100, Duration.ofMinutes(1));

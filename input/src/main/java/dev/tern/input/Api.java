@@ -1,0 +1,129 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.tern.config.Access;
+import dev.tern.config.Caller;
+import dev.tern.config.Problem;
+import dev.tern.config.Refusal;
+import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.http.Request;
+import dev.tern.node.http.RequestHandler;
+import dev.tern.node.http.Response;
+import java.util.HexFormat;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * The front door. Everything under {@code /v1/} but the OpenAPI document needs a token, which is
+ * checked before the path is; a tenant's call is then charged to its limits.
+ */
+final class Api implements RequestHandler {
+  private static final String BEARER = "Bearer ";
+  private static final int BYTES_PER_UNIT = 1024;
+
+  private record Identity(Caller caller, Access access) {}
+
+  private final Caller.Token operatorToken;
+  private final Configuration configuration;
+  private final Routes routes;
+  private final TenantLimits limits;
+  private final AdminRoutes admin;
+  private final Assets assets = new Assets();
+
+  Api(
+      String operatorTokenSha256,
+      Configuration configuration,
+      Routes routes,
+      TenantLimits limits,
+      AdminRoutes admin) {
+    if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
+      throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
+    }
+    this.operatorToken =
+        new Caller.Token(
+            HexFormat.fromHexDigitsToLong(operatorTokenSha256, 0, 16),
+            HexFormat.fromHexDigitsToLong(operatorTokenSha256, 16, 32));
+    this.configuration = configuration;
+    this.routes = routes;
+    this.limits = limits;
+    this.admin = admin;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Response>> screen(Request head) {
+    return identify(head).handle((_, cause) -> Optional.ofNullable(cause).map(Responses::failure));
+  }
+
+  @Override
+  public void handle(Request request, Consumer<Response> respond) {
+    Response asset = assets.find(request.path());
+    if (asset != null) {
+      respond.accept(asset);
+    } else if (request.path().startsWith("/v1/")) {
+      identify(request)
+          .thenCompose(identity -> dispatch(request, identity))
+          .exceptionally(Responses::failure)
+          .thenAccept(respond);
+    } else {
+      admin.handle(request, respond);
+    }
+  }
+
+  private CompletableFuture<Identity> identify(Request request) {
+    String header = request.header("Authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      return failedFuture(unauthenticated("send the header Authorization: Bearer <token>"));
+    }
+    Caller.Token token = Caller.Token.of(header.substring(BEARER.length()).strip());
+    Caller caller = token.equals(operatorToken) ? Caller.OPERATOR : token;
+    Access known = configuration.accessOf(caller);
+    if (known != null) {
+      return completedFuture(new Identity(caller, known));
+    }
+    // The token may have been issued a moment ago, through another input controller.
+    return configuration
+        .caughtUp()
+        .thenApplyAsync(
+            _ -> new Identity(caller, authenticate(configuration, caller)), request.thread());
+  }
+
+  /** Who the caller is now; throws a 401 if its token is unknown or was revoked. */
+  static Access authenticate(Configuration configuration, Caller caller) {
+    Access access = configuration.accessOf(caller);
+    if (access == null) {
+      throw unauthenticated("the token is not valid, or was revoked");
+    }
+    return access;
+  }
+
+  private static Refusal unauthenticated(String reason) {
+    return new Refusal(Problem.Code.UNAUTHENTICATED, reason);
+  }
+
+  private CompletableFuture<Response> dispatch(Request request, Identity who) {
+    Routes.Match match = routes.match(request);
+    Routes.Route route = match.route();
+    Call call = new Call(request, who.caller, who.access, match.variables());
+    if (who.access.isOperator()) {
+      return route.handler().answer(call);
+    }
+    if (route.cost() == 0) {
+      throw new Refusal(Problem.Code.FORBIDDEN, "this call is for operators only");
+    }
+    int tenant = who.access.key();
+    int cost = call.flag("dry_run") ? TenantLimits.COMPILING_COST : route.cost();
+    long retrySeconds = limits.enter(tenant, cost + request.body().length / BYTES_PER_UNIT);
+    if (retrySeconds > 0) {
+      InputMetrics.RATE_LIMITED.inc();
+      return completedFuture(
+          Response.problem(429, "tenant " + who.access.tenant() + " is over its request limit")
+              .withHeader("Retry-After", Long.toString(retrySeconds)));
+    }
+    return completedFuture(call)
+        .thenCompose(route.handler()::answer)
+        .whenComplete((_, _) -> limits.leave(tenant));
+  }
+}

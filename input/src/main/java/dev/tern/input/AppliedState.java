@@ -1,0 +1,107 @@
+package dev.tern.input;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
+import dev.tern.config.Result;
+import dev.tern.consensus.StateMachine;
+import dev.tern.model.Kind;
+import dev.tern.stream.Position;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Applies the log to the configuration. Each group is sent downstream first, since that is what
+ * install time waits for, and then recorded. The accessors may be called from any thread.
+ */
+final class AppliedState implements StateMachine<Result> {
+  private final ConfigMachine machine;
+  private final GroupPublisher publisher;
+  private final GroupHistory history;
+  private final Consumer<Answered> observer;
+  private volatile long cluster;
+  private volatile int switches;
+  private volatile long switchesChanged;
+
+  AppliedState(
+      ConfigMachine machine,
+      GroupPublisher publisher,
+      GroupHistory history,
+      Consumer<Answered> observer) {
+    this.machine = machine;
+    this.publisher = publisher;
+    this.history = history;
+    this.observer = observer;
+  }
+
+  @Override
+  public void found(long clusterId) {
+    machine.found(clusterId);
+    restart();
+  }
+
+  @Override
+  public void restore(InputStream image) throws IOException {
+    machine.load(image);
+    restart();
+  }
+
+  private void restart() {
+    Position position = machine.position();
+    cluster = position.cluster();
+    history.restart(position.group());
+    countSwitches();
+    if (position.cluster() != 0) {
+      publisher.restart();
+    }
+  }
+
+  @Override
+  public List<Result> apply(long timeMillis, List<byte[]> commands) {
+    long start = System.nanoTime();
+    ConfigMachine.Applied applied = machine.apply(timeMillis, commands);
+    Group group = applied.group();
+    if (group != null) {
+      publisher.publish(group);
+      Answered answered = Answered.of(applied, group);
+      history.add(answered);
+      for (Result.Accepted answer : answered.answers()) {
+        if (!answer.switches().isEmpty()) {
+          countSwitches();
+        }
+      }
+      observer.accept(answered);
+    }
+    InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
+    return applied.results();
+  }
+
+  private void countSwitches() {
+    switches = machine.count(Kind.SWITCH);
+    switchesChanged = machine.position().group();
+  }
+
+  @Override
+  public Image capture() {
+    return machine.capture()::writeTo;
+  }
+
+  /** The cluster's id, or 0 before it is known. */
+  long cluster() {
+    return cluster;
+  }
+
+  long group() {
+    return history.newest();
+  }
+
+  int switches() {
+    return switches;
+  }
+
+  /** No switch has been written or deleted after this group. */
+  long switchesChanged() {
+    return switchesChanged;
+  }
+}

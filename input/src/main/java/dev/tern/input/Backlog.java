@@ -1,0 +1,76 @@
+package dev.tern.input;
+
+import dev.tern.confirm.InstallStatus.Reporter;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Refuses changes while the lower layers are far behind the log: by more than they computed in the
+ * last second, and by more than a floor that rides out a failover.
+ *
+ * <p>It goes by what chassis shards have computed, never by what switches have confirmed, so a dead
+ * switch refuses nothing. Nor does a shard with no loaded replica, which will load a snapshot and
+ * needs no backlog. One thread calls {@link #update}, and any calls {@link #full}.
+ */
+final class Backlog {
+  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Sample(long nanos, long work) {}
+
+  private final GroupHistory history;
+  private final long floor;
+  private final ArrayDeque<Sample> lastSecond = new ArrayDeque<>();
+  private volatile long allowedWork = Long.MAX_VALUE;
+
+  Backlog(GroupHistory history, long floor) {
+    this.history = history;
+    this.floor = floor;
+  }
+
+  boolean full() {
+    return history.work() > allowedWork;
+  }
+
+  /** Takes the latest reports, and returns the work that is saved but not computed. */
+  long update(List<Reporter> reporters, long nowNanos) {
+    long done = history.workThrough(computed(reporters));
+    lastSecond.addLast(new Sample(nowNanos, done));
+    while (nowNanos - lastSecond.getFirst().nanos > WINDOW_NANOS) {
+      lastSecond.removeFirst();
+    }
+    allowedWork = done + Math.max(floor, done - lastSecond.getFirst().work);
+    return history.work() - done;
+  }
+
+  /** The fewest shards that any tier lacks, given the shard count to expect if none is heard. */
+  static int unservedShards(List<Reporter> reporters, int expected) {
+    return tiers(reporters).entrySet().stream()
+        .mapToInt(tier -> tier.getKey() - tier.getValue().size())
+        .min()
+        .orElse(expected);
+  }
+
+  /** The slowest shard of the fastest tier, each shard judged by its faster replica. */
+  private static long computed(List<Reporter> reporters) {
+    return tiers(reporters).values().stream()
+        .mapToLong(shards -> shards.values().stream().mapToLong(group -> group).min().orElseThrow())
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** From shard count to shard to the newest group that a loaded replica has computed. */
+  private static Map<Integer, Map<Integer, Long>> tiers(List<Reporter> reporters) {
+    Map<Integer, Map<Integer, Long>> tiers = new HashMap<>();
+    for (Reporter reporter : reporters) {
+      if (reporter.loaded()) {
+        tiers
+            .computeIfAbsent(reporter.shards(), _ -> new HashMap<>())
+            .merge(reporter.shard(), reporter.computed(), Math::max);
+      }
+    }
+    return tiers;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.tern.input;
+
+import dev.tern.config.Access;
+import dev.tern.config.Caller;
+import dev.tern.node.http.Request;
+import dev.tern.node.http.Response;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An authenticated request that matched a route. A parameter that cannot be read ends the call with
+ * a 400 that names it.
+ *
+ * @param variables the path's values for the route's {@code {placeholders}}
+ */
+record Call(Request request, Caller caller, Access access, Map<String, String> variables) {
+  static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
+
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Pattern DURATION =
+      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|s|m|)", Pattern.CASE_INSENSITIVE);
+
+  /** A placeholder's value, or the empty string if the route has no such placeholder. */
+  String variable(String name) {
+    return variables.getOrDefault(name, "");
+  }
+
+  long number(String name, long byDefault, long min, long max) {
+    String text = request.parameter(name);
+    return text == null ? byDefault : parseNumber(name, text, min, max);
+  }
+
+  static long parseNumber(String name, String text, long min, long max) {
+    String digits = text.strip();
+    if (digits.matches("[0-9]{1,18}")) {
+      long value = Long.parseLong(digits);
+      if (value >= min && value <= max) {
+        return value;
+      }
+    }
+    String range = max == Long.MAX_VALUE ? min + " up" : min + " to " + max;
+    throw invalid(name, "a whole number from " + range, text);
+  }
+
+  /** Absent is false, and present without a value is true. */
+  boolean flag(String name) {
+    String text = request.parameter(name);
+    return text != null
+        && switch (text.strip().toLowerCase(Locale.ROOT)) {
+          case "", "true", "1" -> true;
+          case "false", "0" -> false;
+          default -> throw invalid(name, "true or false", text);
+        };
+  }
+
+  /** A time such as {@code 250ms}, {@code 1.5s} or {@code 2m}. A bare number is in seconds. */
+  Duration duration(String name, Duration byDefault) {
+    String text = request.parameter(name);
+    if (text == null) {
+      return byDefault;
+    }
+    Matcher parts = DURATION.matcher(text.strip());
+    if (parts.matches()) {
+      int unitMillis =
+          switch (parts.group(2).toLowerCase(Locale.ROOT)) {
+            case "ms" -> 1;
+            case "m" -> 60_000;
+            default -> 1000;
+          };
+      long millis = new BigDecimal(parts.group(1)).multiply(new BigDecimal(unitMillis)).longValue();
+      if (millis <= LONGEST_WAIT.toMillis()) {
+        return Duration.ofMillis(millis);
+      }
+    }
+    throw invalid(
+        name, "a time such as 250ms or 10s, up to " + LONGEST_WAIT.toMinutes() + "m", text);
+  }
+
+  /** Whether the caller asked for {@code wait=installed}. */
+  boolean waitsForInstall() {
+    String text = request.parameter("wait");
+    if (text != null && !text.strip().equalsIgnoreCase("installed")) {
+      throw invalid("wait", "\"installed\"", text);
+    }
+    return text != null;
+  }
+
+  /** When a wait for the install runs out, on {@link System#nanoTime}. */
+  long installDeadline() {
+    return request.arrivedNanos() + duration("timeout", DEFAULT_TIMEOUT).toNanos();
+  }
+
+  static ApiException invalid(String name, String expected, String given) {
+    String cause = "expected " + expected + ", but got \"" + given + "\"";
+    return new ApiException(
+        Response.problem(400, name + ": " + cause, Map.of("field", name, "cause", cause)));
+  }
+}

@@ -1,0 +1,164 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import dev.tern.config.ConfigMachine.DryRun;
+import dev.tern.config.Operation;
+import dev.tern.config.Operation.Verb;
+import dev.tern.config.OperationParser;
+import dev.tern.config.Problem;
+import dev.tern.config.Result;
+import dev.tern.input.InstallWaits.Standing;
+import dev.tern.model.Kind;
+import dev.tern.node.Json;
+import dev.tern.node.http.Response;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Every call that writes resources. A small change is parsed and printed on its connection's
+ * thread, so its only hops are to the log and back, by way of the installs loop if it waits.
+ */
+record ChangeRoutes(
+    Configuration configuration,
+    InstallWaits waits,
+    Backlog backlog,
+    Settler settler,
+    Timeline timeline,
+    Workers workers) {
+  private static final String OPTIONS = "?wait&timeout&dry_run";
+  private static final int SHORT_BODY_BYTES = 8 << 10;
+  private static final int LONGEST_KEY = 255;
+  private static final Response BACKLOGGED =
+      Response.problem(429, "the controllers that compute rules are behind; retry shortly");
+
+  void addTo(Routes routes) {
+    routes.forTenants(
+        "POST /v1/changes" + OPTIONS, 1, call -> change(call, OperationParser::change));
+    for (Kind kind : Kind.values()) {
+      for (Verb verb : Verb.values()) {
+        String cascade = verb == Verb.DELETE && !kind.inTenant() ? "&cascade" : "";
+        routes.forTenants(
+            verb.name() + " " + ResourceRoutes.item(kind) + OPTIONS + "&if_revision" + cascade,
+            kind == Kind.SWITCH ? 0 : 1,
+            call -> change(call, body -> List.of(single(call, verb, kind, body))));
+      }
+    }
+  }
+
+  private static Operation single(Call call, Verb verb, Kind kind, byte[] bytes) {
+    JsonNode given = OperationParser.read(bytes);
+    JsonNode body = given.isMissingNode() ? Json.MAPPER.createObjectNode() : given;
+    if (body instanceof ObjectNode fields) {
+      long revision = call.number("if_revision", Operation.ANY_REVISION, 0, Long.MAX_VALUE);
+      if (revision != Operation.ANY_REVISION) {
+        fields.put("if_revision", revision);
+      }
+      if (call.flag("cascade")) {
+        fields.put("cascade", true);
+      }
+    }
+    return OperationParser.single(verb, kind, call.variable("tenant"), call.variable("name"), body);
+  }
+
+  private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
+    boolean dryRun = call.flag("dry_run");
+    if (!dryRun && backlog.full()) {
+      InputMetrics.BACKLOGGED.inc();
+      return completedFuture(BACKLOGGED);
+    }
+    byte[] body = call.request().body();
+    Function<byte[], CompletableFuture<Response>> rest =
+        bytes -> dryRun ? dryRun(call, parser.apply(bytes)) : save(call, parser.apply(bytes));
+    return body.length <= SHORT_BODY_BYTES
+        ? rest.apply(body)
+        : completedFuture(body).thenComposeAsync(rest, workers.bulk());
+  }
+
+  /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
+  private CompletableFuture<Response> save(Call call, List<Operation> ops) {
+    boolean wait = call.waitsForInstall();
+    long deadline = call.installDeadline();
+    Command command = new Command.Submit(call.caller(), new Change(ops, idempotencyKey(call)));
+    long arrived = call.request().arrivedNanos();
+    long parsed = System.nanoTime();
+    CompletableFuture<Result> result = submit(command);
+    InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
+    return result.thenCompose(
+        outcome -> {
+          long saved = System.nanoTime();
+          var accepted = (Result.Accepted) Responses.unlessRefused(outcome);
+          Reach reach = Reach.of(accepted);
+          CompletableFuture<Standing> standing =
+              wait
+                  ? waits.until(reach, deadline)
+                  : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
+          return standing.thenApplyAsync(
+              stands -> {
+                InputMetrics.observe(InputMetrics.COMMIT, saved - parsed);
+                timeline.saved(saved - arrived);
+                return answer(call, accepted, stands);
+              },
+              workers.printer(call, accepted.resources().size()));
+        });
+  }
+
+  /** A change that lacks only word of the switches' progress gets that word and a second try. */
+  private CompletableFuture<Result> submit(Command command) {
+    return configuration
+        .submit(command)
+        .thenCompose(
+            result ->
+                result instanceof Result.Refused(Problem problem)
+                        && problem.code() == Problem.Code.UNSETTLED
+                    ? settler
+                        .settle()
+                        .thenComposeAsync(_ -> configuration.submit(command), workers.bulk())
+                    : completedFuture(result));
+  }
+
+  private static Response answer(Call call, Result.Accepted accepted, Standing standing) {
+    return Responses.object(
+        json -> {
+          standing.writeTo(json.writeNumberProperty("group", accepted.group()), call.access());
+          Responses.writeList(json, "resources", accepted.resources());
+        });
+  }
+
+  private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
+    return workers.compiling(
+        compiler ->
+            configuration
+                .read(machine -> machine.dryRun(call.caller(), ops))
+                .thenApplyAsync(run -> answer(call, run), compiler));
+  }
+
+  /** The counts follow from where ports are placed, so a tenant gets none. */
+  private static Response answer(Call call, DryRun run) {
+    return Responses.object(
+        json -> {
+          json.writeObjectPropertyStart("dry_run");
+          if (call.access().isOperator()) {
+            RuleImpact impact = RuleImpact.of(run);
+            json.writeNumberProperty("rules_added", impact.added())
+                .writeNumberProperty("rules_removed", impact.removed())
+                .writeNumberProperty("switches", impact.switches());
+          }
+          Responses.writeList(json.writeEndObject(), "resources", run.answer().resources());
+        });
+  }
+
+  private static @Nullable String idempotencyKey(Call call) {
+    String key = call.request().header("Idempotency-Key");
+    if (key != null && (key.isEmpty() || key.length() > LONGEST_KEY)) {
+      throw Call.invalid("Idempotency-Key", "1 to " + LONGEST_KEY + " characters", key);
+    }
+    return key;
+  }
+}

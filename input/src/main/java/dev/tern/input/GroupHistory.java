@@ -1,0 +1,137 @@
+package dev.tern.input;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes of the latest groups, without gaps, bounded in bytes. The apply thread adds, and any
+ * thread reads. It is not saved: a restart rebuilds what the log holds after its snapshot.
+ */
+final class GroupHistory {
+  private static final int OVERHEAD_BYTES = 72;
+
+  /** A change costs the lower layers about as much as this many further records. */
+  private static final int RECORDS_PER_UNIT = 8;
+
+  /**
+   * One group.
+   *
+   * @param work a running total of what the groups through this one cost the lower layers
+   */
+  record Entry(long group, long appliedNanos, long work, byte[] encoded) {
+    List<SavedChange> changes() {
+      return Wire.readList(Unpooled.wrappedBuffer(encoded), in -> SavedChange.read(in, group));
+    }
+  }
+
+  private final long maxBytes;
+  private @Nullable Entry[] ring = new Entry[1024];
+  private long oldest = 1;
+  private long bytes;
+  private long workBeforeOldest;
+  private volatile long newest;
+  private volatile long work;
+
+  GroupHistory(long maxBytes) {
+    this.maxBytes = maxBytes;
+  }
+
+  /** Forgets everything; the next group to be added follows this one. */
+  synchronized void restart(long group) {
+    Arrays.fill(ring, null);
+    oldest = group + 1;
+    newest = group;
+    bytes = 0;
+    workBeforeOldest = work;
+  }
+
+  void add(Answered group) {
+    long cost = group.changes().size() + group.records().size() / RECORDS_PER_UNIT;
+    byte[] encoded = Wire.toBytes(out -> write(out, group));
+    add(new Entry(group.position().group(), System.nanoTime(), work + cost, encoded));
+  }
+
+  private static void write(ByteBuf out, Answered group) {
+    Wire.writeVarLong(out, group.changes().size());
+    for (int i = 0; i < group.changes().size(); i++) {
+      SavedChange.write(out, group.changes().get(i), group.answers().get(i));
+    }
+  }
+
+  private synchronized void add(Entry entry) {
+    if (entry.group != newest + 1) {
+      throw new IllegalStateException("group " + entry.group + " follows group " + newest);
+    }
+    if (entry.group - oldest == ring.length) {
+      @Nullable Entry[] larger = new Entry[2 * ring.length];
+      for (long group = oldest; group <= newest; group++) {
+        larger[(int) (group % larger.length)] = at(group);
+      }
+      ring = larger;
+    }
+    ring[(int) (entry.group % ring.length)] = entry;
+    newest = entry.group;
+    work = entry.work;
+    bytes += OVERHEAD_BYTES + entry.encoded.length;
+    while (bytes > maxBytes && oldest < entry.group) {
+      Entry dropped = at(oldest);
+      ring[(int) (oldest++ % ring.length)] = null;
+      bytes -= OVERHEAD_BYTES + dropped.encoded.length;
+      workBeforeOldest = dropped.work;
+    }
+  }
+
+  long newest() {
+    return newest;
+  }
+
+  synchronized long oldest() {
+    return oldest;
+  }
+
+  long work() {
+    return work;
+  }
+
+  /** The running total of work at a group, or at the nearer end of the history. */
+  synchronized long workThrough(long group) {
+    return group >= newest ? work : group < oldest ? workBeforeOldest : at(group).work;
+  }
+
+  synchronized @Nullable Entry find(long group) {
+    return group < oldest || group > newest ? null : at(group);
+  }
+
+  /**
+   * The groups from one on, ending after {@code limit} or once {@code enoughBytes} is reached.
+   *
+   * @throws ApiException with status 410 if the first has left the history
+   */
+  synchronized List<Entry> from(long first, long limit, long enoughBytes) {
+    if (first < oldest) {
+      throw new ApiException(410, gone(first));
+    }
+    List<Entry> entries = new ArrayList<>();
+    long taken = 0;
+    for (long at = first; at <= newest && entries.size() < limit && taken < enoughBytes; at++) {
+      entries.add(at(at));
+      taken += entries.getLast().encoded.length;
+    }
+    return entries;
+  }
+
+  /** Says that a group is too old. */
+  String gone(long group) {
+    return "group " + group + " has left this controller's history, which starts at " + oldest();
+  }
+
+  private Entry at(long group) {
+    return Objects.requireNonNull(ring[(int) (group % ring.length)]);
+  }
+}

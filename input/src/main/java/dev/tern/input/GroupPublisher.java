@@ -1,0 +1,119 @@
+package dev.tern.input;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
+import dev.tern.config.Image;
+import dev.tern.model.ConfigRecord;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Shard;
+import dev.tern.node.Tuning;
+import dev.tern.stream.GroupOutput;
+import dev.tern.stream.Position;
+import dev.tern.stream.SnapshotSource.Snapshot;
+import dev.tern.stream.StreamSender;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/**
+ * Serves a state machine's groups and snapshots to logical controllers. It knows nothing of Raft or
+ * HTTP, so it also runs under simulation. Its methods are called on the machine's thread.
+ */
+public final class GroupPublisher {
+  private final Loop loop;
+  private final ConfigMachine machine;
+  private final Executor machineThread;
+  private final Executor background;
+  private final StreamSender sender;
+  private boolean flushDue;
+
+  /**
+   * Listens at once, and serves from the first {@link #restart}.
+   *
+   * @param background encodes snapshots, at most one at a time for each receiver
+   */
+  public GroupPublisher(
+      Loop loop,
+      Endpoint local,
+      Tuning tuning,
+      ConfigMachine machine,
+      Executor machineThread,
+      Executor background) {
+    this.loop = loop;
+    this.machine = machine;
+    this.machineThread = machineThread;
+    this.background = background;
+    this.sender = new StreamSender(loop, local, this::capture, tuning);
+  }
+
+  /** The machine was founded or loaded: serves from where it stands now. */
+  public void restart() {
+    Position position = machine.position();
+    loop.execute(
+        () -> {
+          sender.start(position);
+          flushSoon();
+        });
+  }
+
+  /** Sends the group that the machine has just applied. */
+  public void publish(Group group) {
+    loop.execute(
+        () -> {
+          sender.publish(group.position(), Output.of(group));
+          flushSoon();
+        });
+  }
+
+  /** Groups that are already queued on the loop share one write. */
+  private void flushSoon() {
+    if (!flushDue) {
+      flushDue = true;
+      loop.execute(
+          () -> {
+            flushDue = false;
+            sender.flush();
+          });
+    }
+  }
+
+  private void capture(Shard destination, Consumer<Snapshot> done) {
+    machineThread.execute(
+        () -> {
+          Image image = machine.capture();
+          background.execute(
+              () ->
+                  done.accept(
+                      new Snapshot(image.position(), image.records(destination).iterator())));
+        });
+  }
+
+  /** A group's records, each with the tenant that chooses its shard. */
+  private record Output(int[] tenants, List<byte[]> records, long bytes) implements GroupOutput {
+    private static final int OVERHEAD_BYTES = 32;
+
+    static Output of(Group group) {
+      int[] tenants = new int[group.records().size()];
+      long bytes = 3 * OVERHEAD_BYTES;
+      int index = 0;
+      for (ConfigRecord record : group.records()) {
+        bytes += OVERHEAD_BYTES + group.encoded().get(index).length;
+        tenants[index++] = record.tenant();
+      }
+      return new Output(tenants, group.encoded(), bytes);
+    }
+
+    @Override
+    public List<byte[]> recordsFor(Shard destination) {
+      List<byte[]> owned = new ArrayList<>();
+      for (int i = 0; i < tenants.length; i++) {
+        if (destination.owns(tenants[i])) {
+          owned.add(records.get(i));
+        }
+      }
+      return owned;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.input.GroupHistory.Entry;
+import dev.tern.node.http.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import tools.jackson.core.JsonGenerator;
+
+/** The committed order, for operators: one group and how it stands, or a run of groups. */
+record GroupRoutes(
+    Configuration configuration, GroupHistory history, InstallWaits waits, Workers workers) {
+  private static final int LONGEST_PAGE = 10_000;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  void addTo(Routes routes) {
+    routes.forOperators("GET /v1/groups/{n}?wait&timeout", this::one);
+    routes.forOperators("GET /v1/groups?from&limit&wait", this::run);
+  }
+
+  private CompletableFuture<Response> one(Call call) {
+    long group = Call.parseNumber("group", call.variable("n"), 0, Long.MAX_VALUE);
+    long deadline = call.waitsForInstall() ? call.installDeadline() : System.nanoTime();
+    CompletableFuture<?> known =
+        group <= history.newest() ? completedFuture(group) : configuration.caughtUp();
+    return known.thenComposeAsync(
+        _ -> {
+          List<SavedChange> changes = find(group).changes();
+          return waits
+              .until(
+                  Reach.union(group, changes.stream().map(SavedChange::reach).toList()), deadline)
+              .thenApplyAsync(
+                  standing ->
+                      Responses.object(
+                          json -> {
+                            write(json, group, changes);
+                            standing.writeTo(json, call.access());
+                          }),
+                  workers.bulk());
+        },
+        workers.bulk());
+  }
+
+  private Entry find(long group) {
+    Entry entry = history.find(group);
+    if (entry == null) {
+      throw new ApiException(
+          404,
+          group > 0 && group < history.oldest()
+              ? history.gone(group)
+              : "there is no group " + group + "; the newest is " + history.newest());
+    }
+    return entry;
+  }
+
+  private CompletableFuture<Response> run(Call call) {
+    long from = call.number("from", history.oldest(), 1, Long.MAX_VALUE);
+    long limit = Math.min(LONGEST_PAGE, call.number("limit", 1000, 1, Long.MAX_VALUE));
+    long deadline = call.request().arrivedNanos() + call.duration("wait", Duration.ZERO).toNanos();
+    return configuration
+        .caughtUp()
+        .thenCompose(
+            _ ->
+                LongPoll.until(
+                    deadline,
+                    workers.bulk(),
+                    () -> completedFuture(history.from(from, limit, PAGE_BYTES)),
+                    entries -> !entries.isEmpty()))
+        .thenApplyAsync(GroupRoutes::print, workers.bulk());
+  }
+
+  private static Response print(List<Entry> entries) {
+    return Responses.object(
+        json -> {
+          json.writeArrayPropertyStart("groups");
+          for (Entry entry : entries) {
+            write(json.writeStartObject(), entry.group(), entry.changes());
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private static void write(JsonGenerator json, long group, List<SavedChange> changes) {
+    json.writeNumberProperty("group", group);
+    Responses.writeList(json, "changes", changes.stream().map(SavedChange::change).toList());
+  }
+}

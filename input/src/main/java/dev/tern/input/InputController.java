@@ -1,0 +1,151 @@
+package dev.tern.input;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Result;
+import dev.tern.confirm.CommitPoint;
+import dev.tern.confirm.Installs;
+import dev.tern.consensus.ReplicatedLog;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Fatal;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import dev.tern.node.NettyHost;
+import dev.tern.node.Tls;
+import dev.tern.node.Tuning;
+import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.http.HttpLimits;
+import dev.tern.node.http.HttpServer;
+import io.netty.handler.ssl.ClientAuth;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * One input controller, assembled. A change passes through these threads:
+ *
+ * <pre>
+ * http: parse -&gt; log: save -&gt; apply -&gt; groups: send to the logical controllers
+ *                               \-&gt; installs: wait for the switches -&gt; http: answer
+ * </pre>
+ */
+public final class InputController implements AutoCloseable {
+  private final ArrayDeque<Runnable> closers = new ArrayDeque<>();
+  private final ConfigMachine machine = new ConfigMachine();
+  private final Timeline timeline = new Timeline();
+  private final Routes routes = new Routes();
+
+  /** The log calls its state machine, and chassis controllers dial, while it is still starting. */
+  private final CompletableFuture<ReplicatedLog<Result>> startedLog = new CompletableFuture<>();
+
+  private final AppliedState state;
+  private final Monitor monitor;
+
+  /**
+   * Starts the named input controller, without waiting for its peers.
+   *
+   * @param found permits founding a new cluster, if every input controller's folder is empty
+   */
+  public static InputController start(ClusterFile cluster, String name, Path data, boolean found) {
+    return new InputController(cluster, name, data, found);
+  }
+
+  private InputController(ClusterFile cluster, String name, Path data, boolean found) {
+    Member self = cluster.member(name);
+    if (!cluster.inputs().contains(self)) {
+      throw new IllegalArgumentException(name + " is not an input controller");
+    }
+    Tuning tuning = cluster.tuning();
+    var host = new NettyHost(cluster, name);
+    var workers = new Workers();
+    closers.push(host::close);
+    closers.push(workers::close);
+    try {
+      Loop loop = host.newLoop("installs");
+      var history = new GroupHistory(tuning.get("group_history_bytes", 128 << 20));
+      var publisher =
+          new GroupPublisher(
+              host.newLoop("groups"),
+              cluster.endpoint(self, Service.GROUPS),
+              tuning,
+              machine,
+              task -> startedLog.thenAccept(log -> log.applyThread().execute(task)),
+              task -> workers.bulk().execute(() -> Fatal.guard(task)));
+      var clusterId = new CompletableFuture<AppliedState>();
+      var installs =
+          new Installs(
+              loop,
+              cluster.endpoint(self, Service.CONFIRMATIONS),
+              () -> clusterId.isDone() ? clusterId.join().cluster() : 0,
+              this::fetchCommitPoint);
+      var sampler =
+          new InstallSampler(
+              installs, timeline, () -> startedLog.isDone() && startedLog.join().ready());
+      state = new AppliedState(machine, publisher, history, sampler);
+      clusterId.complete(state);
+
+      ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
+      closers.push(log::close);
+      startedLog.complete(log);
+
+      var configuration = new Configuration(machine, log);
+      var backlog = new Backlog(history, tuning.get("backlog_floor", 8000));
+      var settler = new Settler(installs, configuration);
+      var waits = new InstallWaits(installs, configuration);
+      var limits = new TenantLimits(tuning, System::nanoTime);
+      var probes = new NodeProbes(cluster, host.tls());
+      closers.push(probes::close);
+      monitor = new Monitor(log, configuration, state, backlog, settler, cluster.chassis().size());
+      loop.execute(
+          () -> {
+            monitor.start(loop, installs);
+            loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
+            loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
+          });
+
+      new ChangeRoutes(configuration, waits, backlog, settler, timeline, workers).addTo(routes);
+      new ResourceRoutes(configuration, installs, workers).addTo(routes);
+      new GroupRoutes(configuration, history, waits, workers).addTo(routes);
+      new TokenRoutes(configuration).addTo(routes);
+      new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
+          .addTo(routes);
+
+      var admin = new AdminRoutes(monitor::ready, monitor::own);
+      Tls tls = host.tls();
+      HttpServer server =
+          HttpServer.start(
+              cluster.endpoint(self, Service.HTTP),
+              tls == null ? null : tls.server(ClientAuth.NONE),
+              HttpLimits.api(tuning),
+              new Api(cluster.operatorTokenSha256(), configuration, routes, limits, admin));
+      closers.push(server::close);
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private void fetchCommitPoint(Consumer<CommitPoint> answer) {
+    startedLog
+        .thenCompose(ReplicatedLog::readBarrier)
+        .thenRun(() -> answer.accept(new CommitPoint(state.cluster(), state.group())));
+  }
+
+  /** Whether this node has caught up, knows a leader and is making progress. */
+  public boolean ready() {
+    return monitor.ready();
+  }
+
+  Routes routes() {
+    return routes;
+  }
+
+  @Override
+  public void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

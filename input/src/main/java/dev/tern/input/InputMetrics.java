@@ -1,0 +1,60 @@
+package dev.tern.input;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.Histogram;
+
+/** An input controller's metrics. They are public, so no label names a tenant or a resource. */
+final class InputMetrics {
+  private static final Histogram STAGES =
+      Histogram.builder()
+          .name("tern_input_stage_seconds")
+          .help("Time spent in each stage of a change, as this input controller sees it.")
+          .labelNames("stage")
+          .classicOnly()
+          .classicUpperBounds(
+              0.0001, 0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25,
+              0.5, 1, 2.5, 5, 10)
+          .withoutExemplars()
+          .register();
+  private static final Counter REFUSED =
+      Counter.builder()
+          .name("tern_input_throttled_total")
+          .help("Requests refused with a 429 before they reached the log, by cause.")
+          .labelNames("cause")
+          .withoutExemplars()
+          .register();
+
+  static final DistributionDataPoint PARSE = STAGES.labelValues("parse");
+  static final DistributionDataPoint COMMIT = STAGES.labelValues("commit");
+  static final DistributionDataPoint APPLY = STAGES.labelValues("apply");
+  static final DistributionDataPoint INSTALL = STAGES.labelValues("install");
+  static final CounterDataPoint RATE_LIMITED = REFUSED.labelValues("tenant_rate");
+  static final CounterDataPoint BACKLOGGED = REFUSED.labelValues("backlog");
+  static final Counter CHANGES =
+      Counter.builder()
+          .name("tern_input_changes_total")
+          .help("Accepted changes that this input controller has applied.")
+          .withoutExemplars()
+          .register();
+  static final Gauge READY = gauge("ready", "1 if /readyz answers 200.");
+  static final Gauge COMMITTED = gauge("committed_group", "The newest group applied here.");
+  static final Gauge INSTALLED = gauge("installed_group", "The newest group on every switch.");
+  static final Gauge BACKLOG = gauge("backlog", "Saved work that some chassis shard lacks.");
+  static final Gauge LAGGING = gauge("lagging_switches", "Switches that are late or in trouble.");
+  static final Gauge SWITCHES = gauge("switches", "Registered switches.");
+  static final Gauge UNSERVED =
+      gauge("unserved_chassis_shards", "Chassis shards of which no loaded replica is heard.");
+
+  private InputMetrics() {}
+
+  static void observe(DistributionDataPoint stage, long nanos) {
+    stage.observe(nanos / 1e9);
+  }
+
+  private static Gauge gauge(String name, String help) {
+    return Gauge.builder().name("tern_input_" + name).help(help).withoutExemplars().register();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.tern.input;
+
+import dev.tern.confirm.Installs;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Times groups from saved to installed, whether or not a caller waits for them. At most one group
+ * in each 10 ms is timed, so that the cost does not grow with the load. Runs on the apply thread.
+ */
+final class InstallSampler implements Consumer<Answered> {
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A group that takes longer is recorded as taking this long. */
+  private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Installs installs;
+  private final Timeline timeline;
+  private final BooleanSupplier live;
+  private long sampledNanos = System.nanoTime() - GAP_NANOS;
+
+  /** While {@code live} is false, groups are old ones being replayed, and do not count. */
+  InstallSampler(Installs installs, Timeline timeline, BooleanSupplier live) {
+    this.installs = installs;
+    this.timeline = timeline;
+    this.live = live;
+  }
+
+  @Override
+  public void accept(Answered group) {
+    if (!live.getAsBoolean()) {
+      return;
+    }
+    timeline.applied(group.changes().size());
+    InputMetrics.CHANGES.inc(group.changes().size());
+    long saved = System.nanoTime();
+    if (saved - sampledNanos < GAP_NANOS) {
+      return;
+    }
+    sampledNanos = saved;
+    Reach reach =
+        Reach.union(group.position().group(), group.answers().stream().map(Reach::of).toList());
+    installs.await(
+        reach.awaited(),
+        LONGEST_NANOS,
+        _ -> {
+          long nanos = System.nanoTime() - saved;
+          timeline.installed(nanos);
+          InputMetrics.observe(InputMetrics.INSTALL, nanos);
+        });
+  }
+}

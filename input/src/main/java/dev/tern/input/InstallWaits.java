@@ -1,0 +1,94 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.Access;
+import dev.tern.config.ConfigMachine;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.Pending;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** Waits for changes to be installed, and names the switches that hold them up. */
+record InstallWaits(Installs installs, Configuration configuration) {
+  /**
+   * How a change stands.
+   *
+   * @param pending the names of switches that have not confirmed it, or null if not asked for
+   */
+  record Standing(boolean installed, @Nullable Collection<String> pending) {
+    static final Standing INSTALLED = new Standing(true, null);
+
+    /** Writes the members of an answer. A tenant learns only how many switches are pending. */
+    void writeTo(JsonGenerator json, Access reader) {
+      json.writeBooleanProperty("installed", installed);
+      if (pending != null && reader.isOperator()) {
+        json.writeArrayPropertyStart("pending_switches");
+        pending.forEach(json::writeString);
+        json.writeEndArray();
+      } else if (pending != null) {
+        json.writeNumberProperty("pending_switches", pending.size());
+      }
+    }
+  }
+
+  /** Says whether the change is installed just now. */
+  CompletableFuture<Boolean> installed(Reach reach) {
+    return reach.group() <= installs.installedThrough()
+        ? completedFuture(true)
+        : await(reach, 0).thenApply(Pending::installed);
+  }
+
+  /** Completes when the change is installed, or at the deadline on {@link System#nanoTime}. */
+  CompletableFuture<Standing> until(Reach reach, long deadline) {
+    return await(reach, Math.max(0, deadline - System.nanoTime()))
+        .thenCompose(pending -> standing(reach, pending));
+  }
+
+  private CompletableFuture<Pending> await(Reach reach, long nanos) {
+    var pending = new CompletableFuture<Pending>();
+    installs.await(reach.awaited(), nanos, pending::complete);
+    return pending;
+  }
+
+  private CompletableFuture<Standing> standing(Reach reach, Pending pending) {
+    if (pending.installed()) {
+      return completedFuture(Standing.INSTALLED);
+    }
+    var names = new TreeSet<String>();
+    pending.switches().forEach(lagging -> names.add(lagging.name()));
+    if (pending.undecided().isEmpty()) {
+      return completedFuture(new Standing(false, names));
+    }
+    return configuration.peek(
+        machine -> {
+          for (int key : carriers(machine, reach)) {
+            if (pending.undecided(key) && machine.find(Kind.SWITCH, key) instanceof Resource node) {
+              names.add(node.name());
+            }
+          }
+          return new Standing(false, names);
+        });
+  }
+
+  /** The switches that the change wrote, or that carry one of its tenants now. */
+  private static IntSet carriers(ConfigMachine machine, Reach reach) {
+    IntSet keys = new IntOpenHashSet(reach.switches());
+    for (int tenant : reach.tenants()) {
+      for (Resource resource : machine.resourcesOf(tenant)) {
+        if (resource instanceof Port port && port.binding() instanceof Port.Binding binding) {
+          keys.add(binding.switchKey());
+        }
+      }
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.tern.input;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Result;
+import dev.tern.confirm.InstallStatus;
+import dev.tern.confirm.Installs;
+import dev.tern.consensus.LogStatus;
+import dev.tern.consensus.ReplicatedLog;
+import dev.tern.node.Loop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An input controller's periodic work, on the installs loop: the backlog, the gauges, settling, and
+ * the pulse behind readiness. The pulse passes through this loop and the apply thread, so a node on
+ * which either is stuck is not ready.
+ */
+final class Monitor {
+  private static final long STUCK_NANOS = SECONDS.toNanos(5);
+
+  /** What {@code /status} shows of this node. It is public, so it names no resource. */
+  record Own(
+      boolean ready,
+      long group,
+      String state,
+      @Nullable String leader,
+      long term,
+      @Nullable String detail) {}
+
+  private final ReplicatedLog<Result> log;
+  private final Configuration configuration;
+  private final AppliedState state;
+  private final Backlog backlog;
+  private final Settler settler;
+  private final int chassisShards;
+  private volatile long pulseNanos = System.nanoTime();
+  private volatile boolean pulseUnderWay;
+
+  Monitor(
+      ReplicatedLog<Result> log,
+      Configuration configuration,
+      AppliedState state,
+      Backlog backlog,
+      Settler settler,
+      int chassisShards) {
+    this.log = log;
+    this.configuration = configuration;
+    this.state = state;
+    this.backlog = backlog;
+    this.settler = settler;
+    this.chassisShards = chassisShards;
+  }
+
+  /** Call on the loop. */
+  void start(Loop loop, Installs installs) {
+    loop.every(MILLISECONDS.toNanos(50), () -> installs.status(this::measure));
+    loop.every(MILLISECONDS.toNanos(250), this::pulse);
+  }
+
+  boolean ready() {
+    return log.ready() && System.nanoTime() - pulseNanos < STUCK_NANOS;
+  }
+
+  Own own() {
+    LogStatus raft = log.status();
+    boolean ready = ready();
+    String detail =
+        ready || raft.waitingFor() != null ? raft.waitingFor() : "it has stopped making progress";
+    return new Own(ready, state.group(), raft.role(), raft.leader(), raft.term(), detail);
+  }
+
+  private void measure(InstallStatus status) {
+    InputMetrics.BACKLOG.set((double) backlog.update(status.reporters(), System.nanoTime()));
+    InputMetrics.UNSERVED.set(Backlog.unservedShards(status.reporters(), chassisShards));
+    InputMetrics.COMMITTED.set((double) state.group());
+    InputMetrics.INSTALLED.set((double) status.installed());
+    InputMetrics.LAGGING.set(status.lagging().size());
+    InputMetrics.SWITCHES.set(state.switches());
+    InputMetrics.READY.set(ready() ? 1 : 0);
+  }
+
+  private void pulse() {
+    if (!pulseUnderWay) {
+      pulseUnderWay = true;
+      configuration
+          .peek(ConfigMachine::awaitsSettling)
+          .thenAccept(
+              unsettled -> {
+                pulseNanos = System.nanoTime();
+                pulseUnderWay = false;
+                if (unsettled && log.status().role().equals("leader")) {
+                  settler.settle();
+                }
+              });
+    }
+  }
+}

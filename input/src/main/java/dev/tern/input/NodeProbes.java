@@ -1,0 +1,84 @@
+package dev.tern.input;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.Tls;
+import io.netty.handler.ssl.JdkSslContext;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Asks controllers for their {@code /status}, and only when an operator wants it. Callers share a
+ * probe that is under way. Thread-safe.
+ */
+final class NodeProbes implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofMillis(500);
+
+  private final ClusterFile cluster;
+  private final CompletableFuture<HttpClient> http;
+  private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
+
+  NodeProbes(ClusterFile cluster, @Nullable Tls tls) {
+    this.cluster = cluster;
+    this.http = CompletableFuture.supplyAsync(() -> client(tls));
+  }
+
+  private static HttpClient client(@Nullable Tls tls) {
+    var builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (tls != null) {
+      builder.sslContext(((JdkSslContext) tls.client()).context());
+    }
+    return builder.build();
+  }
+
+  /** Gives the node's status, or nothing if it does not answer soon. */
+  synchronized CompletableFuture<Optional<JsonNode>> ask(Member member) {
+    return latest.compute(
+        member.name(), (_, last) -> last == null || last.isDone() ? probe(member) : last);
+  }
+
+  private CompletableFuture<Optional<JsonNode>> probe(Member member) {
+    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(PATIENCE).build();
+    return http.thenCompose(
+            client ->
+                client
+                    .sendAsync(request, BodyHandlers.ofByteArray())
+                    .orTimeout(PATIENCE.toMillis() * 2, TimeUnit.MILLISECONDS))
+        .thenApply(
+            response ->
+                Optional.of(Json.MAPPER.readTree(response.body()))
+                    .filter(_ -> response.statusCode() == 200))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private URI address(Member member) {
+    Endpoint at = cluster.endpoint(member, Member.Service.HTTP);
+    try {
+      return new URI(
+          at.tls() ? "https" : "http", null, at.host(), at.port(), "/status", null, null);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(member.name() + " has a bad host: " + at.host(), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    http.thenAccept(HttpClient::shutdownNow);
+  }
+}

@@ -1,0 +1,79 @@
+package dev.tern.input;
+
+import dev.tern.config.JsonWritable;
+import dev.tern.config.Problem;
+import dev.tern.config.Refusal;
+import dev.tern.config.Result;
+import dev.tern.consensus.RefusedException;
+import dev.tern.node.Json;
+import dev.tern.node.http.Response;
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
+
+/** Turns values and failures into responses. */
+final class Responses {
+  private static final Logger LOG = LoggerFactory.getLogger(Responses.class);
+
+  private Responses() {}
+
+  /** A 200 with one JSON object, whose members the argument writes. */
+  static Response object(Consumer<JsonGenerator> members) {
+    var bytes = new ByteArrayOutputStream(512);
+    try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
+      members.accept(json.writeStartObject());
+      json.writeEndObject();
+    }
+    return Response.of(Response.JSON, bytes.toByteArray());
+  }
+
+  static void writeList(JsonGenerator json, String name, List<? extends JsonWritable> items) {
+    json.writeArrayPropertyStart(name);
+    items.forEach(item -> item.writeTo(json));
+    json.writeEndArray();
+  }
+
+  static Response failure(Throwable cause) {
+    Response response =
+        switch (cause) {
+          case CompletionException wrapper when wrapper.getCause() instanceof Throwable inner ->
+              failure(inner);
+          case ApiException refused -> refused.response();
+          case Refusal refused -> problem(refused.problem());
+          case RefusedException refused ->
+              Response.problem(
+                  switch (refused.refusal().kind()) {
+                    case OVERLOADED -> 429;
+                    case UNAVAILABLE -> 503;
+                    case INVALID -> 400;
+                  },
+                  refused.refusal().reason());
+          default -> {
+            LOG.error("a call failed", cause);
+            yield Response.problem(500, "an internal error; see this controller's log");
+          }
+        };
+    return response.status() == 401 ? response.withHeader("WWW-Authenticate", "Bearer") : response;
+  }
+
+  /** Returns the result of a command, or throws if the state machine refused it. */
+  static Result unlessRefused(Result result) {
+    if (result instanceof Result.Refused(Problem problem)) {
+      throw new ApiException(problem(problem));
+    }
+    return result;
+  }
+
+  private static Response problem(Problem problem) {
+    return new Response(
+        problem.status(),
+        "application/problem+json",
+        problem.temporary() ? Map.of("Retry-After", "1") : Map.of(),
+        Json.MAPPER.writeValueAsBytes(problem.toJson()));
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tern.input;
+
+import dev.tern.node.http.Request;
+import dev.tern.node.http.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The table of authenticated calls, filled at start. A route is written as {@code "GET
+ * /v1/groups/{n}?wait&timeout"}, with every query parameter that it takes; any other is refused, so
+ * a misspelt {@code dry_run} never applies a change. Each route belongs in {@code openapi.json}.
+ */
+final class Routes {
+  /** Answers a call without blocking. What it throws or fails with becomes a problem document. */
+  interface Handler {
+    CompletableFuture<Response> answer(Call call);
+  }
+
+  /**
+   * One call of the API.
+   *
+   * @param cost what it takes from a tenant's rate limit, or 0 if it is for operators only
+   */
+  record Route(
+      String method, List<String> segments, List<String> parameters, int cost, Handler handler) {
+    String path() {
+      return "/" + String.join("/", segments);
+    }
+
+    private boolean matches(List<String> path) {
+      if (path.size() != segments.size()) {
+        return false;
+      }
+      for (int i = 0; i < path.size(); i++) {
+        if (!segments.get(i).startsWith("{") && !segments.get(i).equals(path.get(i))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    private Map<String, String> variables(List<String> path) {
+      Map<String, String> values = new HashMap<>();
+      for (int i = 0; i < path.size(); i++) {
+        String segment = segments.get(i);
+        if (segment.startsWith("{")) {
+          values.put(segment.substring(1, segment.length() - 1), path.get(i));
+        }
+      }
+      return values;
+    }
+  }
+
+  record Match(Route route, Map<String, String> variables) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  void forOperators(String route, Handler handler) {
+    forTenants(route, 0, handler);
+  }
+
+  /** Adds a route for tenants and operators. The handler must keep a tenant to what it owns. */
+  void forTenants(String route, int cost, Handler handler) {
+    List<String> parts = List.of(route.split("[ ?&]", -1));
+    routes.add(
+        new Route(
+            parts.get(0), segments(parts.get(1)), parts.subList(2, parts.size()), cost, handler));
+  }
+
+  List<Route> all() {
+    return List.copyOf(routes);
+  }
+
+  /** Finds the request's route, or throws a 404, a 405, or a 400 for an unknown parameter. */
+  Match match(Request request) {
+    List<String> path = segments(request.path());
+    var methods = new TreeSet<String>();
+    for (Route route : routes) {
+      if (route.matches(path)) {
+        if (route.method.equals(request.method())) {
+          checkParameters(route, request);
+          return new Match(route, route.variables(path));
+        }
+        methods.add(route.method);
+      }
+    }
+    if (methods.isEmpty()) {
+      throw new ApiException(
+          404, "there is nothing at " + request.path() + "; /v1/openapi.json lists the calls");
+    }
+    String allowed = String.join(", ", methods);
+    throw new ApiException(
+        Response.problem(405, request.path() + " takes only " + allowed)
+            .withHeader("Allow", allowed));
+  }
+
+  private static void checkParameters(Route route, Request request) {
+    for (String name : request.query().keySet()) {
+      if (!route.parameters.contains(name)) {
+        String known = route.parameters.isEmpty() ? "none" : String.join(", ", route.parameters);
+        throw Call.invalid("query", "a parameter that this call takes (" + known + ")", name);
+      }
+    }
+  }
+
+  private static List<String> segments(String path) {
+    List<String> segments = new ArrayList<>(List.of(path.split("/", -1)));
+    segments.removeIf(String::isEmpty);
+    return segments;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.tern.input;
+
+import dev.tern.config.ConfigMachine.DryRun;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.TenantRules;
+import dev.tern.universal.UniversalRule;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a change would do to the switches' tables, found by compiling its tenants before and after.
+ * A rule counts once on each switch, and a rule whose actions change counts as removed and added.
+ */
+final class RuleImpact {
+  private record Identity(Kind kind, int key) {}
+
+  private final Set<Integer> switches = new HashSet<>();
+  private long added;
+  private long removed;
+
+  private RuleImpact() {}
+
+  static RuleImpact of(DryRun run) {
+    Map<Integer, Map<Identity, Resource>> tenants = new HashMap<>();
+    for (Resource resource : run.before()) {
+      tenants
+          .computeIfAbsent(resource.tenant(), _ -> new HashMap<>())
+          .put(new Identity(resource.kind(), resource.key()), resource);
+    }
+    Map<Integer, List<ConfigRecord>> changes =
+        run.records().stream().collect(Collectors.groupingBy(ConfigRecord::tenant));
+    var impact = new RuleImpact();
+    changes.forEach(
+        (tenant, records) -> {
+          if (tenant == Resource.SYSTEM_TENANT) {
+            records.forEach(record -> impact.countSwitch(record, run.answer().group()));
+          } else {
+            impact.countTenant(tenants.getOrDefault(tenant, new HashMap<>()), records);
+          }
+        });
+    return impact;
+  }
+
+  long added() {
+    return added;
+  }
+
+  long removed() {
+    return removed;
+  }
+
+  int switches() {
+    return switches.size();
+  }
+
+  private void countSwitch(ConfigRecord record, long group) {
+    if (record instanceof ConfigRecord.Put(Switch node) && !node.deleted()) {
+      count(record.key(), node.createdGroup() == group ? Pipeline.BASE.size() : 0, 0);
+    } else {
+      count(record.key(), 0, Pipeline.BASE.size());
+    }
+  }
+
+  private void countTenant(Map<Identity, Resource> resources, List<ConfigRecord> records) {
+    TenantRules before = PlainCompiler.compile(resources.values());
+    for (ConfigRecord record : records) {
+      var identity = new Identity(record.kind(), record.key());
+      switch (record) {
+        case ConfigRecord.Put(Resource resource) -> resources.put(identity, resource);
+        case ConfigRecord.Delete _ -> resources.remove(identity);
+      }
+    }
+    TenantRules after = PlainCompiler.compile(resources.values());
+    TenantRules going = without(before, after);
+    TenantRules coming = without(after, before);
+    for (int key : before.span()) {
+      if (after.span().contains(key)) {
+        Set<EncodedRule> old = new HashSet<>(going.on(key));
+        long fresh = coming.on(key).stream().filter(rule -> !old.remove(rule)).count();
+        count(key, fresh, old.size());
+      } else {
+        count(key, 0, before.on(key).size());
+      }
+    }
+    for (int key : after.span()) {
+      if (!before.span().contains(key)) {
+        count(key, after.on(key).size(), 0);
+      }
+    }
+  }
+
+  private static TenantRules without(TenantRules all, TenantRules others) {
+    Set<UniversalRule> shared = new HashSet<>(others.rules());
+    return new TenantRules(
+        all.span(), all.rules().stream().filter(rule -> !shared.contains(rule)).toList());
+  }
+
+  private void count(int switchKey, long adds, long removals) {
+    added += adds;
+    removed += removals;
+    if (adds + removals > 0) {
+      switches.add(switchKey);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.tern.input;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+import org.jspecify.annotations.Nullable;
+
+/** The rate and times of each of the last 120 seconds, for the status page. Thread-safe. */
+final class Timeline {
+  private static final int SECONDS = 120;
+
+  /** One second. A time is null if nothing was measured in it. */
+  record Second(
+      long timeMs,
+      long changes,
+      @JsonProperty("save_p99_ms") @Nullable Double saveP99,
+      @JsonProperty("install_p50_ms") @Nullable Double installP50,
+      @JsonProperty("install_p99_ms") @Nullable Double installP99) {}
+
+  private final LongAdder changes = new LongAdder();
+  private final Recorder saveMicros = new Recorder(2);
+  private final Recorder installMicros = new Recorder(2);
+  private final ArrayDeque<Second> seconds = new ArrayDeque<>();
+
+  void applied(int count) {
+    changes.add(count);
+  }
+
+  /** From a request's arrival here until it was saved. */
+  void saved(long nanos) {
+    saveMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
+  }
+
+  /** From a group's being saved until it was confirmed. */
+  void installed(long nanos) {
+    installMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
+  }
+
+  synchronized void endSecond() {
+    Histogram install = installMicros.getIntervalHistogram();
+    seconds.addLast(
+        new Second(
+            System.currentTimeMillis(),
+            changes.sumThenReset(),
+            millis(saveMicros.getIntervalHistogram(), 99),
+            millis(install, 50),
+            millis(install, 99)));
+    if (seconds.size() > SECONDS) {
+      seconds.removeFirst();
+    }
+  }
+
+  synchronized List<Second> seconds() {
+    return List.copyOf(seconds);
+  }
+
+  private static @Nullable Double millis(Histogram micros, double percentile) {
+    return micros.getTotalCount() == 0 ? null : micros.getValueAtPercentile(percentile) / 1000.0;
+  }
+}

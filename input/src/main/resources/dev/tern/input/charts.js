@@ -1,0 +1,75 @@
+// The two drawings of the status page. Colours come from the style sheet.
+
+const SECONDS = 120;
+const FAR_GROUPS = 1000;
+
+const colour = name => getComputedStyle(document.body).getPropertyValue(`--${name}`);
+
+function blank(canvas, height) {
+  canvas.style.height = `${height}px`;
+  canvas.width = canvas.clientWidth * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const pen = canvas.getContext('2d');
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = '12px system-ui, sans-serif';
+  return pen;
+}
+
+/** Times on a logarithmic scale, over a strip of bars for the rate; the newest is on the right. */
+export function drawChart(canvas, seconds) {
+  const pen = blank(canvas, 250);
+  const [left, right, top, bottom, strip, base] = [58, canvas.clientWidth - 4, 8, 170, 186, 230];
+  const step = (right - left) / SECONDS;
+  const x = index => right - (seconds.length - index - 0.5) * step;
+  const y = ms => bottom - (bottom - top) * Math.min(1, Math.max(0, (Math.log10(ms) + 1) / 5));
+  const label = (text, at, height, align) => {
+    Object.assign(pen, {fillStyle: colour('quiet'), textAlign: align, textBaseline: 'middle'});
+    pen.fillText(text, at, height);
+  };
+
+  for (const ms of [0.1, 1, 10, 100, 1000, 10000]) {
+    label(ms < 1000 ? `${ms} ms` : `${ms / 1000} s`, left - 8, y(ms), 'right');
+    pen.fillStyle = colour('line');
+    pen.fillRect(left, Math.round(y(ms)), right - left, 1);
+  }
+  for (let ago = 0; ago < SECONDS; ago += 30) {
+    label(ago ? `${ago} s ago` : 'now', right - ago * step, base + 12, ago ? 'center' : 'right');
+  }
+
+  const most = Math.max(1, ...seconds.map(second => second.changes));
+  label(`${most.toLocaleString('en')}/s`, left - 8, strip + 5, 'right');
+  pen.fillStyle = colour('rate');
+  seconds.forEach((second, index) => {
+    const height = (base - strip) * second.changes / most;
+    pen.fillRect(x(index) - step / 2, base - height, Math.max(1, step - 1), height);
+  });
+
+  for (const [field, name] of [['install_p50_ms', 'p50'], ['save_p99_ms', 'save'], ['install_p99_ms', 'p99']]) {
+    Object.assign(pen, {strokeStyle: colour(name), lineWidth: 2, lineJoin: 'round', lineCap: 'round'});
+    pen.beginPath();
+    seconds.forEach((second, index) => {
+      if (second[field] === undefined) return;
+      if (seconds[index - 1]?.[field] === undefined) pen.moveTo(x(index) - 0.5, y(second[field]));
+      pen.lineTo(x(index), y(second[field]));
+    });
+    pen.stroke();
+  }
+}
+
+/** One square for each switch. Returns a function that gives the name of the switch at a point. */
+export function drawMap(canvas, names, lagging) {
+  const width = canvas.clientWidth;
+  const side = Math.max(3, Math.min(28, Math.floor(Math.sqrt(width * 240 / (names.length || 1)))));
+  const columns = Math.floor(width / side);
+  const pen = blank(canvas, Math.ceil(names.length / columns) * side);
+  const [level, behind, far] = ['level', 'behind', 'far'].map(colour);
+  const size = side - (side > 12 ? 2 : 1);
+  names.forEach((name, index) => {
+    const lag = lagging.get(name)?.lag;
+    pen.fillStyle = lag === undefined ? level : lag < FAR_GROUPS ? behind : far;
+    pen.fillRect(index % columns * side, Math.floor(index / columns) * side, size, size);
+  });
+  return (x, y) => x < columns * side
+    ? names[Math.floor(y / side) * columns + Math.floor(x / side)]
+    : undefined;
+}

@@ -1,0 +1,186 @@
+// Polls the API and fills in the page. What the server sends goes in as text, never as markup.
+import {drawChart, drawMap} from '/charts.js';
+
+const POLL_MS = 1000;
+const LISTED_SWITCHES = 8;
+const LISTED_OPERATIONS = 3;
+
+const $ = id => document.getElementById(id);
+const number = value => value.toLocaleString('en');
+const count = (value, one, many = `${one}s`) => `${number(value)} ${value === 1 ? one : many}`;
+const millis = ms => ms === undefined ? '–' : `${ms < 100 ? ms.toFixed(1) : number(Math.round(ms))} ms`;
+
+let fleet = {version: null, names: []};
+let lagging = new Map();
+let switchAt = () => undefined;
+let pickedGroup = '';
+let timer;
+
+function element(tag, className, ...children) {
+  const made = Object.assign(document.createElement(tag), {className});
+  made.append(...children);
+  return made;
+}
+
+function row(mood, name, state, figure, detail = '') {
+  return element('li', mood, element('span', 'name', name), element('span', 'state', state),
+    element('span', 'figure', figure), element('span', 'detail', detail));
+}
+
+async function get(path) {
+  const response = await fetch(path, {
+    headers: {Authorization: `Bearer ${sessionStorage.token}`},
+    signal: AbortSignal.timeout(3000),
+  });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.detail), {status: response.status});
+  return body;
+}
+
+function say(mood, text) {
+  if ($('verdict').textContent !== text) Object.assign($('verdict'), {className: mood, textContent: text});
+}
+
+function showVerdict(status) {
+  const down = status.nodes.filter(node => !node.healthy).length;
+  const troubles = [
+    !status.leader && 'No leader: changes are not being saved',
+    down && `${count(down, 'controller')} not serving`,
+    lagging.size && `${count(lagging.size, 'switch', 'switches')} lagging`,
+  ].filter(Boolean);
+  say(!status.leader ? 'bad' : troubles.length ? 'warn' : 'good',
+    troubles.join(' · ') || 'All controllers are serving and no switch is lagging');
+  $('source').textContent = `as ${status.node} sees it, at ${new Date().toLocaleTimeString('en-GB')}`;
+}
+
+function showFigures(status, seconds) {
+  const last = seconds.at(-1) ?? {changes: 0};
+  $('rate').textContent = number(last.changes);
+  $('p50').textContent = millis(last.install_p50_ms);
+  $('p99').textContent = millis(last.install_p99_ms);
+  $('committed').textContent = number(status.committed);
+  $('installed').textContent = number(status.installed);
+  drawChart($('chart'), seconds);
+}
+
+function showLayers(status) {
+  for (const role of ['input', 'logical', 'chassis']) {
+    $(role).replaceChildren(...status.nodes.filter(node => node.role === role).map(node => row(
+      node.healthy ? 'good' : node.state === 'unreachable' ? 'bad' : 'warn', node.name, node.state,
+      node.lag === undefined ? '' : `${count(node.lag, 'group')} behind`, node.detail)));
+  }
+}
+
+function showSwitches() {
+  $('fleet-count').textContent = number(fleet.names.length);
+  switchAt = drawMap($('map'), fleet.names, lagging);
+  const worst = [...lagging.values()].sort((a, b) => b.lag - a.lag).slice(0, LISTED_SWITCHES);
+  $('lagging-count').textContent =
+    lagging.size > worst.length ? `the worst ${worst.length} of ${number(lagging.size)}` : '';
+  $('none-lagging').hidden = lagging.size > 0;
+  $('lagging-table').hidden = lagging.size === 0;
+  $('lagging').replaceChildren(...worst.map(each => element('tr', '',
+    ...[each.name, number(each.lag), each.reason].map(text => element('td', '', text)))));
+}
+
+async function showGroup(status) {
+  const wanted = pickedGroup || Math.min(status.installed + 1, status.committed);
+  let group;
+  try {
+    if (wanted === 0) throw new Error('No change has been saved yet.');
+    group = await get(`/v1/groups/${wanted}`);
+  } catch (error) {
+    $('group-title').textContent = error.message;
+    $('stages').replaceChildren();
+    $('operations').replaceChildren();
+    return;
+  }
+  const operations = group.changes.flatMap(change => change.ops);
+  $('group-title').textContent = `Group ${number(group.group)}: ` +
+    `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`;
+  const stage = (name, role) => {
+    const nodes = status.nodes.filter(node => node.role === role);
+    const past = nodes.filter(node => node.group >= group.group).length;
+    const done = role === 'input' || group.installed || past === nodes.length;
+    return row(done ? 'good' : 'warn', name, '', past || !done ? `reported by ${past} of ${nodes.length}` : '');
+  };
+  const pending = group.pending_switches ?? [];
+  $('stages').replaceChildren(
+    stage('Saved', 'input'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
+    row(group.installed ? 'good' : 'warn', 'Installed', '',
+      group.installed ? 'on every affected switch' : `waiting for ${count(pending.length, 'switch', 'switches')}`,
+      pending.slice(0, LISTED_SWITCHES).join(', ')));
+  $('operations').replaceChildren(...operations.slice(0, LISTED_OPERATIONS).map(op =>
+    element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)));
+}
+
+/** On a failure the old names stay, and the next poll tries again. */
+async function listSwitches(version) {
+  const names = [];
+  for (let after = ''; after !== undefined;) {
+    const page = await get(`/v1/switches?after=${encodeURIComponent(after)}`).catch(() => null);
+    if (!page) return;
+    names.push(...page.items.map(item => item.name));
+    after = page.next;
+  }
+  fleet = {version, names: names.sort(new Intl.Collator('en', {numeric: true}).compare)};
+}
+
+async function refresh() {
+  const [status, {seconds}] = await Promise.all([get('/v1/status'), get('/v1/status/timing')]);
+  if (fleet.version !== status.switches_changed && status.leader) await listSwitches(status.switches_changed);
+  if (!sessionStorage.token) return;
+  lagging = new Map(status.lagging_switches.map(each => [each.name, each]));
+  $('sign-in').hidden = true;
+  $('board').hidden = $('sign-out').hidden = false;
+  $('board').className = '';
+  showVerdict(status);
+  showFigures(status, seconds);
+  showLayers(status);
+  showSwitches();
+  await showGroup(status);
+}
+
+function signOut(why) {
+  delete sessionStorage.token;
+  $('board').hidden = $('sign-out').hidden = true;
+  $('sign-in').hidden = false;
+  $('sign-in-error').textContent = why;
+  $('source').textContent = $('token').value = '';
+  say('', '');
+  $('token').focus();
+}
+
+async function poll() {
+  if (!sessionStorage.token) return;
+  try {
+    await refresh();
+  } catch (error) {
+    if (error.status === 401 || error.status === 403) return signOut(error.message);
+    $('board').className = 'stale';
+    say('bad', 'This input controller is not answering. Retrying; any other serves the same page.');
+  }
+  clearTimeout(timer);
+  timer = setTimeout(poll, POLL_MS);
+}
+
+$('sign-in').onsubmit = event => {
+  event.preventDefault();
+  sessionStorage.token = $('token').value.replace(/[^!-~]|"/g, '');
+  poll();
+};
+$('sign-out').onclick = () => signOut('');
+$('pick').onsubmit = event => {
+  event.preventDefault();
+  pickedGroup = $('group').value.replace(/\D/g, '');
+  poll();
+};
+$('map').onpointermove = event => {
+  const name = switchAt(event.offsetX, event.offsetY);
+  const lag = lagging.get(name)?.lag;
+  $('pointed').textContent =
+    name === undefined ? '' : `${name}: ${lag === undefined ? 'up to date' : `${count(lag, 'group')} behind`}`;
+};
+$('map').onpointerleave = () => { $('pointed').textContent = ''; };
+
+if (sessionStorage.token) poll(); else signOut('');
