@@ -1,0 +1,170 @@
+package dev.tern.pipeline.trace;
+
+import dev.tern.model.Resource;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import dev.tern.pipeline.Cause;
+import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.Table;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tenant's rules on the switches of its span, run as OpenFlow says. It decodes the very bytes
+ * that switches are sent, and knows nothing of what they are for. Connections that one packet
+ * commits are there for the next.
+ */
+final class Fabric {
+  /** A rule on a switch. Base rules have no cause. */
+  record Entry(Rule rule, UniversalRule universal, @Nullable Cause cause) {}
+
+  /** One look-up, with the packet as it then was. A miss has no entry. */
+  record Visit(int switchKey, Table table, @Nullable Entry entry, Packet packet) {}
+
+  /** Where and as what a packet left a switch for a port. */
+  record Exit(int switchKey, int ofport, Packet packet) {}
+
+  /** All that happened to one packet. It was dropped if there is no exit. */
+  record Walk(List<Visit> visits, @Nullable Exit exit) {}
+
+  private record Connection(
+      int switchKey,
+      long zone,
+      long protocol,
+      long source,
+      long sourcePort,
+      long target,
+      long port) {
+    Connection reversed() {
+      return new Connection(switchKey, zone, protocol, target, port, source, sourcePort);
+    }
+  }
+
+  private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
+  private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
+  private final Map<Connection, Long> marks = new HashMap<>();
+  private List<Visit> visits = new ArrayList<>();
+  private @Nullable Exit exit;
+
+  Fabric(Collection<? extends Resource> resources) {
+    Pipeline.BASE.forEach(rule -> rules.put(rule, null));
+    PlainCompiler.compile(resources, rules::put);
+  }
+
+  Walk send(int switchKey, int ofport, Packet packet) {
+    visits = new ArrayList<>();
+    exit = null;
+    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(Field.IN_PORT, ofport));
+    return new Walk(visits, exit);
+  }
+
+  private void lookUp(int switchKey, int table, Packet packet) {
+    Entry entry =
+        tablesOfSwitch
+            .computeIfAbsent(switchKey, this::tables)
+            .getOrDefault(table, List.of())
+            .stream()
+            .filter(each -> packet.meets(each.rule().match()))
+            .max(Comparator.comparingInt(each -> each.rule().priority()))
+            .orElse(null);
+    visits.add(new Visit(switchKey, Table.withId(table), entry, packet.copy()));
+    if (entry != null) {
+      entry.rule().actions().forEach(action -> run(switchKey, action, packet));
+    }
+  }
+
+  private Map<Integer, List<Entry>> tables(int switchKey) {
+    List<Entry> entries = new ArrayList<>();
+    rules.forEach(
+        (universal, cause) -> {
+          EncodedRule encoded = universal.on(switchKey);
+          if (encoded != null) {
+            entries.add(new Entry(encoded.decode().orElseThrow(), universal, cause));
+          }
+        });
+    return entries.stream().collect(Collectors.groupingBy(entry -> entry.rule().table()));
+  }
+
+  private void run(int switchKey, Action action, Packet packet) {
+    switch (action) {
+      case Action.SetField(Field field, long value, long mask) -> packet.set(field, value, mask);
+      case Action.Move(Slice from, Slice to) ->
+          packet.set(to.field(), to.place(packet.get(from)), to.mask());
+      case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
+      case Action.DecTtl _ -> packet.set(Field.NW_TTL, packet.get(Field.NW_TTL) - 1);
+      case Action.Output output when output.equals(Action.IN_PORT) ->
+          exit = new Exit(switchKey, (int) packet.get(Field.IN_PORT), packet.copy());
+      case Action.Output(int port) -> output(switchKey, port, packet);
+      case Action.OutputField(Slice port) -> output(switchKey, (int) packet.get(port), packet);
+      case Action.Ct ct -> track(switchKey, ct, packet.copy());
+      default -> throw new IllegalStateException("trace cannot follow the action " + action);
+    }
+  }
+
+  private void output(int switchKey, int ofport, Packet packet) {
+    if (ofport == packet.get(Field.IN_PORT)) {
+      return;
+    }
+    if (ofport == Packets.TUNNEL_OFPORT) {
+      Packet received =
+          packet.headers().set(Field.TUN_ID, packet.get(Field.TUN_ID)).set(Field.IN_PORT, ofport);
+      lookUp(tunnelEnd(), Table.ADMIT.id(), received);
+    } else {
+      exit = new Exit(switchKey, ofport, packet.copy());
+    }
+  }
+
+  /** The switch that the last location rule named. The underlay is taken to reach it. */
+  private int tunnelEnd() {
+    for (Visit visit : visits.reversed()) {
+      if (visit.entry() instanceof Entry(_, UniversalRule.Located located, _)) {
+        return located.homeSwitch();
+      }
+    }
+    throw new IllegalStateException("a packet entered the tunnel with no destination");
+  }
+
+  private void track(int switchKey, Action.Ct ct, Packet packet) {
+    var own =
+        new Connection(
+            switchKey,
+            packet.get(Objects.requireNonNull(ct.zoneField())),
+            packet.get(Field.IP_PROTO),
+            packet.get(Field.IP_SRC),
+            packet.get(Packet.SOURCE_PORT),
+            packet.get(Field.IP_DST),
+            packet.get(Packet.DESTINATION_PORT));
+    if (ct.commit()) {
+      ct.exec().forEach(action -> run(switchKey, action, packet));
+      marks.put(own, packet.get(Field.CT_MARK));
+      return;
+    }
+    boolean reply = marks.containsKey(own.reversed());
+    Connection first = reply ? own.reversed() : own;
+    int state = reply ? CtState.ESTABLISHED | CtState.REPLY : CtState.NEW;
+    packet
+        .set(Field.CT_STATE, CtState.TRACKED | state)
+        .set(Field.CT_MARK, marks.getOrDefault(first, 0L))
+        .set(Field.CT_NW_PROTO, first.protocol())
+        .set(Field.CT_NW_SRC, first.source())
+        .set(Field.CT_TP_SRC, first.sourcePort())
+        .set(Field.CT_NW_DST, first.target())
+        .set(Field.CT_TP_DST, first.port());
+    lookUp(switchKey, ct.table(), packet);
+  }
+}

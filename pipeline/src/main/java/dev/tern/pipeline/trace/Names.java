@@ -1,0 +1,59 @@
+package dev.tern.pipeline.trace;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import java.util.Collection;
+import java.util.Locale;
+
+/** Turns the keys and numbers in rules back into one tenant's resources and words. */
+record Names(Collection<? extends Resource> resources) {
+  /** The kind and name, such as {@code subnet web}. */
+  static String of(Resource resource) {
+    return resource.kind().toString().replace('_', ' ') + " " + resource.name();
+  }
+
+  String of(Kind kind, int key) {
+    return of(find(kind, key));
+  }
+
+  Resource find(Kind kind, int key) {
+    return resources.stream()
+        .filter(resource -> resource.kind() == kind && resource.key() == key)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  Subnet subnetOf(Port port) {
+    return (Subnet) find(Kind.SUBNET, port.subnet());
+  }
+
+  Port portAt(int switchKey, int ofport) {
+    for (Resource resource : resources) {
+      if (resource instanceof Port port
+          && port.binding() instanceof Port.Binding at
+          && at.switchKey() == switchKey
+          && at.ofport() == ofport) {
+        return port;
+      }
+    }
+    throw new IllegalStateException("a rule names a port that the tenant does not have");
+  }
+
+  /** Such as {@code ingress tcp 80-89 from security group web}. */
+  String describe(SecurityGroup.Rule rule) {
+    var text = new StringBuilder(rule.direction() + " " + rule.protocol());
+    if (!rule.allPorts()) {
+      text.append(' ').append(rule.portMin());
+      text.append(rule.portMax() == rule.portMin() ? "" : "-" + rule.portMax());
+    }
+    text.append(rule.direction() == SecurityGroup.Direction.INGRESS ? " from " : " to ");
+    String remote =
+        rule.remoteGroup() != Resource.NO_KEY
+            ? of(Kind.SECURITY_GROUP, rule.remoteGroup())
+            : rule.remoteCidr() == null ? "anywhere" : rule.remoteCidr().toString();
+    return text.toString().toLowerCase(Locale.ROOT) + remote;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.tern.pipeline.trace;
+
+import static dev.tern.model.Addresses.ip;
+import static dev.tern.model.Addresses.mac;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import dev.tern.openflow.Field;
+import dev.tern.pipeline.Cause;
+import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.Register;
+import dev.tern.pipeline.Table;
+import dev.tern.pipeline.trace.Fabric.Entry;
+import dev.tern.pipeline.trace.Fabric.Visit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says what each look-up means for a packet from one port. Its sentences are shown to tenants, so
+ * none tells where a port is, or whether two ports share a switch.
+ */
+record Narrator(Names names, Port sender) {
+  private static final String NOBODY = "no enabled, plugged-in port has ";
+
+  /** Why this look-up dooms the packet, or null if it does not. */
+  @Nullable String failure(Visit visit) {
+    Packet packet = visit.packet();
+    Entry entry = visit.entry();
+    if (entry != null) {
+      boolean expired = visit.table() == Table.HOP && entry.rule().actions().isEmpty();
+      return expired ? "its TTL runs out at " + router(packet) : null;
+    }
+    return switch (visit.table()) {
+      case ADMIT ->
+          sender.enabled()
+              ? "%s may send only from %s and %s"
+                  .formatted(Names.of(sender), mac(sender.mac()), ip(sender.ip()))
+              : Names.of(sender) + " is disabled";
+      case ROUTER -> Names.of(names.subnetOf(sender)) + " has no router";
+      case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(Field.IP_DST));
+      case GATEWAY -> router(packet) + " answers only pings";
+      case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
+      case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
+      case LOCATE -> NOBODY + mac(packet.get(Field.ETH_DST)) + on(packet);
+      case VERDICT -> refusal(visit);
+      default -> null;
+    };
+  }
+
+  /** What this look-up decided, or null if it is only plumbing. */
+  @Nullable String progress(Visit visit) {
+    Packet packet = visit.packet();
+    Cause cause = visit.entry() == null ? null : visit.entry().cause();
+    if (cause == null) {
+      boolean unfiltered = visit.table() == Table.FILTER && packet.get(Register.FILTERED) == 0;
+      return unfiltered ? Names.of(filteredPort(visit)) + " is not filtered" : null;
+    }
+    String name = Names.of(cause.resource());
+    return switch (visit.table()) {
+      case ADMIT -> name + " sends " + describe(packet);
+      case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
+      case ROUTE -> route(cause, (int) packet.get(Field.IP_DST));
+      case ADDRESSES -> {
+        String role = cause.resource() instanceof Subnet ? " is the gateway of " : " is ";
+        yield resolving(packet) ? address(packet) + role + name : null;
+      }
+      case CONNECTION -> name + " remembers the connection, and judges its first packet again";
+      case ALLOW ->
+          "%s is allowed at %s by rules[%d] of %s: %s"
+              .formatted(
+                  direction(packet),
+                  Names.of(filteredPort(visit)),
+                  cause.entry(),
+                  name,
+                  names.describe(((SecurityGroup) cause.resource()).rules().get(cause.entry())));
+      default -> null;
+    };
+  }
+
+  private static String route(Cause cause, int destination) {
+    if (cause.resource() instanceof Subnet subnet) {
+      String role = destination == subnet.gatewayIp() ? " is the gateway of " : " is routed to ";
+      return ip(destination) + role + Names.of(subnet);
+    }
+    Router.Route route = ((Router) cause.resource()).routes().get(cause.entry());
+    return "%s takes routes[%d] of %s: %s via %s"
+        .formatted(
+            ip(destination),
+            cause.entry(),
+            Names.of(cause.resource()),
+            route.destination(),
+            ip(route.nexthop()));
+  }
+
+  private String refusal(Visit visit) {
+    Port port = filteredPort(visit);
+    if (port.securityGroups().isEmpty()) {
+      return Names.of(port) + " is filtered and has no security group";
+    }
+    Packet packet = visit.packet();
+    return "no %s rule of the groups of %s (%s) allows %s %s %s"
+        .formatted(
+            direction(packet),
+            Names.of(port),
+            port.securityGroups().stream()
+                .map(key -> names.find(Kind.SECURITY_GROUP, key).name())
+                .collect(Collectors.joining(", ")),
+            service(packet.get(Register.PROTOCOL), packet.get(Register.SERVICE_PORT)),
+            packet.get(Register.INGRESS) == 1 ? "from" : "to",
+            address(packet));
+  }
+
+  private static String describe(Packet packet) {
+    if (packet.get(Field.ETH_TYPE) == Packets.ETH_TYPE_ARP) {
+      return "an ARP request for " + ip((int) packet.get(Field.ARP_TPA));
+    }
+    return service(packet.get(Field.IP_PROTO), packet.get(Packet.DESTINATION_PORT))
+        + " to "
+        + ip((int) packet.get(Field.IP_DST));
+  }
+
+  private static String service(long protocol, long port) {
+    return protocol == Packets.ICMP ? "icmp" : (protocol == Packets.TCP ? "tcp " : "udp ") + port;
+  }
+
+  /** Whether an address is looked up for its MAC, not for its security groups. */
+  private static boolean resolving(Packet packet) {
+    return packet.get(Register.GROUP) == 0;
+  }
+
+  private Port filteredPort(Visit visit) {
+    return names.portAt(visit.switchKey(), visit.packet().get(Register.PORT));
+  }
+
+  private String router(Packet packet) {
+    return names.of(Kind.ROUTER, packet.get(Register.ROUTER));
+  }
+
+  private String on(Packet packet) {
+    return " on " + names.of(Kind.NETWORK, packet.get(Register.NETWORK));
+  }
+
+  private static String address(Packet packet) {
+    return ip(packet.get(Register.ADDRESS));
+  }
+
+  private static String direction(Packet packet) {
+    return packet.get(Register.INGRESS) == 1 ? "ingress" : "egress";
+  }
+}

@@ -1,0 +1,142 @@
+package dev.tern.pipeline.trace;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.openflow.Field;
+import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.trace.Fabric.Exit;
+import dev.tern.pipeline.trace.Fabric.Visit;
+import dev.tern.pipeline.trace.Fabric.Walk;
+import dev.tern.pipeline.trace.Trace.Step;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Traces one packet, with the ARP request before it and the reply after it. */
+public final class Tracer {
+  private static final int REPLY_TTL = 64;
+
+  private final Names names;
+  private final Fabric fabric;
+  private final IntFunction<String> switchName;
+
+  private Tracer(Collection<? extends Resource> resources, IntFunction<String> switchName) {
+    this.names = new Names(resources);
+    this.fabric = new Fabric(resources);
+    this.switchName = switchName;
+  }
+
+  /**
+   * Compiles the tenant, and follows the probe through the result.
+   *
+   * @param resources all that the probe's tenant owns
+   * @param switchName gives the name for a switch's key
+   */
+  public static Trace trace(
+      Collection<? extends Resource> resources, IntFunction<String> switchName, Probe probe) {
+    return new Tracer(resources, switchName).trace(probe);
+  }
+
+  private Trace trace(Probe probe) {
+    Port from = probe.from();
+    var story = new Story();
+    int target = probe.destinationIp();
+    if (probe.protocol() == Probe.Protocol.ARP) {
+      return story.end(from, Packet.arpRequest(probe.sourceMac(), probe.sourceIp(), target));
+    }
+    if (probe.destinationMac().isPresent()) {
+      return story.end(from, Packet.ip(probe, probe.destinationMac().getAsLong()));
+    }
+    Subnet subnet = names.subnetOf(from);
+    int nextHop = subnet.cidr().contains(target) ? target : subnet.gatewayIp();
+    Exit answer = story.follow(from, Packet.arpRequest(from.mac(), from.ip(), nextHop));
+    if (answer != null) {
+      return story.end(from, Packet.ip(probe, answer.packet().get(Field.ARP_SHA)));
+    }
+    if (from.enabled() && from.binding() != null && nextHop == subnet.gatewayIp()) {
+      story.fail(Names.of(subnet) + " has no router");
+    }
+    return story.dropped();
+  }
+
+  /** The steps of one trace so far. */
+  private final class Story {
+    private final List<Step> steps = new ArrayList<>();
+    private final Set<String> told = new HashSet<>();
+    private String failure = "";
+
+    /** Sends the last packet of this story, and its reply if it is a request that arrives. */
+    Trace end(Port from, Packet packet) {
+      Exit exit = follow(from, packet);
+      if (exit == null) {
+        return dropped();
+      }
+      Port to = names.portAt(exit.switchKey(), exit.ofport());
+      if (to.equals(from)) {
+        String answer =
+            packet.get(Field.ETH_TYPE) == Packets.ETH_TYPE_ARP
+                ? "the switch answers with " + Addresses.mac(exit.packet().get(Field.ARP_SHA))
+                : "the router answers the ping";
+        return new Trace(Trace.ANSWERED, null, answer, steps, null);
+      }
+      return delivered(to, new Story().reply(to, exit.packet().reply(REPLY_TTL)));
+    }
+
+    private Trace reply(Port from, Packet packet) {
+      Exit exit = follow(from, packet);
+      return exit == null
+          ? dropped()
+          : delivered(names.portAt(exit.switchKey(), exit.ofport()), null);
+    }
+
+    private Trace delivered(Port to, @Nullable Trace reply) {
+      return new Trace(Trace.DELIVERED, to.name(), "it reaches " + Names.of(to), steps, reply);
+    }
+
+    Trace dropped() {
+      return new Trace(Trace.DROPPED, null, failure, steps, null);
+    }
+
+    @Nullable Exit follow(Port from, Packet packet) {
+      Port.Binding at = from.binding();
+      if (at == null) {
+        fail(Names.of(from) + " is not plugged in");
+        return null;
+      }
+      var narrator = new Narrator(names, from);
+      Walk walk = fabric.send(at.switchKey(), at.ofport(), packet);
+      for (Visit visit : walk.visits()) {
+        String doom = walk.exit() == null ? narrator.failure(visit) : null;
+        tell(visit, doom == null ? narrator.progress(visit) : doom);
+        if (doom != null) {
+          failure = doom;
+          return null;
+        }
+      }
+      if (walk.exit() == null) {
+        fail("it would go back to " + Names.of(from) + ", which sent it");
+      }
+      return walk.exit();
+    }
+
+    private void tell(Visit visit, @Nullable String text) {
+      steps.add(
+          new Step(
+              text != null && told.add(text) ? text : null,
+              switchName.apply(visit.switchKey()),
+              visit.table().name(),
+              visit.entry() == null ? null : visit.entry().rule().toString()));
+    }
+
+    void fail(String reason) {
+      failure = reason;
+      steps.add(new Step(reason, null, null, null));
+    }
+  }
+}
