@@ -40,6 +40,9 @@ import picocli.CommandLine.ScopeType;
       // Deploying.
       InitCommand.class,
       CertsCommand.class,
+      ControllerCommand.Input.class,
+      ControllerCommand.Logical.class,
+      ControllerCommand.Chassis.class,
       SwitchesCommand.class,
       CompletionCommand.class,
     })

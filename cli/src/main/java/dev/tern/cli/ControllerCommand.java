@@ -1,0 +1,136 @@
+package dev.tern.cli;
+
+import dev.tern.chassis.ChassisController;
+import dev.tern.input.InputController;
+import dev.tern.logical.LogicalController;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import dev.tern.node.NettyHost;
+import dev.tern.node.Tls;
+import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.http.HttpLimits;
+import dev.tern.node.http.HttpServer;
+import io.netty.handler.ssl.ClientAuth;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * The commands that run one controller in the foreground. A controller may be killed at any time.
+ */
+abstract class ControllerCommand implements Callable<Integer> {
+  @Mixin ClusterOption clusterFile = new ClusterOption();
+
+  @Option(names = "--name", required = true, description = "This node's name in the cluster file.")
+  String name = "";
+
+  private final Function<ClusterFile, List<Member>> layer;
+
+  ControllerCommand(Function<ClusterFile, List<Member>> layer) {
+    this.layer = layer;
+  }
+
+  abstract void start(ClusterFile cluster);
+
+  @Override
+  public final Integer call() throws InterruptedException {
+    ClusterFile cluster = clusterFile.read();
+    Member self = cluster.member(name);
+    if (!layer.apply(cluster).contains(self)) {
+      throw new IllegalArgumentException(name + " belongs to another layer");
+    }
+    requireSecure(cluster);
+    start(cluster);
+    LoggerFactory.getLogger("tern")
+        .info("{} is listening on {}:{}", name, self.host(), self.port());
+    new CountDownLatch(1).await();
+    return 0;
+  }
+
+  private void requireSecure(ClusterFile cluster) {
+    Tls tls = Tls.of(cluster, name);
+    if (tls != null) {
+      for (Path file : List.of(tls.authority(), tls.certificate(), tls.key())) {
+        if (!Files.isReadable(file)) {
+          throw new IllegalArgumentException("cannot read " + file + ", which 'tern certs' makes");
+        }
+      }
+    } else if (!cluster.plaintext()) {
+      for (Member member : cluster.members()) {
+        if (!Hosts.isLoopback(member.host())) {
+          throw new IllegalArgumentException(
+              ("%s is off loopback, so %s needs \"tls\": \"FOLDER\" (see 'tern certs'), or"
+                      + " \"plaintext\": true on a network that you trust")
+                  .formatted(member.name(), clusterFile.file));
+        }
+      }
+    }
+  }
+
+  final void serve(ClusterFile cluster, AdminRoutes routes) {
+    Tls tls = Tls.of(cluster, name);
+    HttpServer.start(
+        cluster.endpoint(cluster.member(name), Service.HTTP),
+        tls == null ? null : tls.server(ClientAuth.NONE),
+        HttpLimits.ADMIN,
+        routes);
+  }
+
+  @Command(name = "input", description = "Run an input controller.")
+  static final class Input extends ControllerCommand {
+    @Option(
+        names = "--data",
+        required = true,
+        paramLabel = "FOLDER",
+        description = "Its own folder.")
+    Path data = Path.of("");
+
+    @Option(
+        names = "--found",
+        description = "Allow a new cluster to be founded. Give this at the very first start only.")
+    boolean found;
+
+    Input() {
+      super(ClusterFile::inputs);
+    }
+
+    @Override
+    void start(ClusterFile cluster) {
+      InputController.start(cluster, name, data.toAbsolutePath(), found);
+    }
+  }
+
+  @Command(name = "logical", description = "Run a logical controller.")
+  static final class Logical extends ControllerCommand {
+    Logical() {
+      super(ClusterFile::logical);
+    }
+
+    @Override
+    void start(ClusterFile cluster) {
+      var controller = LogicalController.start(new NettyHost(cluster, name), cluster, name);
+      serve(cluster, new AdminRoutes(controller::ready, controller::status));
+    }
+  }
+
+  @Command(name = "chassis", description = "Run a chassis controller.")
+  static final class Chassis extends ControllerCommand {
+    Chassis() {
+      super(ClusterFile::chassis);
+    }
+
+    @Override
+    void start(ClusterFile cluster) {
+      var controller = ChassisController.start(new NettyHost(cluster, name), cluster, name);
+      serve(cluster, new AdminRoutes(controller::ready, controller::status));
+    }
+  }
+}

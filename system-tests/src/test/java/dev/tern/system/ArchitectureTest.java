@@ -1,0 +1,84 @@
+package dev.tern.system;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Dependencies point one way, also where Maven's transitive ones would allow more. */
+class ArchitectureTest {
+  private static final JavaClasses TERN =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("dev.tern");
+
+  /** The modules that each module may use. Only {@code cli} may use them all. */
+  private static final Map<String, String> MAY_USE =
+      Map.ofEntries(
+          entry("node", ""),
+          entry("openflow", ""),
+          entry("stream", "node"),
+          entry("model", "node"),
+          entry("consensus", "node"),
+          entry("confirm", "node"),
+          entry("universal", "node openflow"),
+          entry("config", "node model stream"),
+          entry("pipeline", "node model openflow universal"),
+          // The three layers meet only through the formats above.
+          entry("input", "node model stream config consensus confirm pipeline universal openflow"),
+          entry("logical", "node model stream pipeline universal openflow"),
+          entry("chassis", "node stream confirm universal openflow"),
+          // The tools see a cluster only from outside, and the checker has no incremental code.
+          entry("client", "node"),
+          entry("launcher", "node client"),
+          entry("load", "node client"),
+          entry("check", "node client load model stream config pipeline universal openflow"),
+          entry("bench", "node client launcher load check"));
+
+  @Test
+  void eachModuleUsesOnlyThoseItMay() {
+    MAY_USE.forEach(
+        (module, allowed) ->
+            noClasses()
+                .that()
+                .resideInAPackage(packageOf(module))
+                .should()
+                .dependOnClassesThat()
+                .resideInAnyPackage(
+                    modules()
+                        .filter(
+                            other ->
+                                !(" " + module + " " + allowed + " ").contains(" " + other + " "))
+                        .map(ArchitectureTest::packageOf)
+                        .toArray(String[]::new))
+                .check(TERN));
+  }
+
+  @Test
+  void everyModuleIsListed() {
+    classes()
+        .should()
+        .resideInAnyPackage(modules().map(ArchitectureTest::packageOf).toArray(String[]::new))
+        .check(TERN);
+  }
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("dev.tern.(*)..").should().beFreeOfCycles().check(TERN);
+  }
+
+  private static Stream<String> modules() {
+    return Stream.concat(MAY_USE.keySet().stream(), Stream.of("cli"));
+  }
+
+  private static String packageOf(String module) {
+    return "dev.tern." + module + "..";
+  }
+}

@@ -1,0 +1,47 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Operating procedures under a light load, judged by the checker. */
+class BenchTest {
+  @TempDir Path dir;
+
+  @Test
+  void theLowerLayersAreResizedAndTheInputsRestartedInTurn() {
+    JsonNode report = bench("--scenario=resize", "--duration=10s", "--logical=1", "--chassis=2");
+
+    assertThat(report.at("/cluster/logical").asInt()).isEqualTo(2);
+    assertThat(report.at("/cluster/chassis").asInt()).isEqualTo(3);
+    assertThat(report.path("events").findValuesAsString("action"))
+        .containsSubsequence("start", "retire", "kill", "ready");
+  }
+
+  @Test
+  void restartingEveryControllerOverTlsRewritesNoRule() {
+    JsonNode report =
+        bench("--scenario=restart-all", "--duration=2s", "--tls", "--logical=2", "--chassis=2");
+
+    assertThat(report.at("/recovery/rules_written").asLong()).isZero();
+  }
+
+  private JsonNode bench(String... options) {
+    var command = new ArrayList<>(List.of("bench", "--dir=" + dir, "--output=json", "--small"));
+    command.addAll(List.of("--scale=0.003", "--warm-up=0s"));
+    command.addAll(List.of(options));
+    JsonNode report = Cli.run(command.toArray(String[]::new)).json();
+    assertThat(report.at("/check/passed").asBoolean()).isTrue();
+    assertThat(report.at("/check/switches/bundles").asLong()).isPositive();
+    assertThat(report.at("/load/saved").asLong())
+        .isPositive()
+        .isEqualTo(report.at("/load/changes").asLong());
+    assertThat(dir).isEmptyDirectory();
+    return report;
+  }
+}

@@ -1,0 +1,97 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Ports;
+import dev.tern.launcher.Processes;
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+class LauncherTest {
+  @TempDir Path dir;
+
+  @Test
+  void aClusterIsDescribedStoppedAndResumed() throws IOException {
+    try (var cluster =
+        TestCluster.start(dir.resolve("a folder's name"), 3, "--logical=1", "--chassis=1")) {
+      cluster
+          .client()
+          .changeAndWait(List.of(Map.of("op", "put", "kind", "tenant", "name", "kept")));
+      Path file = cluster.local().dir().resolve("cluster.json");
+      JsonNode described = Json.MAPPER.readTree(file);
+      assertThat(Files.getPosixFilePermissions(file))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      assertThat(described.path("nodes").valueStream().map(node -> node.path("role").asString()))
+          .containsExactly(
+              "input", "input", "input", "logical", "chassis", "switch", "switch", "switch");
+      assertThat(described.toString()).doesNotContain("--found");
+      assertThat(cluster.cli("status").ok().out()).contains("leader", "chassis-0");
+
+      // A node that someone else restarts, from its recorded command, is still the cluster's.
+      Node logical = cluster.local().node("logical-0");
+      Processes.kill(List.of(logical));
+      new ProcessBuilder(logical.command())
+          .redirectErrorStream(true)
+          .redirectOutput(dir.resolve("by-hand").toFile())
+          .start();
+      cluster.cli("chaos", "pause", "hv-1").ok();
+      assertThat(cluster.cli("down", "-o", "json").json().path("stopped").asInt()).isEqualTo(8);
+      assertThat(Processes.running(cluster.local().nodes())).isEmpty();
+
+      Cli.Result reshaped = cluster.cli("up", "--switches=4");
+      assertThat(reshaped.exitCode()).isEqualTo(2);
+      assertThat(reshaped.err()).contains("--switches 3");
+      cluster.cli("up").ok();
+      assertThat(cluster.client().get("/v1/tenants/kept").path("name").asString())
+          .isEqualTo("kept");
+    }
+  }
+
+  @Test
+  void aTakenPortIsNamedAndNothingIsLeft() throws IOException {
+    try (Ports ports = Ports.reserve(410);
+        var taken = new ServerSocket(ports.base() + 401, 1, InetAddress.getLoopbackAddress())) {
+      Cli.Result up = Cli.run("up", "--dir=" + dir, "--base-port=" + ports.base());
+
+      assertThat(up.exitCode()).isEqualTo(1);
+      assertThat(up.err()).contains("hv-1", ":" + taken.getLocalPort());
+      assertThat(dir).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void aNodeThatCannotStartStopsTheRest() {
+    Cli.Result up =
+        Cli.run("up", "--dir=" + dir, "--base-port=0", "--small", "--jvm=input:-XX:+NoSuchOption");
+
+    assertThat(up.exitCode()).isEqualTo(1);
+    assertThat(up.err()).contains("input-0 ended", "NoSuchOption");
+    assertThat(Processes.running(LocalCluster.open(dir).nodes())).isEmpty();
+  }
+
+  @Test
+  void offLoopbackANodeNeedsTlsOrLeaveToGoWithout() throws IOException {
+    String host = "192.0.2.1"; // Never dialed or bound: the node stops before that.
+    Cli.run("init", "--dir=" + dir, "--inputs=" + host, "--logical=" + host, "--chassis=" + host)
+        .ok();
+    Path file = dir.resolve("deployment.json");
+    assertThat(dir.resolve("tls/logical-0.key")).exists();
+    Files.writeString(file, Files.readString(file).replaceFirst("\"tls\" : \"tls\",", ""));
+
+    Cli.Result node = Cli.run("logical", "--cluster=" + file, "--name=logical-0");
+    assertThat(node.exitCode()).isEqualTo(2);
+    assertThat(node.err()).contains("off loopback", "plaintext");
+  }
+}
