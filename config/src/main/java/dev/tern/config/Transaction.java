@@ -7,7 +7,7 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
@@ -25,7 +25,7 @@ final class Transaction {
   private final long revision;
   private final Drafts drafts;
   private final PortAllocator ports;
-  private final Map<KeySpace, Integer> lastKeys = new IdentityHashMap<>(4);
+  private final Map<KeySpace, Integer> lastKeys = new HashMap<>();
   private final List<Resource> removed = new ArrayList<>();
   private final List<Resource> added = new ArrayList<>();
 

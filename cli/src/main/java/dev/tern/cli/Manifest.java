@@ -1,0 +1,121 @@
+package dev.tern.cli;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import dev.tern.model.Kind;
+import java.util.stream.Stream;
+import dev.tern.config.Suggestions;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The operations in some files, each with its place. A document is one resource, a list of them, or
+ * an object with such a list and perhaps a {@code tenant} for them all. {@code op} defaults to put.
+ * What the operations say is left for the cluster to check.
+ */
+final class Manifest {
+  private static final List<String> LISTS = List.of("resources", "ops", "items");
+
+  private final List<ObjectNode> ops = new ArrayList<>();
+  private final List<YamlValue> sources = new ArrayList<>();
+
+  private Manifest() {}
+
+  /** Reads files, the YAML and JSON files in folders, and standard input for {@code -}. */
+  static Manifest read(List<Path> paths, @Nullable String tenant) throws IOException {
+    Manifest manifest = new Manifest();
+    for (Path path : paths) {
+      if (path.toString().equals("-")) {
+        manifest.read("<stdin>", System.in, tenant);
+        continue;
+      }
+      for (Path file : filesAt(path)) {
+        try (InputStream in = Files.newInputStream(file)) {
+          manifest.read(file.toString(), in, tenant);
+        }
+      }
+    }
+    if (manifest.ops.isEmpty()) {
+      throw new IllegalArgumentException("found no resources in " + String.join(", ", paths.stream().map(Path::toString).toList()));
+    }
+    return manifest;
+  }
+
+  List<ObjectNode> ops() {
+    return ops;
+  }
+
+  /** Where the operation and field that a problem document names were written, if it names any. */
+  @Nullable YamlValue sourceOf(JsonNode problem) {
+    int op = problem.path("op").asInt(-1);
+    return op < 0 || op >= sources.size() ? null : sources.get(op).nearest(problem.path("field").asString(""));
+  }
+
+  private static List<Path> filesAt(Path path) throws IOException {
+    if (!Files.exists(path)) {
+      throw new IllegalArgumentException(path + " does not exist");
+    }
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> files = Files.list(path)) {
+      return files.filter(file -> file.getFileName().toString().matches("(?i)[^.].*\\.(ya?ml|json)")).sorted().toList();
+    }
+  }
+
+  private void read(String file, InputStream in, @Nullable String tenant) {
+    for (YamlValue document : YamlValue.documents(file, in)) {
+      add(document, tenant);
+    }
+  }
+
+  private void add(YamlValue value, @Nullable String tenant) {
+    if (value.isList()) {
+      value.items().forEach(item -> add(item, tenant));
+    } else if (value.members().keySet().stream().anyMatch(LISTS::contains) && !value.members().containsKey("name")) {
+      addWrapped(value, tenant);
+    } else if (!value.isNull()) {
+      addResource(value, tenant);
+    }
+  }
+
+  private void addWrapped(YamlValue wrapper, @Nullable String fallback) {
+    YamlValue named = wrapper.members().get("tenant");
+    String tenant = named == null ? fallback : named.text();
+    if (named != null && fallback != null && !fallback.equals(tenant)) {
+      throw named.error("this says tenant " + Suggestions.quote(named.text()) + ", but " + Suggestions.quote(fallback) + " was given");
+    }
+    wrapper.members().forEach((key, value) -> {
+      if (LISTS.contains(key)) {
+        add(value, tenant);
+      } else if (!key.equals("tenant") && !key.equals("next") && !key.startsWith("x-")) {
+        throw value.error(Suggestions.quote(key) + " is not known here" + Suggestions.choices(key, List.of("tenant", "resources", "ops", "items")));
+      }
+    });
+  }
+
+  private void addResource(YamlValue value, @Nullable String tenant) {
+    if (!(value.toJson() instanceof ObjectNode op)) {
+      throw value.error("expected a resource with 'kind' and 'name', not plain text");
+    }
+    if (!op.has("kind") && !op.has("name")) {
+      String key = op.propertyNames().stream().filter(name -> !name.equals("tenant")).findFirst().orElse("");
+      throw value.nearest(key).error("expected 'kind' and 'name', or a list under 'resources'" + Suggestions.hint(key, List.of("resources", "ops", "items", "kind", "name")));
+    }
+    Optional<Kind> kind = KindName.find(op.path("kind").asString(""));
+    kind.ifPresent(known -> op.put("kind", known.toString()));
+    op.putIfAbsent("op", op.stringNode("put"));
+    if (tenant != null && kind.filter(Kind::inTenant).isPresent()) {
+      op.putIfAbsent("tenant", op.stringNode(tenant));
+    }
+    ops.add(op);
+    sources.add(value);
+  }
+}

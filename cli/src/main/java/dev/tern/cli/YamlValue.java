@@ -1,0 +1,143 @@
+package dev.tern.cli;
+
+import dev.tern.config.Limits;
+import dev.tern.config.Suggestions;
+import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
+import org.snakeyaml.engine.v2.schema.CoreSchema;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A value in a YAML or JSON file, with its place. A scalar takes its type from its field and not
+ * from its looks, so {@code name: 007} and {@code datapath_id: 0000000000000010} stay text.
+ *
+ * @param line of the value's key if it has one, counted from 1
+ */
+record YamlValue(String file, int line, Node node, int depth) {
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final Set<String> NUMBERS = Set.of("ofport", "port_min", "port_max", "if_revision", "revision", "quota");
+  private static final Set<String> FLAGS = Set.of("filtered", "enabled", "cascade");
+  private static final Set<String> YES = Set.of("true", "yes", "on");
+  private static final Set<String> NO = Set.of("false", "no", "off");
+
+  static List<YamlValue> documents(String file, InputStream in) {
+    LoadSettings settings = LoadSettings.builder().setSchema(new CoreSchema()).setCodePointLimit(Integer.MAX_VALUE)
+        .setMaxAliasesForCollections(Limits.RESOURCES_PER_CHANGE).setBufferSize(1 << 16).build();
+    List<YamlValue> documents = new ArrayList<>();
+    try {
+      new Compose(settings).composeAllFromInputStream(in).forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
+    } catch (MarkedYamlEngineException e) {
+      String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");
+      String context = e.getContextMark().map(mark -> " (" + e.getContext() + " from line " + (mark.getLine() + 1) + ")").orElse("");
+      throw new IllegalArgumentException(file + line + ": not valid YAML or JSON: " + e.getProblem() + context, e);
+    } catch (YamlEngineException e) {
+      String cause = e.getCause() instanceof CharacterCodingException ? "it is not UTF-8 text; save it as UTF-8" : e.getMessage();
+      throw new IllegalArgumentException(file + ": " + cause, e);
+    }
+    return documents;
+  }
+
+  boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
+  boolean isNull() {
+    return node.getTag().equals(Tag.NULL);
+  }
+
+  String text() {
+    if (!(node instanceof ScalarNode scalar)) {
+      throw error("expected text, not a list or an object");
+    }
+    return scalar.getValue();
+  }
+
+  /** Empty unless this is a list. */
+  List<YamlValue> items() {
+    return node instanceof SequenceNode list ? list.getValue().stream().map(item -> child(item, item)).toList() : List.of();
+  }
+
+  /** Empty unless this is an object. */
+  Map<String, YamlValue> members() {
+    Map<String, YamlValue> members = new LinkedHashMap<>();
+    for (NodeTuple member : node instanceof MappingNode object ? object.getValue() : List.<NodeTuple>of()) {
+      YamlValue key = child(member.getKeyNode(), member.getKeyNode());
+      YamlValue first = members.put(key.text(), child(member.getKeyNode(), member.getValueNode()));
+      if (first != null) {
+        throw key.error(Suggestions.quote(key.text()) + " was given already on line " + first.line + "; is a '-' or '---' missing before a new resource?");
+      }
+    }
+    return members;
+  }
+
+  /** Follows a path such as {@code rules[2].port_min} as far as it was written. */
+  YamlValue nearest(String path) {
+    YamlValue at = this;
+    for (String step : path.split("[.\\[\\]]+", -1)) {
+      boolean index = step.matches("[0-9]{1,9}") && Integer.parseInt(step) < at.items().size();
+      at = index ? at.items().get(Integer.parseInt(step)) : at.members().getOrDefault(step, at);
+    }
+    return at;
+  }
+
+  JsonNode toJson() {
+    return toJson("");
+  }
+
+  String place() {
+    return file + ":" + line;
+  }
+
+  IllegalArgumentException error(String cause) {
+    return new IllegalArgumentException(place() + ": " + cause);
+  }
+
+  private JsonNode toJson(String field) {
+    if (node instanceof MappingNode) {
+      ObjectNode object = JSON.objectNode();
+      members().forEach((key, value) -> object.set(key, value.toJson(field.equals("quota") ? field : key)));
+      return object;
+    }
+    if (isList()) {
+      return JSON.arrayNode().addAll(items().stream().map(item -> item.toJson(field)).toList());
+    }
+    if (isNull()) {
+      return JSON.nullNode();
+    }
+    String word = text().strip().toLowerCase(Locale.ROOT);
+    if (NUMBERS.contains(field) && word.matches("[-+]?[0-9]{1,18}(\\.0+)?")) {
+      return JSON.numberNode(Long.parseLong(word.replaceFirst("\\..*", "")));
+    }
+    return FLAGS.contains(field) && (YES.contains(word) || NO.contains(word)) ? JSON.booleanNode(YES.contains(word)) : JSON.stringNode(text());
+  }
+
+  private YamlValue child(Node placedAt, Node value) {
+    if (depth >= Limits.JSON_DEPTH) {
+      throw error("this nests too deeply, or an alias refers to itself");
+    }
+    return new YamlValue(file, lineOf(placedAt), value, depth + 1);
+  }
+
+  private static int lineOf(Node node) {
+    return node.getStartMark().map(Mark::getLine).orElse(0) + 1;
+  }
+}
