@@ -15,9 +15,12 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "adopt",
-    description = {"Let this cluster replace another cluster's rules on some switches.",
-      "After a restore or a new founding, switches keep their old rules until they are adopted. What this cluster does not know of is then removed from them."},
+@Command(
+    name = "adopt",
+    description = {
+      "Let this cluster replace another cluster's rules on some switches.",
+      "After a restore or a new founding, switches keep their old rules until they are adopted. What this cluster does not know of is then removed from them."
+    },
     footerHeading = "%nExamples:%n",
     footer = {"  tern adopt hv-3 --wait", "  tern adopt --all"})
 final class AdoptCommand implements Callable<Integer> {
@@ -27,7 +30,11 @@ final class AdoptCommand implements Callable<Integer> {
   @Option(names = "--all", description = "Every switch that holds another cluster's rules.")
   boolean all;
 
-  @Option(names = "--from", paramLabel = "CLUSTER_ID", description = "The other cluster's id, which also covers switches that are down (default: what each switch reports).")
+  @Option(
+      names = "--from",
+      paramLabel = "CLUSTER_ID",
+      description =
+          "The other cluster's id, which also covers switches that are down (default: what each switch reports).")
   @Nullable String from;
 
   @Mixin ChangeOptions change = new ChangeOptions();
@@ -39,10 +46,17 @@ final class AdoptCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give either switches or --all");
     }
     try (TernClient client = change.connect()) {
-      List<ObjectNode> ops = owners(new Catalog(client)).entrySet().stream()
-          .map(owner -> Catalog.op("patch", ResourceName.ofSwitch(owner.getKey())).put("adopt_from", owner.getValue())).toList();
+      List<ObjectNode> ops =
+          owners(new Catalog(client)).entrySet().stream()
+              .map(
+                  owner ->
+                      Catalog.op("patch", ResourceName.ofSwitch(owner.getKey()))
+                          .put("adopt_from", owner.getValue()))
+              .toList();
       if (ops.isEmpty()) {
-        output.print(Map.of("resources", List.of()), out -> out.println("No switch reports another cluster's rules."));
+        output.print(
+            Map.of("resources", List.of()),
+            out -> out.println("No switch reports another cluster's rules."));
         return 0;
       }
       return change.report(output, ops, change.submit(client, ops));
@@ -67,7 +81,8 @@ final class AdoptCommand implements Callable<Integer> {
     for (String name : names) {
       if (!owners.containsKey(name)) {
         catalog.get(ResourceName.ofSwitch(name));
-        throw new IllegalStateException(name + " does not report another cluster's rules; if it is down, give --from");
+        throw new IllegalStateException(
+            name + " does not report another cluster's rules; if it is down, give --from");
       }
     }
     return owners;

@@ -9,17 +9,31 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "apply",
-    description = {"Save the resources in YAML or JSON files, as one change.",
-      "All of it is applied or none. Resources may come in any order, and each is a put unless its 'op' says patch or delete."},
+@Command(
+    name = "apply",
+    description = {
+      "Save the resources in YAML or JSON files, as one change.",
+      "All of it is applied or none. Resources may come in any order, and each is a put unless its 'op' says patch or delete."
+    },
     footerHeading = "%nExamples:%n",
-    footer = {"  tern apply -f examples/three-tier.yaml --wait", "  tern apply -f examples/subnet-move.yaml --dry-run", "  tern get all -t shop -o yaml | tern apply -f -"})
+    footer = {
+      "  tern apply -f examples/three-tier.yaml --wait",
+      "  tern apply -f examples/subnet-move.yaml --dry-run",
+      "  tern get all -t shop -o yaml | tern apply -f -"
+    })
 final class ApplyCommand implements Callable<Integer> {
-  @Option(names = {"-f", "--file"}, paramLabel = "FILE", required = true, arity = "1..*",
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      required = true,
+      arity = "1..*",
       description = "A file, a folder of .yaml, .yml and .json files, or - for standard input.")
   List<Path> files = List.of();
 
-  @Option(names = "--idempotency-key", paramLabel = "KEY", description = "Repeat an earlier command's key to get its answer, without applying twice.")
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "Repeat an earlier command's key to get its answer, without applying twice.")
   @Nullable String key;
 
   @Mixin TenantOption tenant = new TenantOption();

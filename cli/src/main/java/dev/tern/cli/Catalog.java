@@ -16,12 +16,17 @@ record Catalog(TernClient client) {
 
   /** The start of an operation. */
   static ObjectNode op(String verb, ResourceName target) {
-    ObjectNode op = JsonNodeFactory.instance.objectNode().put("op", verb).put("kind", target.kind().toString());
-    return (target.kind().inTenant() ? op.put("tenant", target.tenant()) : op).put("name", target.name());
+    ObjectNode op =
+        JsonNodeFactory.instance.objectNode().put("op", verb).put("kind", target.kind().toString());
+    return (target.kind().inTenant() ? op.put("tenant", target.tenant()) : op)
+        .put("name", target.name());
   }
 
   static ResourceName nameOf(JsonNode resource) {
-    return new ResourceName(KindName.parse(resource.path("kind").asString("")), resource.path("tenant").asString(""), resource.path("name").asString(""));
+    return new ResourceName(
+        KindName.parse(resource.path("kind").asString("")),
+        resource.path("tenant").asString(""),
+        resource.path("name").asString(""));
   }
 
   JsonNode get(ResourceName name) {
@@ -57,7 +62,8 @@ record Catalog(TernClient client) {
     }
     JsonNode visible = client.get("/v1/tenants?limit=2").path("items");
     if (visible.size() != 1) {
-      throw new IllegalArgumentException("which tenant's " + kind + "? Give TENANT/" + typed + ", or --tenant");
+      throw new IllegalArgumentException(
+          "which tenant's " + kind + "? Give TENANT/" + typed + ", or --tenant");
     }
     return new ResourceName(kind, visible.get(0).path("name").asString(), typed);
   }

@@ -17,13 +17,20 @@ final class ChangeOptions {
 
   @Mixin ClientOptions client = new ClientOptions();
 
-  @Option(names = {"-w", "--wait"}, description = "Wait until every affected switch has the change.")
+  @Option(
+      names = {"-w", "--wait"},
+      description = "Wait until every affected switch has the change.")
   boolean await;
 
-  @Option(names = "--timeout", paramLabel = "TIME", description = "How long --wait waits (default: 10s).")
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "How long --wait waits (default: 10s).")
   Duration timeout = Duration.ofSeconds(10);
 
-  @Option(names = "--dry-run", description = "Check the change and show its effect, but save nothing.")
+  @Option(
+      names = "--dry-run",
+      description = "Check the change and show its effect, but save nothing.")
   boolean dryRun;
 
   TernClient connect() {
@@ -35,52 +42,85 @@ final class ChangeOptions {
   }
 
   JsonNode submit(TernClient api, List<?> ops, @Nullable String key) {
-    String query = dryRun ? "?dry_run=true" : await ? "?wait=installed&timeout=" + timeout.toMillis() + "ms" : "";
-    return api.send("POST", "/v1/changes" + query, Map.of("ops", ops), key == null ? UUID.randomUUID().toString() : key).orThrow().json();
+    String query =
+        dryRun
+            ? "?dry_run=true"
+            : await ? "?wait=installed&timeout=" + timeout.toMillis() + "ms" : "";
+    return api.send(
+            "POST",
+            "/v1/changes" + query,
+            Map.of("ops", ops),
+            key == null ? UUID.randomUUID().toString() : key)
+        .orThrow()
+        .json();
   }
 
   /** Prints the answer, after a line for each operation in text, and returns the exit code. */
   int report(OutputOptions output, List<? extends JsonNode> ops, JsonNode answer) {
-    output.print(answer, out -> {
-      describe(out, ops, answer);
-      out.println(outcome(answer));
-    });
+    output.print(
+        answer,
+        out -> {
+          describe(out, ops, answer);
+          out.println(outcome(answer));
+        });
     return exitCode(answer);
   }
 
   int exitCode(JsonNode answer) {
-    return await && !dryRun && !answer.path("installed").asBoolean(false) ? ExitCode.NOT_INSTALLED : 0;
+    return await && !dryRun && !answer.path("installed").asBoolean(false)
+        ? ExitCode.NOT_INSTALLED
+        : 0;
   }
 
   String outcome(JsonNode answer) {
     if (dryRun) {
       JsonNode effect = answer.path("dry_run");
-      return "Dry run: the change is valid, and nothing was saved." + (!effect.has("switches") ? ""
-          : " It would add %s rules and remove %s, on %s switches.".formatted(effect.path("rules_added"), effect.path("rules_removed"), effect.path("switches")));
+      return "Dry run: the change is valid, and nothing was saved."
+          + (!effect.has("switches")
+              ? ""
+              : " It would add %s rules and remove %s, on %s switches."
+                  .formatted(
+                      effect.path("rules_added"),
+                      effect.path("rules_removed"),
+                      effect.path("switches")));
     }
     String saved = "Saved in group " + answer.path("group").asLong();
     if (answer.path("installed").asBoolean(false)) {
       return saved + " and installed.";
     }
-    return await ? saved + ", but still waiting for " + pending(answer.path("pending_switches")) + "." : saved + ".";
+    return await
+        ? saved + ", but still waiting for " + pending(answer.path("pending_switches")) + "."
+        : saved + ".";
   }
 
   private static String pending(JsonNode switches) {
     if (switches.isEmpty()) {
-      return switches.asInt(0) > 0 ? switches.asInt() + " switches" : "the controllers to confirm it";
+      return switches.asInt(0) > 0
+          ? switches.asInt() + " switches"
+          : "the controllers to confirm it";
     }
     List<String> first = switches.valueStream().limit(MOST_LISTED).map(JsonNode::asString).toList();
-    return String.join(", ", first) + (switches.size() > first.size() ? " and " + (switches.size() - first.size()) + " more" : "");
+    return String.join(", ", first)
+        + (switches.size() > first.size()
+            ? " and " + (switches.size() - first.size()) + " more"
+            : "");
   }
 
   private static void describe(PrintWriter out, List<? extends JsonNode> ops, JsonNode answer) {
     Table table = new Table("OP", "RESOURCE", "");
     for (JsonNode op : ops) {
       if (op.path("op").asString("").equalsIgnoreCase("delete")) {
-        table.row("delete", Catalog.nameOf(op), op.path("cascade").asBoolean(false) ? "with cascade" : "");
+        table.row(
+            "delete",
+            Catalog.nameOf(op),
+            op.path("cascade").asBoolean(false) ? "with cascade" : "");
       }
     }
-    answer.path("resources").forEach(resource -> table.row("write", Catalog.nameOf(resource), ResourceTables.allocated(resource)));
+    answer
+        .path("resources")
+        .forEach(
+            resource ->
+                table.row("write", Catalog.nameOf(resource), ResourceTables.allocated(resource)));
     table.print(out);
   }
 }

@@ -13,20 +13,36 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "delete", description = "Delete resources, by name or as listed in files, as one change.",
+@Command(
+    name = "delete",
+    description = "Delete resources, by name or as listed in files, as one change.",
     footerHeading = "%nExamples:%n",
-    footer = {"  tern delete port shop/web-1 shop/web-2", "  tern delete tenant shop --cascade --wait", "  tern delete -f examples/three-tier.yaml"})
+    footer = {
+      "  tern delete port shop/web-1 shop/web-2",
+      "  tern delete tenant shop --cascade --wait",
+      "  tern delete -f examples/three-tier.yaml"
+    })
 final class DeleteCommand implements Callable<Integer> {
-  @Parameters(index = "0", arity = "0..1", paramLabel = "KIND", completionCandidates = KindName.class, description = "${COMPLETION-CANDIDATES}.")
+  @Parameters(
+      index = "0",
+      arity = "0..1",
+      paramLabel = "KIND",
+      completionCandidates = KindName.class,
+      description = "${COMPLETION-CANDIDATES}.")
   @Nullable String kindName;
 
   @Parameters(index = "1..*", paramLabel = "[TENANT/]NAME", description = "The resources.")
   List<String> names = List.of();
 
-  @Option(names = {"-f", "--file"}, paramLabel = "FILE", description = "Delete what this file or folder puts.")
+  @Option(
+      names = {"-f", "--file"},
+      paramLabel = "FILE",
+      description = "Delete what this file or folder puts.")
   List<Path> files = List.of();
 
-  @Option(names = "--cascade", description = "Also delete all that a tenant owns, or unbind a switch's ports.")
+  @Option(
+      names = "--cascade",
+      description = "Also delete all that a tenant owns, or unbind a switch's ports.")
   boolean cascade;
 
   @Mixin TenantOption tenant = new TenantOption();
@@ -43,18 +59,26 @@ final class DeleteCommand implements Callable<Integer> {
     }
     Kind kind = KindName.parse(kindName);
     try (TernClient client = change.connect()) {
-      List<ObjectNode> ops = names.stream().map(name -> new Catalog(client).resolve(kind, name, tenant.name)).distinct()
-          .map(target -> Catalog.op("delete", target).put("cascade", cascade)).toList();
+      List<ObjectNode> ops =
+          names.stream()
+              .map(name -> new Catalog(client).resolve(kind, name, tenant.name))
+              .distinct()
+              .map(target -> Catalog.op("delete", target).put("cascade", cascade))
+              .toList();
       return change.report(output, ops, change.submit(client, ops));
     }
   }
 
   private int deleteListed() throws IOException {
     if (cascade) {
-      throw new IllegalArgumentException("--cascade goes with a named tenant or switch, not with -f");
+      throw new IllegalArgumentException(
+          "--cascade goes with a named tenant or switch, not with -f");
     }
     Manifest manifest = Manifest.read(files, tenant.name);
-    List<ObjectNode> ops = manifest.ops().stream().map(op -> op.retain("kind", "tenant", "name").put("op", "delete")).toList();
+    List<ObjectNode> ops =
+        manifest.ops().stream()
+            .map(op -> op.retain("kind", "tenant", "name").put("op", "delete"))
+            .toList();
     return new FileChange(manifest, change, output).submit(ops, null);
   }
 }

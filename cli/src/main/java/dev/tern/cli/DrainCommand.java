@@ -19,9 +19,12 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "drain",
-    description = {"Move every port off some switches, in one change for each switch.",
-      "This rebinds the ports and prints where each went; moving the VMs is up to the compute service."},
+@Command(
+    name = "drain",
+    description = {
+      "Move every port off some switches, in one change for each switch.",
+      "This rebinds the ports and prints where each went; moving the VMs is up to the compute service."
+    },
     footerHeading = "%nExamples:%n",
     footer = {"  tern drain hv-3 --dry-run", "  tern drain hv-3 hv-4 --to hv-7,hv-8 --wait"})
 final class DrainCommand implements Callable<Integer> {
@@ -31,10 +34,19 @@ final class DrainCommand implements Callable<Integer> {
   /** The answers to the changes that emptied one switch. */
   record Drained(String name, List<JsonNode> changes) {}
 
-  @Parameters(arity = "1..*", paramLabel = "SWITCH", split = ",", description = "The switches to empty.")
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "SWITCH",
+      split = ",",
+      description = "The switches to empty.")
   List<String> names = List.of();
 
-  @Option(names = "--to", paramLabel = "SWITCH", split = ",", description = "Share the ports among these (default: all other switches that are not lagging).")
+  @Option(
+      names = "--to",
+      paramLabel = "SWITCH",
+      split = ",",
+      description =
+          "Share the ports among these (default: all other switches that are not lagging).")
   List<String> to = List.of();
 
   @Option(names = "--unbind", description = "Leave the ports on no switch.")
@@ -52,21 +64,39 @@ final class DrainCommand implements Callable<Integer> {
       List<String> sources = names.stream().distinct().toList();
       List<String> targets = targets(catalog);
       List<Drained> drained = Parallel.map(sources, name -> drain(catalog, name, targets));
-      output.print(Map.of("switches", drained), out -> {
-        Table table = new Table("PORT", "FROM", "TO", "OFPORT");
-        for (Drained each : drained) {
-          each.changes.forEach(answer -> answer.path("resources").forEach(port ->
-              table.row(port.path("tenant").asString() + "/" + port.path("name").asString(), each.name, port.path("switch").asString("-"), port.path("ofport").asString("-"))));
-        }
-        table.print(out);
-        for (Drained each : drained) {
-          if (each.changes.isEmpty()) {
-            out.println(each.name + ": It has no ports.");
-          }
-          each.changes.forEach(answer -> out.println(each.name + ": " + change.outcome(answer)));
-        }
-      });
-      return drained.stream().flatMap(each -> each.changes.stream()).mapToInt(change::exitCode).max().orElse(0);
+      output.print(
+          Map.of("switches", drained),
+          out -> {
+            Table table = new Table("PORT", "FROM", "TO", "OFPORT");
+            for (Drained each : drained) {
+              each.changes.forEach(
+                  answer ->
+                      answer
+                          .path("resources")
+                          .forEach(
+                              port ->
+                                  table.row(
+                                      port.path("tenant").asString()
+                                          + "/"
+                                          + port.path("name").asString(),
+                                      each.name,
+                                      port.path("switch").asString("-"),
+                                      port.path("ofport").asString("-"))));
+            }
+            table.print(out);
+            for (Drained each : drained) {
+              if (each.changes.isEmpty()) {
+                out.println(each.name + ": It has no ports.");
+              }
+              each.changes.forEach(
+                  answer -> out.println(each.name + ": " + change.outcome(answer)));
+            }
+          });
+      return drained.stream()
+          .flatMap(each -> each.changes.stream())
+          .mapToInt(change::exitCode)
+          .max()
+          .orElse(0);
     }
   }
 
@@ -88,9 +118,11 @@ final class DrainCommand implements Callable<Integer> {
     }
     Set<String> others = new LinkedHashSet<>(catalog.names(Kind.SWITCH));
     names.forEach(others::remove);
-    LaggingSwitches.of(catalog.client()).forEach(lagging -> others.remove(lagging.path("name").asString()));
+    LaggingSwitches.of(catalog.client())
+        .forEach(lagging -> others.remove(lagging.path("name").asString()));
     if (others.isEmpty()) {
-      throw new IllegalStateException("no other switch is up to date; choose some with --to, or use --unbind");
+      throw new IllegalStateException(
+          "no other switch is up to date; choose some with --to, or use --unbind");
     }
     return List.copyOf(others);
   }
@@ -98,7 +130,11 @@ final class DrainCommand implements Callable<Integer> {
   private Drained drain(Catalog catalog, String name, List<String> targets) {
     Drained drained = new Drained(name, new ArrayList<>());
     for (int round = 0; round < ROUNDS; round++) {
-      List<ObjectNode> ops = catalog.portsOn(name).stream().limit(Limits.OPERATIONS_PER_CHANGE).map(port -> move(port, targets)).toList();
+      List<ObjectNode> ops =
+          catalog.portsOn(name).stream()
+              .limit(Limits.OPERATIONS_PER_CHANGE)
+              .map(port -> move(port, targets))
+              .toList();
       if (ops.isEmpty()) {
         return drained;
       }
@@ -108,7 +144,8 @@ final class DrainCommand implements Callable<Integer> {
           return drained;
         }
       } catch (RefusedException refused) {
-        boolean overtaken = refused.status() == 412 || (refused.status() == 404 && !refused.problem().has("field"));
+        boolean overtaken =
+            refused.status() == 412 || (refused.status() == 404 && !refused.problem().has("field"));
         if (!overtaken) {
           throw refused;
         }
@@ -119,7 +156,11 @@ final class DrainCommand implements Callable<Integer> {
 
   /** The revision keeps this from undoing a migration that someone else made meanwhile. */
   private ObjectNode move(JsonNode port, List<String> targets) {
-    ObjectNode op = Catalog.op("patch", Catalog.nameOf(port)).put("if_revision", port.path("revision").asLong());
-    return unbind ? op.putNull("switch") : op.put("switch", targets.get(turn.getAndIncrement() % targets.size()));
+    ObjectNode op =
+        Catalog.op("patch", Catalog.nameOf(port))
+            .put("if_revision", port.path("revision").asLong());
+    return unbind
+        ? op.putNull("switch")
+        : op.put("switch", targets.get(turn.getAndIncrement() % targets.size()));
   }
 }

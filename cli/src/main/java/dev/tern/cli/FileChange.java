@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Sends a change whose operations stand, one for one, for those in files, and places its refusal. */
+/**
+ * Sends a change whose operations stand, one for one, for those in files, and places its refusal.
+ */
 record FileChange(Manifest manifest, ChangeOptions change, OutputOptions output) {
   int submit(List<ObjectNode> ops, @Nullable String key) {
     try (TernClient client = change.connect()) {
@@ -18,8 +20,17 @@ record FileChange(Manifest manifest, ChangeOptions change, OutputOptions output)
       if (source == null) {
         throw refused;
       }
-      output.print(((ObjectNode) problem).put("file", source.file()).put("line", source.line()), _ -> {});
-      output.err().println("tern: " + source.place() + ": " + part(problem, "resource") + part(problem, "field") + problem.path("cause").asString(""));
+      output.print(
+          ((ObjectNode) problem).put("file", source.file()).put("line", source.line()), _ -> {});
+      output
+          .err()
+          .println(
+              "tern: "
+                  + source.place()
+                  + ": "
+                  + part(problem, "resource")
+                  + part(problem, "field")
+                  + problem.path("cause").asString(""));
       return refused.status() == 400 ? ExitCode.USAGE : ExitCode.FAILED;
     }
   }

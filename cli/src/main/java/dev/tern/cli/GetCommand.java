@@ -15,14 +15,30 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "get", description = {"Show resources.", "What -o yaml and -o json print, 'tern apply' takes back."},
+@Command(
+    name = "get",
+    description = {"Show resources.", "What -o yaml and -o json print, 'tern apply' takes back."},
     footerHeading = "%nExamples:%n",
-    footer = {"  tern get switches", "  tern get ports -t shop", "  tern get ports --switch hv-3", "  tern get subnet shop/web -o yaml", "  tern get all -t shop -o yaml > shop.yaml"})
+    footer = {
+      "  tern get switches",
+      "  tern get ports -t shop",
+      "  tern get ports --switch hv-3",
+      "  tern get subnet shop/web -o yaml",
+      "  tern get all -t shop -o yaml > shop.yaml"
+    })
 final class GetCommand implements Runnable {
-  @Parameters(index = "0", paramLabel = "KIND", completionCandidates = KindName.class, description = "${COMPLETION-CANDIDATES}, or all for tenants and what they own.")
+  @Parameters(
+      index = "0",
+      paramLabel = "KIND",
+      completionCandidates = KindName.class,
+      description = "${COMPLETION-CANDIDATES}, or all for tenants and what they own.")
   String kindName = "";
 
-  @Parameters(index = "1..*", paramLabel = "[TENANT/]NAME", description = "The resources (default: all of the kind, in every tenant unless one is given).")
+  @Parameters(
+      index = "1..*",
+      paramLabel = "[TENANT/]NAME",
+      description =
+          "The resources (default: all of the kind, in every tenant unless one is given).")
   List<String> names = List.of();
 
   @Option(names = "--switch", paramLabel = "SWITCH", description = "Only the ports on this switch.")
@@ -44,32 +60,58 @@ final class GetCommand implements Runnable {
     }
     try (TernClient api = client.connect()) {
       Catalog catalog = new Catalog(api);
-      List<JsonNode> found = all ? everything(catalog) : names.isEmpty() ? list(catalog, kind)
-          : Parallel.map(names, name -> catalog.get(catalog.resolve(kind, name, tenant.name)));
-      output.print(names.size() == 1 ? found.getFirst() : Map.of("items", found), out -> {
-        if (found.isEmpty()) {
-          output.err().println("No " + kind.collection().replace('-', ' ') + ".");
-        }
-        ResourceTables.print(out, found);
-      });
+      List<JsonNode> found =
+          all
+              ? everything(catalog)
+              : names.isEmpty()
+                  ? list(catalog, kind)
+                  : Parallel.map(
+                      names, name -> catalog.get(catalog.resolve(kind, name, tenant.name)));
+      output.print(
+          names.size() == 1 ? found.getFirst() : Map.of("items", found),
+          out -> {
+            if (found.isEmpty()) {
+              output.err().println("No " + kind.collection().replace('-', ' ') + ".");
+            }
+            ResourceTables.print(out, found);
+          });
     }
   }
 
   private List<JsonNode> list(Catalog catalog, Kind kind) {
     if (switchName != null) {
-      return catalog.portsOn(switchName).stream().filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString())).toList();
+      return catalog.portsOn(switchName).stream()
+          .filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString()))
+          .toList();
     }
-    List<String> tenants = !kind.inTenant() ? List.of("") : tenant.name != null ? List.of(tenant.name) : catalog.names(Kind.TENANT);
-    return Parallel.map(tenants, each -> listIfThere(catalog, kind, each)).stream().flatMap(List::stream).toList();
+    List<String> tenants =
+        !kind.inTenant()
+            ? List.of("")
+            : tenant.name != null ? List.of(tenant.name) : catalog.names(Kind.TENANT);
+    return Parallel.map(tenants, each -> listIfThere(catalog, kind, each)).stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<JsonNode> everything(Catalog catalog) {
-    List<JsonNode> tenants = tenant.name == null ? catalog.list(Kind.TENANT, "") : List.of(catalog.get(ResourceName.ofTenant(tenant.name)));
-    return Parallel.map(tenants, owner -> {
-      List<JsonNode> owned = new ArrayList<>(List.of(owner));
-      Arrays.stream(Kind.values()).filter(Kind::inTenant).forEach(kind -> owned.addAll(listIfThere(catalog, kind, owner.path("name").asString())));
-      return owned;
-    }).stream().flatMap(List::stream).toList();
+    List<JsonNode> tenants =
+        tenant.name == null
+            ? catalog.list(Kind.TENANT, "")
+            : List.of(catalog.get(ResourceName.ofTenant(tenant.name)));
+    return Parallel.map(
+            tenants,
+            owner -> {
+              List<JsonNode> owned = new ArrayList<>(List.of(owner));
+              Arrays.stream(Kind.values())
+                  .filter(Kind::inTenant)
+                  .forEach(
+                      kind ->
+                          owned.addAll(listIfThere(catalog, kind, owner.path("name").asString())));
+              return owned;
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** A tenant that nobody named may be deleted while the others are listed. */

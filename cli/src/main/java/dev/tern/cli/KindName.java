@@ -11,20 +11,30 @@ import java.util.Optional;
 
 /** Kinds as people type them: singular or plural, in any case, with '-', '_' or neither. */
 final class KindName implements Iterable<String> {
-  private static final List<String> PLURALS = Arrays.stream(Kind.values()).map(Kind::collection).toList();
+  private static final List<String> PLURALS =
+      Arrays.stream(Kind.values()).map(Kind::collection).toList();
 
   static Optional<Kind> find(String typed) {
     String word = bare(typed);
-    return Arrays.stream(Kind.values()).filter(kind -> word.equals(bare(kind.toString())) || word.equals(bare(kind.collection()))).findFirst();
+    return Arrays.stream(Kind.values())
+        .filter(kind -> word.equals(bare(kind.toString())) || word.equals(bare(kind.collection())))
+        .findFirst();
   }
 
   static Kind parse(String typed) {
-    return find(typed).orElseThrow(() -> new IllegalArgumentException(Suggestions.quote(typed) + " is not a kind of resource" + Suggestions.choices(typed, PLURALS)));
+    return find(typed)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    Suggestions.quote(typed)
+                        + " is not a kind of resource"
+                        + Suggestions.choices(typed, PLURALS)));
   }
 
   /** The URL path of a kind's list. The tenant is ignored for switches and tenants. */
   static String path(Kind kind, String tenant) {
-    return (kind.inTenant() ? "/v1/tenants/" + TernClient.escape(tenant) + "/" : "/v1/") + kind.collection();
+    return (kind.inTenant() ? "/v1/tenants/" + TernClient.escape(tenant) + "/" : "/v1/")
+        + kind.collection();
   }
 
   static String path(Kind kind, String tenant, String name) {

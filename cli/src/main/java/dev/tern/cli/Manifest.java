@@ -1,16 +1,15 @@
 package dev.tern.cli;
 
+import dev.tern.config.Suggestions;
+import dev.tern.model.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import dev.tern.model.Kind;
 import java.util.stream.Stream;
-import dev.tern.config.Suggestions;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -43,7 +42,9 @@ final class Manifest {
       }
     }
     if (manifest.ops.isEmpty()) {
-      throw new IllegalArgumentException("found no resources in " + String.join(", ", paths.stream().map(Path::toString).toList()));
+      throw new IllegalArgumentException(
+          "found no resources in "
+              + String.join(", ", paths.stream().map(Path::toString).toList()));
     }
     return manifest;
   }
@@ -55,7 +56,9 @@ final class Manifest {
   /** Where the operation and field that a problem document names were written, if it names any. */
   @Nullable YamlValue sourceOf(JsonNode problem) {
     int op = problem.path("op").asInt(-1);
-    return op < 0 || op >= sources.size() ? null : sources.get(op).nearest(problem.path("field").asString(""));
+    return op < 0 || op >= sources.size()
+        ? null
+        : sources.get(op).nearest(problem.path("field").asString(""));
   }
 
   private static List<Path> filesAt(Path path) throws IOException {
@@ -66,7 +69,10 @@ final class Manifest {
       return List.of(path);
     }
     try (Stream<Path> files = Files.list(path)) {
-      return files.filter(file -> file.getFileName().toString().matches("(?i)[^.].*\\.(ya?ml|json)")).sorted().toList();
+      return files
+          .filter(file -> file.getFileName().toString().matches("(?i)[^.].*\\.(ya?ml|json)"))
+          .sorted()
+          .toList();
     }
   }
 
@@ -79,7 +85,8 @@ final class Manifest {
   private void add(YamlValue value, @Nullable String tenant) {
     if (value.isList()) {
       value.items().forEach(item -> add(item, tenant));
-    } else if (value.members().keySet().stream().anyMatch(LISTS::contains) && !value.members().containsKey("name")) {
+    } else if (value.members().keySet().stream().anyMatch(LISTS::contains)
+        && !value.members().containsKey("name")) {
       addWrapped(value, tenant);
     } else if (!value.isNull()) {
       addResource(value, tenant);
@@ -90,15 +97,26 @@ final class Manifest {
     YamlValue named = wrapper.members().get("tenant");
     String tenant = named == null ? fallback : named.text();
     if (named != null && fallback != null && !fallback.equals(tenant)) {
-      throw named.error("this says tenant " + Suggestions.quote(named.text()) + ", but " + Suggestions.quote(fallback) + " was given");
+      throw named.error(
+          "this says tenant "
+              + Suggestions.quote(named.text())
+              + ", but "
+              + Suggestions.quote(fallback)
+              + " was given");
     }
-    wrapper.members().forEach((key, value) -> {
-      if (LISTS.contains(key)) {
-        add(value, tenant);
-      } else if (!key.equals("tenant") && !key.equals("next") && !key.startsWith("x-")) {
-        throw value.error(Suggestions.quote(key) + " is not known here" + Suggestions.choices(key, List.of("tenant", "resources", "ops", "items")));
-      }
-    });
+    wrapper
+        .members()
+        .forEach(
+            (key, value) -> {
+              if (LISTS.contains(key)) {
+                add(value, tenant);
+              } else if (!key.equals("tenant") && !key.equals("next") && !key.startsWith("x-")) {
+                throw value.error(
+                    Suggestions.quote(key)
+                        + " is not known here"
+                        + Suggestions.choices(key, List.of("tenant", "resources", "ops", "items")));
+              }
+            });
   }
 
   private void addResource(YamlValue value, @Nullable String tenant) {
@@ -106,8 +124,13 @@ final class Manifest {
       throw value.error("expected a resource with 'kind' and 'name', not plain text");
     }
     if (!op.has("kind") && !op.has("name")) {
-      String key = op.propertyNames().stream().filter(name -> !name.equals("tenant")).findFirst().orElse("");
-      throw value.nearest(key).error("expected 'kind' and 'name', or a list under 'resources'" + Suggestions.hint(key, List.of("resources", "ops", "items", "kind", "name")));
+      String key =
+          op.propertyNames().stream().filter(name -> !name.equals("tenant")).findFirst().orElse("");
+      throw value
+          .nearest(key)
+          .error(
+              "expected 'kind' and 'name', or a list under 'resources'"
+                  + Suggestions.hint(key, List.of("resources", "ops", "items", "kind", "name")));
     }
     Optional<Kind> kind = KindName.find(op.path("kind").asString(""));
     kind.ifPresent(known -> op.put("kind", known.toString()));

@@ -15,8 +15,18 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(name = "quota", description = {"Show what a tenant uses and may use, or set its quotas.", "A quota below today's use deletes nothing; it only stops growth."},
-    footerHeading = "%nExamples:%n", footer = {"  tern quota shop", "  tern quota shop ports=500 networks=10", "  tern quota shop ports=none"})
+@Command(
+    name = "quota",
+    description = {
+      "Show what a tenant uses and may use, or set its quotas.",
+      "A quota below today's use deletes nothing; it only stops growth."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  tern quota shop",
+      "  tern quota shop ports=500 networks=10",
+      "  tern quota shop ports=none"
+    })
 final class QuotaCommand implements Runnable {
   /** One kind's line. The limit is the cluster's own, which holds whatever the quota is. */
   record Use(int used, @Nullable Integer quota, int limit) {}
@@ -24,7 +34,10 @@ final class QuotaCommand implements Runnable {
   @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant.")
   String tenant = "";
 
-  @Parameters(index = "1..*", paramLabel = "KIND=COUNT", description = "New quotas; 'none' removes one. Operators only.")
+  @Parameters(
+      index = "1..*",
+      paramLabel = "KIND=COUNT",
+      description = "New quotas; 'none' removes one. Operators only.")
   Map<String, String> quotas = Map.of();
 
   @Mixin ClientOptions client = new ClientOptions();
@@ -38,17 +51,30 @@ final class QuotaCommand implements Runnable {
     quotas.forEach((kind, count) -> wanted.put(member(KindName.parse(kind)), count(count)));
     try (TernClient api = client.connect()) {
       Catalog catalog = new Catalog(api);
-      JsonNode saved = (quotas.isEmpty() ? catalog.get(name) : api.change(List.of(patch)).path("resources").path(0)).path("quota");
+      JsonNode saved =
+          (quotas.isEmpty()
+                  ? catalog.get(name)
+                  : api.change(List.of(patch)).path("resources").path(0))
+              .path("quota");
       Map<String, Use> uses = new LinkedHashMap<>();
       for (Kind kind : Arrays.stream(Kind.values()).filter(Kind::inTenant).toList()) {
         JsonNode quota = saved.get(member(kind));
-        uses.put(member(kind), new Use(catalog.list(kind, tenant).size(), quota == null ? null : quota.asInt(), Limits.count(kind)));
+        uses.put(
+            member(kind),
+            new Use(
+                catalog.list(kind, tenant).size(),
+                quota == null ? null : quota.asInt(),
+                Limits.count(kind)));
       }
-      output.print(uses, out -> {
-        Table table = new Table("KIND", "USED", "QUOTA", "LIMIT");
-        uses.forEach((kind, use) -> table.row(kind, use.used, use.quota == null ? "none" : use.quota, use.limit));
-        table.print(out);
-      });
+      output.print(
+          uses,
+          out -> {
+            Table table = new Table("KIND", "USED", "QUOTA", "LIMIT");
+            uses.forEach(
+                (kind, use) ->
+                    table.row(kind, use.used, use.quota == null ? "none" : use.quota, use.limit));
+            table.print(out);
+          });
     }
   }
 

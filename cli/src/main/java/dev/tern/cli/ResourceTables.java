@@ -16,7 +16,10 @@ final class ResourceTables {
   static void print(PrintWriter out, List<JsonNode> resources) {
     boolean first = true;
     for (Kind kind : Kind.values()) {
-      List<JsonNode> rows = resources.stream().filter(resource -> resource.path("kind").asString().equals(kind.toString())).toList();
+      List<JsonNode> rows =
+          resources.stream()
+              .filter(resource -> resource.path("kind").asString().equals(kind.toString()))
+              .toList();
       if (!rows.isEmpty()) {
         out.print(first ? "" : System.lineSeparator());
         table(kind, rows).print(out);
@@ -27,14 +30,24 @@ final class ResourceTables {
 
   /** The values that Tern may have chosen, which the caller needs next. */
   static String allocated(JsonNode resource) {
-    return Stream.of("cidr", "gateway_ip", "ip", "mac", "switch", "ofport").filter(resource::has)
-        .map(field -> field + "=" + resource.get(field).asString()).collect(Collectors.joining(" "));
+    return Stream.of("cidr", "gateway_ip", "ip", "mac", "switch", "ofport")
+        .filter(resource::has)
+        .map(field -> field + "=" + resource.get(field).asString())
+        .collect(Collectors.joining(" "));
   }
 
   private static Table table(Kind kind, List<JsonNode> rows) {
-    List<String> columns = Stream.concat(Stream.of("tenant", "name"), columns(kind).stream())
-        .filter(field -> rows.stream().anyMatch(row -> row.has(field))).toList();
-    Table table = new Table(columns.stream().map(field -> (field.equals("name") ? kind.toString() : field).toUpperCase(Locale.ROOT)).toArray(String[]::new));
+    List<String> columns =
+        Stream.concat(Stream.of("tenant", "name"), columns(kind).stream())
+            .filter(field -> rows.stream().anyMatch(row -> row.has(field)))
+            .toList();
+    Table table =
+        new Table(
+            columns.stream()
+                .map(
+                    field ->
+                        (field.equals("name") ? kind.toString() : field).toUpperCase(Locale.ROOT))
+                .toArray(String[]::new));
     rows.forEach(row -> table.row(columns.stream().map(field -> cell(row.path(field))).toArray()));
     return table;
   }
@@ -47,7 +60,9 @@ final class ResourceTables {
       case ROUTER -> List.of("routes");
       case SUBNET -> List.of("network", "cidr", "gateway_ip", "router");
       case SECURITY_GROUP -> List.of("rules");
-      case PORT -> List.of("subnet", "ip", "mac", "switch", "ofport", "filtered", "enabled", "security_groups");
+      case PORT ->
+          List.of(
+              "subnet", "ip", "mac", "switch", "ofport", "filtered", "enabled", "security_groups");
     };
   }
 
@@ -60,7 +75,11 @@ final class ResourceTables {
     } else if (value.has("nexthop")) {
       text = value.path("destination").asString() + " via " + value.get("nexthop").asString();
     } else if (value.isObject()) {
-      text = value.propertyStream().map(member -> member.getKey() + "=" + member.getValue()).collect(Collectors.joining(" "));
+      text =
+          value
+              .propertyStream()
+              .map(member -> member.getKey() + "=" + member.getValue())
+              .collect(Collectors.joining(" "));
     } else {
       text = value.asString("");
     }
@@ -69,8 +88,17 @@ final class ResourceTables {
 
   private static String rule(JsonNode rule) {
     String direction = rule.get("direction").asString();
-    String ports = !rule.has("port_min") ? "" : rule.get("port_min").equals(rule.path("port_max")) ? "/" + rule.get("port_min") : "/" + rule.get("port_min") + "-" + rule.path("port_max");
+    String ports =
+        !rule.has("port_min")
+            ? ""
+            : rule.get("port_min").equals(rule.path("port_max"))
+                ? "/" + rule.get("port_min")
+                : "/" + rule.get("port_min") + "-" + rule.path("port_max");
     String remote = rule.path("remote_cidr").asString(rule.path("remote_group").asString(""));
-    return direction + " " + rule.path("protocol").asString("all") + ports + (remote.isEmpty() ? "" : (direction.equals("ingress") ? " from " : " to ") + remote);
+    return direction
+        + " "
+        + rule.path("protocol").asString("all")
+        + ports
+        + (remote.isEmpty() ? "" : (direction.equals("ingress") ? " from " : " to ") + remote);
   }
 }

@@ -7,7 +7,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "rules", description = "Print the rules that a switch should hold, in ovs-ofctl syntax.")
+@Command(
+    name = "rules",
+    description = "Print the rules that a switch should hold, in ovs-ofctl syntax.")
 final class RulesCommand implements Runnable {
   @Parameters(paramLabel = "SWITCH", description = "The switch's name.")
   String name = "";
@@ -19,10 +21,16 @@ final class RulesCommand implements Runnable {
   public void run() {
     try (TernClient api = client.connect()) {
       JsonNode answer = api.get(KindName.path(Kind.SWITCH, "", name) + "/rules");
-      output.print(answer, out -> {
-        out.println("# " + answer.path("rules").size() + " rules at group " + answer.path("group").asLong());
-        answer.path("rules").forEach(rule -> out.append(rule.asString()).append('\n'));
-      });
+      output.print(
+          answer,
+          out -> {
+            out.println(
+                "# "
+                    + answer.path("rules").size()
+                    + " rules at group "
+                    + answer.path("group").asLong());
+            answer.path("rules").forEach(rule -> out.append(rule.asString()).append('\n'));
+          });
     }
   }
 }

@@ -5,7 +5,10 @@ import picocli.CommandLine.Option;
 
 /** The {@code --tenant} option. */
 final class TenantOption {
-  @Option(names = {"-t", "--tenant"}, paramLabel = "TENANT", defaultValue = "${env:TERN_TENANT}",
+  @Option(
+      names = {"-t", "--tenant"},
+      paramLabel = "TENANT",
+      defaultValue = "${env:TERN_TENANT}",
       description = "The tenant of resources that name none (default: $TERN_TENANT).")
   @Nullable String name;
 }

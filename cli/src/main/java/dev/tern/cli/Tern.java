@@ -29,6 +29,14 @@ import picocli.CommandLine.ScopeType;
       ResizeCommand.class,
 
       // The client.
+      ApplyCommand.class,
+      GetCommand.class,
+      DeleteCommand.class,
+      DrainCommand.class,
+      RulesCommand.class,
+      TokenCommand.class,
+      QuotaCommand.class,
+      AdoptCommand.class,
       StatusCommand.class,
 
       // Testing.

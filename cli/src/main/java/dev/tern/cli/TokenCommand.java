@@ -8,7 +8,10 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-@Command(name = "token", description = "Issue, list and revoke tenants' tokens.", synopsisSubcommandLabel = "COMMAND",
+@Command(
+    name = "token",
+    description = "Issue, list and revoke tenants' tokens.",
+    synopsisSubcommandLabel = "COMMAND",
     subcommands = {TokenCommand.Issue.class, TokenCommand.ListIds.class, TokenCommand.Revoke.class})
 final class TokenCommand {
   private abstract static class OfTenant implements Runnable {
@@ -28,16 +31,28 @@ final class TokenCommand {
     }
   }
 
-  @Command(name = "issue", aliases = "create", description = {"Print a new token that acts as the tenant.", "It is shown only now: the cluster keeps just its hash."},
-      footerHeading = "%nExample:%n", footer = "  TERN_TOKEN=$(tern token issue shop) tern get ports")
+  @Command(
+      name = "issue",
+      aliases = "create",
+      description = {
+        "Print a new token that acts as the tenant.",
+        "It is shown only now: the cluster keeps just its hash."
+      },
+      footerHeading = "%nExample:%n",
+      footer = "  TERN_TOKEN=$(tern token issue shop) tern get ports")
   static final class Issue extends OfTenant {
     @Override
     void run(TernClient api, String path) {
       JsonNode issued = api.call("POST", path, null);
-      output.print(issued, out -> {
-        output.err().println("Issued token " + issued.path("id").asString() + " for tenant " + tenant + ".");
-        out.println(issued.path("token").asString());
-      });
+      output.print(
+          issued,
+          out -> {
+            output
+                .err()
+                .println(
+                    "Issued token " + issued.path("id").asString() + " for tenant " + tenant + ".");
+            out.println(issued.path("token").asString());
+          });
     }
   }
 
@@ -46,13 +61,18 @@ final class TokenCommand {
     @Override
     void run(TernClient api, String path) {
       JsonNode tokens = api.get(path);
-      output.print(tokens, out -> tokens.path("items").forEach(token -> out.println(token.path("id").asString())));
+      output.print(
+          tokens,
+          out -> tokens.path("items").forEach(token -> out.println(token.path("id").asString())));
     }
   }
 
   @Command(name = "revoke", description = "End a token.")
   static final class Revoke extends OfTenant {
-    @Parameters(index = "1", paramLabel = "ID", description = "The token's id, from 'tern token list'.")
+    @Parameters(
+        index = "1",
+        paramLabel = "ID",
+        description = "The token's id, from 'tern token list'.")
     String id = "";
 
     @Override

@@ -34,23 +34,38 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record YamlValue(String file, int line, Node node, int depth) {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-  private static final Set<String> NUMBERS = Set.of("ofport", "port_min", "port_max", "if_revision", "revision", "quota");
+  private static final Set<String> NUMBERS =
+      Set.of("ofport", "port_min", "port_max", "if_revision", "revision", "quota");
   private static final Set<String> FLAGS = Set.of("filtered", "enabled", "cascade");
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
   static List<YamlValue> documents(String file, InputStream in) {
-    LoadSettings settings = LoadSettings.builder().setSchema(new CoreSchema()).setCodePointLimit(Integer.MAX_VALUE)
-        .setMaxAliasesForCollections(Limits.RESOURCES_PER_CHANGE).setBufferSize(1 << 16).build();
+    LoadSettings settings =
+        LoadSettings.builder()
+            .setSchema(new CoreSchema())
+            .setCodePointLimit(Integer.MAX_VALUE)
+            .setMaxAliasesForCollections(Limits.RESOURCES_PER_CHANGE)
+            .setBufferSize(1 << 16)
+            .build();
     List<YamlValue> documents = new ArrayList<>();
     try {
-      new Compose(settings).composeAllFromInputStream(in).forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
+      new Compose(settings)
+          .composeAllFromInputStream(in)
+          .forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
     } catch (MarkedYamlEngineException e) {
       String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");
-      String context = e.getContextMark().map(mark -> " (" + e.getContext() + " from line " + (mark.getLine() + 1) + ")").orElse("");
-      throw new IllegalArgumentException(file + line + ": not valid YAML or JSON: " + e.getProblem() + context, e);
+      String context =
+          e.getContextMark()
+              .map(mark -> " (" + e.getContext() + " from line " + (mark.getLine() + 1) + ")")
+              .orElse("");
+      throw new IllegalArgumentException(
+          file + line + ": not valid YAML or JSON: " + e.getProblem() + context, e);
     } catch (YamlEngineException e) {
-      String cause = e.getCause() instanceof CharacterCodingException ? "it is not UTF-8 text; save it as UTF-8" : e.getMessage();
+      String cause =
+          e.getCause() instanceof CharacterCodingException
+              ? "it is not UTF-8 text; save it as UTF-8"
+              : e.getMessage();
       throw new IllegalArgumentException(file + ": " + cause, e);
     }
     return documents;
@@ -73,17 +88,24 @@ record YamlValue(String file, int line, Node node, int depth) {
 
   /** Empty unless this is a list. */
   List<YamlValue> items() {
-    return node instanceof SequenceNode list ? list.getValue().stream().map(item -> child(item, item)).toList() : List.of();
+    return node instanceof SequenceNode list
+        ? list.getValue().stream().map(item -> child(item, item)).toList()
+        : List.of();
   }
 
   /** Empty unless this is an object. */
   Map<String, YamlValue> members() {
     Map<String, YamlValue> members = new LinkedHashMap<>();
-    for (NodeTuple member : node instanceof MappingNode object ? object.getValue() : List.<NodeTuple>of()) {
+    for (NodeTuple member :
+        node instanceof MappingNode object ? object.getValue() : List.<NodeTuple>of()) {
       YamlValue key = child(member.getKeyNode(), member.getKeyNode());
       YamlValue first = members.put(key.text(), child(member.getKeyNode(), member.getValueNode()));
       if (first != null) {
-        throw key.error(Suggestions.quote(key.text()) + " was given already on line " + first.line + "; is a '-' or '---' missing before a new resource?");
+        throw key.error(
+            Suggestions.quote(key.text())
+                + " was given already on line "
+                + first.line
+                + "; is a '-' or '---' missing before a new resource?");
       }
     }
     return members;
@@ -114,7 +136,9 @@ record YamlValue(String file, int line, Node node, int depth) {
   private JsonNode toJson(String field) {
     if (node instanceof MappingNode) {
       ObjectNode object = JSON.objectNode();
-      members().forEach((key, value) -> object.set(key, value.toJson(field.equals("quota") ? field : key)));
+      members()
+          .forEach(
+              (key, value) -> object.set(key, value.toJson(field.equals("quota") ? field : key)));
       return object;
     }
     if (isList()) {
@@ -127,7 +151,9 @@ record YamlValue(String file, int line, Node node, int depth) {
     if (NUMBERS.contains(field) && word.matches("[-+]?[0-9]{1,18}(\\.0+)?")) {
       return JSON.numberNode(Long.parseLong(word.replaceFirst("\\..*", "")));
     }
-    return FLAGS.contains(field) && (YES.contains(word) || NO.contains(word)) ? JSON.booleanNode(YES.contains(word)) : JSON.stringNode(text());
+    return FLAGS.contains(field) && (YES.contains(word) || NO.contains(word))
+        ? JSON.booleanNode(YES.contains(word))
+        : JSON.stringNode(text());
   }
 
   private YamlValue child(Node placedAt, Node value) {
