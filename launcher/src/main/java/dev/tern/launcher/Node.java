@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public record Node(
     return new Node(name, role, pid, host, port, data, output, log, newCommand);
   }
 
+  @JsonIgnore
   public boolean isController() {
     return role != Role.SWITCH;
   }
