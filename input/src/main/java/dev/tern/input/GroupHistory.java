@@ -26,7 +26,11 @@ final class GroupHistory {
    */
   record Entry(long group, long appliedNanos, long work, byte[] encoded) {
     List<SavedChange> changes() {
-      return Wire.readList(Unpooled.wrappedBuffer(encoded), in -> SavedChange.read(in, group));
+      List<SavedChange> changes = new ArrayList<>();
+      for (ByteBuf in = Unpooled.wrappedBuffer(encoded); in.isReadable(); ) {
+        changes.add(SavedChange.read(in, group, changes.size()));
+      }
+      return changes;
     }
   }
 
@@ -58,7 +62,6 @@ final class GroupHistory {
   }
 
   private static void write(ByteBuf out, Answered group) {
-    Wire.writeVarLong(out, group.changes().size());
     for (int i = 0; i < group.changes().size(); i++) {
       SavedChange.write(out, group.changes().get(i), group.answers().get(i));
     }

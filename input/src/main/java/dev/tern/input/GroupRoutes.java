@@ -58,13 +58,14 @@ record GroupRoutes(
   private CompletableFuture<Response> run(Call call) {
     long from = call.number("from", history.oldest(), 1, Long.MAX_VALUE);
     long limit = Math.min(LONGEST_PAGE, call.number("limit", 1000, 1, Long.MAX_VALUE));
-    long deadline = call.request().arrivedNanos() + call.duration("wait", Duration.ZERO).toNanos();
+    Duration wait = call.duration("wait", Duration.ZERO);
     return configuration
         .caughtUp()
         .thenCompose(
             _ ->
                 LongPoll.until(
-                    deadline,
+                    call,
+                    wait,
                     workers.bulk(),
                     () -> completedFuture(history.from(from, limit, PAGE_BYTES)),
                     entries -> !entries.isEmpty()))

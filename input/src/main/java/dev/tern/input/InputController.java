@@ -108,6 +108,7 @@ public final class InputController implements AutoCloseable {
       new ChangeRoutes(configuration, waits, backlog, settler, timeline, workers).addTo(routes);
       new ResourceRoutes(configuration, installs, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
+      new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration).addTo(routes);
       new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
           .addTo(routes);

@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -11,18 +12,24 @@ import java.util.function.Supplier;
  * than being woken, so followers cost the path of a change nothing.
  */
 final class LongPoll {
-  private static final long PAUSE_MILLIS = 10;
+  private static final long OPERATOR_PAUSE_MILLIS = 10;
+
+  /** Longer, since thousands of tenants may follow at once. */
+  private static final long TENANT_PAUSE_MILLIS = 50;
 
   private LongPoll() {}
 
-  /** Gives the first result that is enough, or the last one at the deadline. */
+  /** Gives the first result that is enough, or the last one once the wait is over. */
   static <T> CompletableFuture<T> until(
-      long deadlineNanos,
+      Call call,
+      Duration wait,
       Executor where,
       Supplier<CompletableFuture<T>> look,
       Predicate<T> enough) {
+    long deadlineNanos = call.request().arrivedNanos() + wait.toNanos();
+    long pause = call.access().isOperator() ? OPERATOR_PAUSE_MILLIS : TENANT_PAUSE_MILLIS;
     var result = new CompletableFuture<T>();
-    Executor later = CompletableFuture.delayedExecutor(PAUSE_MILLIS, TimeUnit.MILLISECONDS, where);
+    Executor later = CompletableFuture.delayedExecutor(pause, TimeUnit.MILLISECONDS, where);
     where.execute(
         new Runnable() {
           @Override

@@ -6,23 +6,32 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 
 /**
- * One change in the history of groups.
+ * One change in the history of groups. Its operations are decoded only on demand, since a tenant's
+ * event feed skips most changes.
  *
- * @param revision what the resources that it wrote now have, or 0 if it only deleted
+ * @param index its place in its group
+ * @param revision what the resources that it wrote got, or 0 if it only deleted
  */
-record SavedChange(Change change, Reach reach, long revision) {
+record SavedChange(int index, Reach reach, long revision, ByteBuf encoded) {
+  Change change() {
+    return Change.decode(encoded.duplicate());
+  }
+
   static void write(ByteBuf out, Change change, Result.Accepted answer) {
-    Change.encode(out, change);
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeVarLong(
         out, answer.resources().isEmpty() ? 0 : answer.resources().getFirst().revision());
+    int lengthAt = out.writerIndex();
+    Change.encode(out.writeInt(0), change);
+    out.setInt(lengthAt, out.writerIndex() - lengthAt - Integer.BYTES);
   }
 
-  static SavedChange read(ByteBuf in, long group) {
+  static SavedChange read(ByteBuf in, long group, int index) {
     return new SavedChange(
-        Change.decode(in),
+        index,
         new Reach(group, Wire.readList(in, Wire::readVarInt), Wire.readList(in, Wire::readVarInt)),
-        Wire.readVarLong(in));
+        Wire.readVarLong(in),
+        in.readSlice(in.readInt()));
   }
 }

@@ -1,0 +1,104 @@
+package dev.tern.input;
+
+import dev.tern.input.EventCursor.Place;
+import dev.tern.input.GroupHistory.Entry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/**
+ * Gives each change exactly one event: when it is installed, or when the feed stops waiting for it.
+ * A change that a dead switch holds up is carried in the cursor, and those after it go by.
+ *
+ * @param wanted which changes this follower may see
+ * @param installed says whether a change is installed just now
+ */
+record EventFeed(
+    GroupHistory history,
+    Predicate<Reach> wanted,
+    Function<Reach, CompletableFuture<Boolean>> installed) {
+  static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** While the cursor is full: how long the feed stands still before it drops the oldest. */
+  static final long CROWDED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int SCANNED_BYTES = 1 << 20;
+
+  record Event(SavedChange change, boolean installed) {}
+
+  record Page(List<Event> events, EventCursor cursor) {}
+
+  private record Candidate(
+      SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {
+    Place place() {
+      return new Place(change.reach().group(), change.index());
+    }
+  }
+
+  /** Looks once at the awaited changes, and at up to {@code limit} further ones. */
+  CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
+    List<Candidate> candidates = new ArrayList<>();
+    for (Place place : cursor.awaited()) {
+      for (Entry entry : history.from(place.group(), 1, SCANNED_BYTES)) {
+        entry.changes().stream()
+            .filter(change -> change.index() == place.index())
+            .forEach(change -> consider(entry, change, candidates));
+      }
+    }
+    int awaited = candidates.size();
+    Place next = scan(cursor.next(), awaited + limit, candidates);
+    return CompletableFuture.allOf(
+            candidates.stream().map(Candidate::installed).toArray(CompletableFuture[]::new))
+        .thenApply(_ -> decide(cursor.cluster(), candidates, next, nowNanos));
+  }
+
+  /** Adds candidates until there are enough, and returns the place after the last one seen. */
+  private Place scan(Place from, int enough, List<Candidate> candidates) {
+    Place next = from;
+    for (Entry entry : history.from(from.group(), Long.MAX_VALUE, SCANNED_BYTES)) {
+      for (SavedChange change : entry.changes()) {
+        if (change.index() >= next.index()) {
+          if (candidates.size() == enough) {
+            return new Place(entry.group(), change.index());
+          }
+          consider(entry, change, candidates);
+        }
+      }
+      next = new Place(entry.group() + 1, 0);
+    }
+    return next;
+  }
+
+  private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
+    if (wanted.test(change.reach())) {
+      candidates.add(new Candidate(change, entry.appliedNanos(), installed.apply(change.reach())));
+    }
+  }
+
+  private static Page decide(long cluster, List<Candidate> candidates, Place end, long nowNanos) {
+    List<Event> events = new ArrayList<>();
+    var awaited = new ArrayDeque<Candidate>();
+    Place next = end;
+    for (Candidate candidate : candidates) {
+      boolean installed = candidate.installed.join();
+      if (installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS) {
+        events.add(new Event(candidate.change, installed));
+        continue;
+      }
+      if (awaited.size() == EventCursor.MOST_AWAITED) {
+        if (nowNanos - awaited.getFirst().appliedNanos < CROWDED_PATIENCE_NANOS) {
+          next = candidate.place();
+          break;
+        }
+        events.add(new Event(awaited.removeFirst().change, false));
+      }
+      awaited.addLast(candidate);
+    }
+    return new Page(
+        events, new EventCursor(cluster, next, awaited.stream().map(Candidate::place).toList()));
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tern.input;
+
+import dev.tern.config.Access;
+import dev.tern.config.Operation;
+import dev.tern.config.ResourceName;
+import dev.tern.input.EventFeed.Event;
+import dev.tern.input.EventFeed.Page;
+import dev.tern.node.http.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * The event feed as a long poll. An event names resources and shows none of their fields, and a
+ * tenant is matched by key, so it sees neither placement nor an earlier tenant of its name.
+ */
+record EventRoutes(
+    Configuration configuration,
+    AppliedState state,
+    GroupHistory history,
+    InstallWaits waits,
+    Workers workers) {
+  private static final int LONGEST_PAGE = 1000;
+  private static final int COST = 5;
+
+  void addTo(Routes routes) {
+    routes.forTenants("GET /v1/events?cursor&from&limit&wait", COST, this::events);
+  }
+
+  private CompletableFuture<Response> events(Call call) {
+    int limit = (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
+    Duration wait = call.duration("wait", Duration.ZERO);
+    Access reader = call.access();
+    Predicate<Reach> wanted =
+        reach -> reader.isOperator() || reach.tenants().contains(reader.key());
+    var feed = new EventFeed(history, wanted, waits::installed);
+    return configuration
+        .caughtUp()
+        .thenComposeAsync(
+            _ -> {
+              var latest = new AtomicReference<>(new Page(List.of(), start(call)));
+              return LongPoll.until(
+                  call,
+                  wait,
+                  workers.bulk(),
+                  () ->
+                      feed.look(latest.get().cursor(), limit, System.nanoTime())
+                          .thenApply(page -> latest.updateAndGet(_ -> page)),
+                  page -> !page.events().isEmpty());
+            },
+            workers.bulk())
+        .thenApplyAsync(
+            page -> print(page, Api.authenticate(configuration, call.caller())), workers.bulk());
+  }
+
+  private EventCursor start(Call call) {
+    String text = call.request().parameter("cursor");
+    if (text == null || text.isEmpty()) {
+      long from = call.number("from", history.newest() + 1, 1, Long.MAX_VALUE);
+      return new EventCursor(state.cluster(), new EventCursor.Place(from, 0), List.of());
+    }
+    EventCursor cursor = EventCursor.parse(text);
+    if (cursor.cluster() != state.cluster()) {
+      throw new ApiException(410, "the cursor is from another cluster, or from before a restore");
+    }
+    return cursor;
+  }
+
+  private static Response print(Page page, Access reader) {
+    return Responses.object(
+        json -> {
+          json.writeArrayPropertyStart("events");
+          page.events().forEach(event -> write(json, event, reader));
+          json.writeEndArray().writeStringProperty("cursor", page.cursor().toString());
+        });
+  }
+
+  private static void write(JsonGenerator json, Event event, Access reader) {
+    json.writeStartObject().writeNumberProperty("group", event.change().reach().group());
+    json.writeBooleanProperty("installed", event.installed());
+    if (event.change().revision() != 0) {
+      json.writeNumberProperty("revision", event.change().revision());
+    }
+    json.writeArrayPropertyStart("ops");
+    for (Operation op : event.change().change().ops()) {
+      ResourceName target = op.target();
+      if (reader.isOperator() || target.owner().equals(reader.tenant())) {
+        json.writeStartObject().writeStringProperty("op", op.verb().toString());
+        json.writeStringProperty("kind", target.kind().toString());
+        if (target.kind().inTenant()) {
+          json.writeStringProperty("tenant", target.tenant());
+        }
+        json.writeStringProperty("name", target.name()).writeEndObject();
+      }
+    }
+    json.writeEndArray().writeEndObject();
+  }
+}
