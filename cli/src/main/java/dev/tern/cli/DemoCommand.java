@@ -43,7 +43,8 @@ final class DemoCommand implements Callable<Integer> {
     load.warmUp = Duration.ofSeconds(4);
     load.duration = Duration.ofSeconds(14);
     var spec =
-        new ClusterSpec(load.switches(), 3, 2, 2, 0, false, false, null, true, Map.of(), Map.of());
+        new ClusterSpec(
+            load.switches(), 0, 3, 2, 2, 0, false, false, null, true, Map.of(), Map.of());
     var kill = new Disturbance(Scenario.KILL, List.of(), Duration.ofSeconds(3), load.seed);
     output.err().println(INTRODUCTION.formatted(spec.switches()));
     long start = System.nanoTime();

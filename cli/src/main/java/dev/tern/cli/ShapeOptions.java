@@ -18,6 +18,13 @@ final class ShapeOptions {
   @Option(names = "--switches", paramLabel = "N", description = "Simulated switches (up: 8).")
   @Nullable Integer switches;
 
+  @Option(
+      names = "--ovs",
+      paramLabel = "N",
+      description =
+          "Real Open vSwitch instances, joined by Geneve. With it, --switches defaults to 0.")
+  @Nullable Integer ovs;
+
   @Option(names = "--inputs", paramLabel = "N", description = "Input controllers (default: 3).")
   @Nullable Integer inputs;
 
@@ -61,7 +68,7 @@ final class ShapeOptions {
 
   static ClusterSpec defaults(int switches, int basePort, boolean partitionable) {
     return new ClusterSpec(
-        switches, 3, 3, 3, basePort, false, partitionable, null, false, Map.of(), Map.of());
+        switches, 0, 3, 3, 3, basePort, false, partitionable, null, false, Map.of(), Map.of());
   }
 
   ClusterSpec over(ClusterSpec base) {
@@ -69,6 +76,7 @@ final class ShapeOptions {
     allTuning.putAll(tuning);
     return new ClusterSpec(
         Objects.requireNonNullElse(switches, base.switches()),
+        Objects.requireNonNullElse(ovs, base.ovs()),
         Objects.requireNonNullElse(inputs, base.inputs()),
         Objects.requireNonNullElse(logical, base.logical()),
         Objects.requireNonNullElse(chassis, base.chassis()),

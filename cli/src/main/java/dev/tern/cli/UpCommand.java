@@ -35,7 +35,7 @@ final class UpCommand implements Runnable {
   }
 
   private LocalCluster create() {
-    ClusterSpec spec = shape.over(ShapeOptions.defaults(8, 8400, false));
+    ClusterSpec spec = shape.over(ShapeOptions.defaults(shape.ovs == null ? 8 : 0, 8400, false));
     if (spec.basePort() != 0) {
       return start(LocalCluster.create(dir.path(), spec));
     }

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a local cluster is made of.
  *
+ * @param switches how many simulated switches
+ * @param ovs how many instances of Open vSwitch, numbered after the simulated switches
  * @param switchLogs the folder for the switches' logs, or null for one in the cluster's folder
  * @param small gives controllers the JVM profile that starts quickest, in place of the fastest
  * @param jvmOptions options added to the profile's, by role
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterSpec(
     int switches,
+    int ovs,
     int inputs,
     int logical,
     int chassis,
@@ -30,6 +33,9 @@ public record ClusterSpec(
       throw new IllegalArgumentException(
           "each layer needs at least one controller, and --switches cannot be negative");
     }
+    if (ovs < 0 || ovs > OvsRange.MOST) {
+      throw new IllegalArgumentException("--ovs goes from 0 to " + OvsRange.MOST);
+    }
     if (inputs % 2 == 0) {
       throw new IllegalArgumentException("--inputs must be odd: 3 or 5, or 1 for a trial");
     }
@@ -37,13 +43,14 @@ public record ClusterSpec(
 
   /** How many ports the cluster takes, from {@link #basePort} up. */
   public int ports() {
-    return Layout.CONTROLLER_PORTS + switches;
+    return Layout.CONTROLLER_PORTS + switches + ovs;
   }
 
   /** The options of {@code tern up} that cannot change when a cluster is resumed. */
   String fixedOptions() {
     return "--switches %d --inputs %d --logical %d --chassis %d --base-port %d"
             .formatted(switches, inputs, logical, chassis, basePort)
+        + (ovs > 0 ? " --ovs " + ovs : "")
         + (tls ? " --tls" : "")
         + (partitionable ? " --partitionable" : "")
         + (switchLogs == null ? "" : " --switch-logs " + switchLogs);
@@ -54,13 +61,14 @@ public record ClusterSpec(
       case INPUT -> inputs;
       case LOGICAL -> logical;
       case CHASSIS -> chassis;
-      case SWITCH -> switches;
+      case SWITCH -> switches + ovs;
     };
   }
 
   public ClusterSpec at(int port) {
     return new ClusterSpec(
         switches,
+        ovs,
         inputs,
         logical,
         chassis,
@@ -76,6 +84,7 @@ public record ClusterSpec(
   public ClusterSpec loggingTo(Path folder) {
     return new ClusterSpec(
         switches,
+        ovs,
         inputs,
         logical,
         chassis,
@@ -91,6 +100,7 @@ public record ClusterSpec(
   ClusterSpec resized(int newLogical, int newChassis) {
     return new ClusterSpec(
         switches,
+        ovs,
         inputs,
         newLogical,
         newChassis,

@@ -19,6 +19,10 @@ final class Installation {
     return System.getProperty("tern.switch", home() + "/libexec/tern-switch");
   }
 
+  static String ovsProgram() {
+    return home() + "/libexec/ovs-switch";
+  }
+
   /** The command line that runs {@code tern} with one of the JVM profiles in {@code jvm/}. */
   static List<String> tern(String profile, List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<String>();

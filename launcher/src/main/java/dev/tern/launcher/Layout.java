@@ -34,6 +34,17 @@ record Layout(Path dir, ClusterSpec spec) {
         logs == null ? dir.resolve("switches") : Path.of(logs));
   }
 
+  OvsRange ovs() {
+    SwitchRange simulated = switches();
+    return new OvsRange(
+        simulated.count(),
+        spec.ovs(),
+        simulated.host(),
+        simulated.firstPort() + simulated.count(),
+        dir.resolve("ovs"),
+        spec.tls() ? dir.resolve(Deployment.TLS_FOLDER) : null);
+  }
+
   /** New controllers for these layers, whose names and ports none of {@code present} has. */
   List<Node> controllers(List<Role> layers, List<Node> present) {
     var taken = new ArrayList<>(present);

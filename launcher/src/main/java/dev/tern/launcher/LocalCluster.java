@@ -51,6 +51,7 @@ public final class LocalCluster {
     var layout = new Layout(dir, spec);
     List<Node> nodes = new ArrayList<>(layout.controllers(Role.CONTROLLERS, List.of()));
     nodes.addAll(layout.switches().nodes());
+    nodes.addAll(layout.ovs().nodes());
     for (Node node : nodes) {
       String own = node.log() == null ? node.data() : node.log();
       if (Files.exists(Path.of(own))) {
@@ -62,6 +63,7 @@ public final class LocalCluster {
     Folders.create(dir.resolve("logs"));
     String token = Deployment.newToken();
     ClusterFile file = layout.writeClusterFile(token, nodes);
+    layout.ovs().issueCertificates();
     ApiAccess access = Deployment.access(file, token);
     var cluster =
         new LocalCluster(

@@ -9,9 +9,14 @@ public record OpenVSwitch(Node node) {
   public static final String BRIDGE = "br-int";
 
   public OpenVSwitch {
-    if (node.isController() || node.log() != null) {
+    if (!is(node)) {
       throw new IllegalArgumentException(node + " is not an Open vSwitch");
     }
+  }
+
+  /** Whether a node is a real switch, as opposed to a controller or a simulated one. */
+  public static boolean is(Node node) {
+    return !node.isController() && node.log() == null;
   }
 
   public Path folder() {

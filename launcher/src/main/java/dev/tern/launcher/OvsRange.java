@@ -73,7 +73,8 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
     if (count > 0) {
       client.change(
           numbers()
-              .mapToObj(number -> SwitchRange.put(number, scheme() + ":" + host + ":" + port(number)))
+              .mapToObj(
+                  number -> SwitchRange.put(number, scheme() + ":" + host + ":" + port(number)))
               .toList());
     }
   }

@@ -22,8 +22,10 @@ public final class Startup {
       cluster.start(starting.stream().filter(Node::isController).toList());
       cluster.start(starting.stream().filter(node -> !node.isController()).toList());
       cluster.awaitReady(cluster.nodes());
+      cluster.layout().ovs().awaitWired();
       if (!cluster.founded()) {
         cluster.layout().switches().register(client);
+        cluster.layout().ovs().register(client);
         cluster.update(Manifest::asFounded);
       }
       awaitInstalled(client, progress);

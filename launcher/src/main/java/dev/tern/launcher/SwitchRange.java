@@ -29,7 +29,7 @@ public record SwitchRange(int first, int count, String host, int firstPort, Path
   }
 
   private Node node(int number) {
-    String name = "hv-" + number;
+    String name = name(number);
     int port = firstPort + number - first;
     String log = logs.resolve(name + ".jsonl").toString();
     var command =
@@ -56,30 +56,38 @@ public record SwitchRange(int first, int count, String host, int firstPort, Path
   /** Saves the switches as resources. Doing so again changes nothing. */
   public void register(TernClient client) {
     IntStream.range(first, first + count)
-        .mapToObj(this::put)
+        .mapToObj(number -> put(number, "tcp:" + host + ":" + node(number).port()))
         .gather(Gatherers.windowFixed(REGISTERED_AT_ONCE))
         .forEach(client::change);
   }
 
-  private Map<String, String> put(int number) {
-    Node node = node(number);
-    int tunnel = number + 1; // Within 100.64.0.0/10. A simulated switch sends no packets.
+  static Map<String, String> put(int number, String address) {
     return Map.of(
         "op",
         "put",
         "kind",
         "switch",
         "name",
-        node.name(),
+        name(number),
         "address",
-        "tcp:" + host + ":" + node.port(),
+        address,
         "datapath_id",
         datapathId(number),
         "tunnel_ip",
-        "100.%d.%d.%d".formatted(64 + (tunnel >> 16), (tunnel >> 8) & 255, tunnel & 255));
+        tunnelIp(number));
   }
 
-  private static String datapathId(int number) {
+  static String name(int number) {
+    return "hv-" + number;
+  }
+
+  static String datapathId(int number) {
     return "%016x".formatted(number + 1);
+  }
+
+  /** An address in 100.64.0.0/10. */
+  static String tunnelIp(int number) {
+    int host = number + 1;
+    return "100.%d.%d.%d".formatted(64 + (host >> 16), (host >> 8) & 255, host & 255);
   }
 }

@@ -39,7 +39,7 @@ public final class TestCluster implements AutoCloseable {
    * @param options more options for it, which override those
    */
   public static TestCluster start(Path dir, int switches, String... options) {
-    Ports ports = Ports.reserve(600 + switches);
+    Ports ports = Ports.reserve(640 + switches);
     var up = new ArrayList<>(List.of("up", "--dir", dir.toString(), "--small"));
     up.addAll(List.of("--switches=" + switches, "--base-port=" + ports.base()));
     for (String layer : List.of("--logical", "--chassis")) {
