@@ -1,0 +1,77 @@
+package dev.tern.config;
+
+import static dev.tern.config.Caller.OPERATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class IdempotencyTest {
+  private static final String CREATE =
+      "put port acme/a {subnet: 'web', switch: 'hv-1', filtered: null}";
+
+  private final Driver driver = Driver.withTenants();
+
+  @Test
+  void aRetryGetsTheFirstAnswerAndAppliesNothing() {
+    String[] ops = {
+      CREATE,
+      "put tenant acme {quota: {ports: 9}}",
+      "patch tenant acme {quota: {routers: 1, ports: null}}",
+      "patch port acme/a {enabled: false}"
+    };
+    Result first = Driver.accepted(driver.send(OPERATOR, "k", ops));
+    driver.accept("delete port acme/a");
+    driver.reload();
+    assertThat(driver.send(OPERATOR, "k", ops)).isEqualTo(first);
+    assertThat(driver.lastGroup).isNull();
+    assertThat(Driver.refused(driver.send(OPERATOR, "k", CREATE))).startsWith("409");
+  }
+
+  @Test
+  void aRefusalIsRememberedToo() {
+    Result first = driver.send(OPERATOR, "k", "delete port acme/a");
+    driver.accept(CREATE);
+    assertThat(driver.send(OPERATOR, "k", "delete port acme/a"))
+        .isEqualTo(first)
+        .isInstanceOf(Result.Refused.class);
+  }
+
+  @Test
+  void keysBelongToTheirCaller() {
+    Caller.Token acme = Caller.Token.of("a");
+    driver.apply(new Command.IssueToken("acme", acme));
+    Driver.accepted(driver.send(OPERATOR, "k", CREATE));
+    Driver.accepted(driver.send(acme, "k", "put network acme/n"));
+  }
+
+  @Test
+  void keysLastTenMinutesWhateverOneLeadersClockSays() {
+    Result first = driver.send(OPERATOR, "k", CREATE);
+    driver.now += 86_400_000;
+    pass(600);
+    assertThat(driver.send(OPERATOR, "k", CREATE)).isEqualTo(first);
+    pass(60);
+    assertThat(driver.machine.rememberedBytes()).isZero();
+    assertThat(driver.send(OPERATOR, "k", CREATE)).isNotEqualTo(first);
+  }
+
+  @Test
+  void manyKeysAreFoundAgainAndTakeLittleRoom() {
+    int count = 5_000;
+    for (int i = 0; i < count; i++) {
+      driver.send(OPERATOR, "k" + i, CREATE);
+    }
+    driver.reload();
+    for (int i = 0; i < count; i++) {
+      assertThat(Driver.accepted(driver.send(OPERATOR, "k" + i, CREATE)).group()).isEqualTo(4 + i);
+    }
+    assertThat(driver.machine.rememberedBytes()).isLessThan(64L * count);
+  }
+
+  private void pass(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      driver.settle();
+      driver.now += 1_000;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.model.Kind;
+import java.nio.charset.StandardCharsets;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TenantAccessTest {
+  private static final String SECRET = "tern_secret";
+
+  private final Driver driver = Driver.withTenants();
+  private final Caller.Token acme = Caller.Token.of(SECRET);
+
+  @BeforeEach
+  void issue() {
+    assertThat(driver.apply(new Command.IssueToken("acme", acme))).isEqualTo(new Result.Done());
+    driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "put network bolt/net",
+        "delete network bolt/none",
+        "put network bolk/net",
+        "put tenant new",
+        "delete switch hv-1",
+        "delete switch hv-3",
+        "patch port acme/a {switch: 'hv-2'}",
+        "patch port acme/a {switch: null}",
+        "patch port acme/a {ofport: 1}",
+        "patch tenant acme {quota: {ports: 9}}",
+        "delete tenant acme {cascade: true}"
+      })
+  void isRefusedWithNoHintOfWhatExists(String op) {
+    assertThat(Driver.refused(driver.send(acme, null, op)))
+        .startsWith("403")
+        .doesNotContain("did you mean");
+  }
+
+  @Test
+  void neitherSeesNorDisturbsPlacement() {
+    Result.Accepted answer =
+        Driver.accepted(
+            driver.send(
+                acme, "k", "put tenant acme", "put port acme/a {subnet: 'web', enabled: false}"));
+    assertThat(driver.lastGroup.changes().getFirst().toJson())
+        .as("what an operator would replay")
+        .contains("\"switch\":\"hv-1\"");
+    assertThat(driver.field("port acme/a", "switch")).isEqualTo("hv-1");
+    assertThat(answer.resources())
+        .containsAll(driver.machine.list(acme, Kind.PORT, "acme", null, 9).items())
+        .allSatisfy(view -> assertThat(view.toJson()).doesNotContain("switch", "ofport"));
+  }
+
+  @Test
+  void readsOnlyItsOwn() {
+    assertThat(driver.machine.list(acme, Kind.TENANT, "", null, 9).items())
+        .extracting(view -> view.id().name())
+        .containsExactly("acme");
+    assertThatThrownBy(() -> driver.machine.list(acme, Kind.SWITCH, "acme", null, 9))
+        .hasMessageContaining("operators only");
+    assertThatThrownBy(() -> driver.machine.list(acme, Kind.PORT, "bolt", null, 9))
+        .hasMessageContaining("for tenant acme only");
+    assertThatThrownBy(() -> driver.machine.portsOn(acme, "hv-1"))
+        .hasMessageContaining("operators only");
+  }
+
+  @Test
+  void aTokenIsStoredHashedAndEndsWhenRevoked() {
+    assertThat(new String(driver.image(), StandardCharsets.ISO_8859_1)).doesNotContain(SECRET);
+    assertThat(driver.machine.tokenIds("acme")).containsExactly(acme.id());
+    assertThat(Driver.refused(driver.apply(new Command.RevokeToken("bolt", acme.id()))))
+        .startsWith("404");
+    driver.apply(new Command.RevokeToken("acme", acme.id()));
+    assertThat(Driver.refused(driver.send(acme, null, "put network acme/n"))).startsWith("401");
+  }
+
+  @Test
+  void aTokenDoesNotPassToANewTenantOfTheSameName() {
+    driver.accept("delete tenant acme {cascade: true}", "put tenant acme");
+    assertThat(driver.machine.accessOf(acme)).isNull();
+  }
+
+  @Test
+  void aQuotaStopsOnlyGrowth() {
+    driver.accept(
+        "patch tenant acme {quota: {ports: 2}}",
+        "put tenant acme",
+        "put port acme/b {subnet: 'web'}");
+    assertThat(Driver.refused(driver.send(acme, null, "put port acme/c {subnet: 'web'}")))
+        .isEqualTo("413 ops[0] (port acme/c): tenant acme would have 3 ports, and its quota is 2");
+    driver.accept("patch tenant acme {quota: {ports: 1}}");
+    Driver.accepted(
+        driver.send(acme, null, "put port acme/c {subnet: 'web'}", "delete port acme/b"));
+    driver.accept("patch tenant acme {quota: null}", "put port acme/d {subnet: 'web'}");
+  }
+}
