@@ -2,7 +2,7 @@ package dev.tern.node;
 
 /** One controller in the cluster file. It uses {@link #PORTS} ports, from {@code port} up. */
 public record Member(String name, String host, int port) {
-  public static final int PORTS = 5;
+  public static final int PORTS = 4;
 
   /** What a controller listens for. */
   public enum Service {
@@ -12,9 +12,8 @@ public record Member(String name, String host, int port) {
     GROUPS(1),
     /** Input controllers: reports and questions from chassis controllers. */
     CONFIRMATIONS(2),
+    /** Input controllers: the log, forwarded changes and the restart gate. */
     RAFT(3),
-    /** Input controllers: forwarded changes and the restart gate. */
-    PEERS(4),
     /** Logical and chassis controllers: the shard of which this node is the first replica. */
     FIRST_REPLICA(1),
     /** Logical and chassis controllers: the shard of which this node is the second replica. */
