@@ -16,8 +16,12 @@ import java.util.stream.IntStream;
 public final class ChassisController {
   private static final int MAX_DEFAULT_DRIVERS = 6;
 
-  /** What {@code /status} shows. */
-  public record Status(String name, List<ShardStatus> shards) {}
+  /**
+   * What {@code /status} shows.
+   *
+   * @param group the lowest among the loaded replicas, or 0
+   */
+  public record Status(String name, boolean ready, long group, List<ShardStatus> shards) {}
 
   /**
    * One replica on this node.
@@ -69,11 +73,14 @@ public final class ChassisController {
 
   /** Whether both replicas are loaded. Any thread may call this. */
   public boolean ready() {
-    return replicas.stream().allMatch(replica -> replica.status().loaded());
+    return status().ready();
   }
 
   /** Any thread may call this. */
   public Status status() {
-    return new Status(name, replicas.stream().map(ChassisReplica::status).toList());
+    List<ShardStatus> shards = replicas.stream().map(ChassisReplica::status).toList();
+    long group =
+        shards.stream().filter(ShardStatus::loaded).mapToLong(ShardStatus::group).min().orElse(0);
+    return new Status(name, shards.stream().allMatch(ShardStatus::loaded), group, shards);
   }
 }

@@ -395,7 +395,14 @@ final class SwitchControl implements Session.Listener {
           case EMPTY -> "being filled";
           case EMPTY_WITHOUT_LEADER -> "empty; waiting for the leader's commit point";
         };
-    return new LaggingSwitch(key, record.name(), reason, lacks, foreignCluster(), serving);
+    return new LaggingSwitch(
+        key,
+        record.name(),
+        record.deleted() ? "deleted, but " + reason : reason,
+        lacks,
+        foreignCluster(),
+        record.deleted(),
+        serving);
   }
 
   private enum Trouble {

@@ -5,7 +5,8 @@ import java.util.List;
 /**
  * The chassis layer, as one input controller hears it.
  *
- * @param installed every switch has confirmed every group through this one
+ * @param installed every switch has confirmed every group through this one, leaving out deleted
+ *     switches that cannot be reached
  * @param lagging in order of key
  */
 public record InstallStatus(long installed, List<Reporter> reporters, List<LaggingSwitch> lagging) {

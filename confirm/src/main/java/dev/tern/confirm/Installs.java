@@ -41,6 +41,7 @@ public final class Installs {
   private final List<Wait> old = new ArrayList<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
   private boolean sweepDue;
+  private long installedOnLive;
   private volatile long installedThrough;
 
   /**
@@ -83,11 +84,16 @@ public final class Installs {
         });
   }
 
+  /** How far the switches have moved on, however long a few of them stay away. */
+  public void settled(Consumer<Settled> answer) {
+    loop.execute(() -> answer.accept(tiers.settled()));
+  }
+
   public void status(Consumer<InstallStatus> answer) {
     loop.execute(
         () -> {
           raiseFrontier();
-          answer.accept(new InstallStatus(installedThrough, tiers.reporters(), tiers.lagging()));
+          answer.accept(new InstallStatus(installedOnLive, tiers.reporters(), tiers.lagging()));
         });
   }
 
@@ -129,7 +135,8 @@ public final class Installs {
   }
 
   private void raiseFrontier() {
-    installedThrough = Math.max(installedThrough, tiers.frontier());
+    installedThrough = Math.max(installedThrough, tiers.frontier(_ -> true));
+    installedOnLive = Math.max(installedOnLive, tiers.frontier(entry -> !entry.deleted()));
   }
 
   /** Answers the wait and returns true, if it is over. */

@@ -9,10 +9,17 @@ import java.util.List;
  *
  * @param lacks empty if the switch is in trouble but has confirmed every update
  * @param foreignCluster the id of the other cluster whose rules it holds, or 0
+ * @param deleted whether it is a deleted switch that has yet to be emptied
  * @param driven whether the reporter is the replica that writes to it
  */
 public record LaggingSwitch(
-    int key, String name, String reason, List<Lack> lacks, long foreignCluster, boolean driven) {
+    int key,
+    String name,
+    String reason,
+    List<Lack> lacks,
+    long foreignCluster,
+    boolean deleted,
+    boolean driven) {
 
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
@@ -42,7 +49,7 @@ public record LaggingSwitch(
       Wire.writeVarLong(out, lack.from());
       Wire.writeVarLong(out, lack.through());
     }
-    out.writeLong(foreignCluster).writeBoolean(driven);
+    out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
   }
 
   static LaggingSwitch read(ByteBuf in) {
@@ -53,6 +60,7 @@ public record LaggingSwitch(
         Wire.readList(
             in, i -> new Lack(Wire.readVarInt(i), Wire.readVarLong(i), Wire.readVarLong(i))),
         in.readLong(),
+        in.readBoolean(),
         in.readBoolean());
   }
 }

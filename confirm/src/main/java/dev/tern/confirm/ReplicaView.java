@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,11 +81,17 @@ public final class ReplicaView {
     return entry == null ? promptFrontier : Math.min(head(), entry.firstLacking() - 1);
   }
 
-  /** The group through which every switch of the shard has confirmed every update. */
-  long frontier() {
+  long promptFrontier() {
+    return promptFrontier;
+  }
+
+  /** The group through which the prompt switches, and these lagging ones, have confirmed all. */
+  long frontier(Predicate<LaggingSwitch> counted) {
     long frontier = promptFrontier;
     for (LaggingSwitch entry : lagging.values()) {
-      frontier = Math.min(frontier, entry.firstLacking() - 1);
+      if (counted.test(entry)) {
+        frontier = Math.min(frontier, entry.firstLacking() - 1);
+      }
     }
     return frontier;
   }
@@ -101,11 +108,15 @@ public final class ReplicaView {
       return false;
     }
     for (int tenant : change.tenants()) {
-      if (progress.inFlight().getOrDefault(tenant, Long.MAX_VALUE) <= change.group()) {
+      if (inFlight(tenant, change.group())) {
         return false;
       }
     }
-    return true;
+    return change.switches().length == 0 || !inFlight(Change.SYSTEM_TENANT, change.group());
+  }
+
+  private boolean inFlight(int tenant, long group) {
+    return progress.inFlight().getOrDefault(tenant, Long.MAX_VALUE) <= group;
   }
 
   /** The lagging switches that the change must wait for. */
@@ -126,6 +137,12 @@ public final class ReplicaView {
     }
     for (int tenant : change.tenants()) {
       if (anyHoldingUp(tenant, change.group(), stopAt)) {
+        return true;
+      }
+    }
+    for (int key : change.switches()) {
+      LaggingSwitch entry = lagging.get(key);
+      if (entry != null && entry.firstLacking() <= change.group() && stopAt.test(key)) {
         return true;
       }
     }

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -120,18 +122,46 @@ final class Tiers {
     return new Pending(switches, undecided);
   }
 
-  /** The group through which every switch has confirmed, or 0 if no tier is heard whole. */
-  long frontier() {
+  /** The group through which the counted switches have confirmed; 0 if no tier is heard whole. */
+  long frontier(Predicate<LaggingSwitch> counted) {
     long best = 0;
     for (List<Replicas> tier : byShardCount.values()) {
       long slowest = Long.MAX_VALUE;
       for (Replicas replicas : tier) {
         slowest =
-            Math.min(slowest, replicas.views().mapToLong(ReplicaView::frontier).max().orElse(0));
+            Math.min(
+                slowest,
+                replicas.views().mapToLong(view -> view.frontier(counted)).max().orElse(0));
       }
       best = Math.max(best, slowest);
     }
     return best;
+  }
+
+  Settled settled() {
+    return byShardCount.values().stream()
+        .map(Tiers::settled)
+        .max(Comparator.comparingLong(Settled::group))
+        .orElse(new Settled(0, List.of()));
+  }
+
+  private static Settled settled(List<Replicas> tier) {
+    long group =
+        tier.stream()
+            .mapToLong(each -> each.views().mapToLong(ReplicaView::promptFrontier).max().orElse(0))
+            .min()
+            .orElse(0);
+    var lagging = new TreeSet<Integer>();
+    for (Replicas replicas : tier) {
+      for (ReplicaView view : replicas.views().toList()) {
+        for (LaggingSwitch entry : view.lagging()) {
+          if (replicas.views().allMatch(any -> any.confirmedThrough(entry.key()) < group)) {
+            lagging.add(entry.key());
+          }
+        }
+      }
+    }
+    return new Settled(group, List.copyOf(lagging));
   }
 
   /** The switches that lag according to the replica that drives them, or to all replicas. */
@@ -166,7 +196,7 @@ final class Tiers {
         shard.count(),
         ours(view),
         view.head(),
-        Math.max(0, view.frontier()));
+        Math.max(0, view.frontier(_ -> true)));
   }
 
   /** An idle link to the switch's most advanced replica, if that has computed the group. */

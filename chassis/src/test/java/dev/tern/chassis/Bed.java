@@ -1,0 +1,257 @@
+package dev.tern.chassis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.chassis.session.Version;
+import dev.tern.confirm.Change;
+import dev.tern.confirm.CommitPoint;
+import dev.tern.confirm.InstallStatus;
+import dev.tern.confirm.Installs;
+import dev.tern.confirm.Pending;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Member;
+import dev.tern.node.Replica;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimHost;
+import dev.tern.node.sim.SimWorld;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Real chassis controllers and a real {@link Installs} between stand-ins, in simulation. Every
+ * commit on a switch is checked for Prefix and Forward only, and every "installed" for being early.
+ */
+final class Bed {
+  static final long CLUSTER = 0xc1;
+  static final Duration LONG = Duration.ofSeconds(30);
+
+  final SimWorld world;
+  final Cloud cloud = new Cloud();
+  final List<ModelSwitch> machines = new ArrayList<>();
+  final Map<String, SimHost> hosts = new LinkedHashMap<>();
+  final Installs installs;
+
+  /** Commits so far, and the flow-mods in them that were not about versions. */
+  int commits;
+
+  int ruleWrites;
+  boolean leaderAnswers = true;
+
+  private final Map<String, Long> tuning = new HashMap<>(Map.of("chassis_drivers", 2L));
+  private final Map<String, ClusterFile> files = new HashMap<>();
+  private final Map<String, ChassisController> controllers = new HashMap<>();
+  private final List<Plan> plans = new ArrayList<>();
+  private final List<Upstream> upstreams = new ArrayList<>();
+
+  /** The highest group that each datapath has ever held. */
+  private final Map<Long, Long> highest = new HashMap<>();
+
+  /** Starts two logical and two chassis nodes, and registers switches with keys from 1. */
+  Bed(long seed, int switches, Map<String, Long> extraTuning) {
+    world = new SimWorld(seed);
+    tuning.putAll(extraTuning);
+    ClusterFile file = file(members("chassis", 2));
+    installs =
+        new Installs(
+            world.host("input-0").newLoop("confirm"),
+            file.endpoint(file.inputs().getFirst(), Member.Service.CONFIRMATIONS),
+            () -> CLUSTER,
+            answer -> {
+              if (leaderAnswers) {
+                answer.accept(new CommitPoint(CLUSTER, group()));
+              }
+            });
+    plans.add(cloud.plan());
+    for (Member member : file.logical()) {
+      SimHost host = world.host(member.name());
+      hosts.put(member.name(), host);
+      for (Replica replica : file.replicasOn(file.logical(), member.name())) {
+        upstreams.add(new Upstream(host.newLoop("logical"), replica, CLUSTER, plan(), 0));
+      }
+    }
+    startTier("chassis", 2);
+    IntStream.range(0, switches).forEach(_ -> cloud.register(newMachine(), 1, 0));
+    commit();
+  }
+
+  private static List<Member> members(String layer, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> new Member(layer + "-" + index, layer + "-" + index, 1000))
+        .toList();
+  }
+
+  private ClusterFile file(List<Member> chassis) {
+    return new ClusterFile(
+        1, "", null, true, members("input", 1), members("logical", 2), chassis, new Tuning(tuning));
+  }
+
+  void startTier(String layer, int nodes) {
+    ClusterFile file = file(members(layer, nodes));
+    for (Member member : file.chassis()) {
+      files.put(member.name(), file);
+      start(member.name());
+    }
+  }
+
+  /** Starts a chassis node, killing any that runs under the name. */
+  void start(String name) {
+    if (hosts.containsKey(name)) {
+      hosts.get(name).kill();
+    }
+    hosts.put(name, world.host(name));
+    controllers.put(name, ChassisController.start(hosts.get(name), files.get(name), name));
+  }
+
+  /** How many switches the node serves, as the first or as the second replica. */
+  int served(String name, boolean asFirst) {
+    return controllers.get(name).status().shards().stream()
+        .filter(shard -> shard.first() == asFirst)
+        .mapToInt(ChassisController.ShardStatus::served)
+        .sum();
+  }
+
+  ModelSwitch newMachine() {
+    int number = machines.size() + 1;
+    var machine = new ModelSwitch(world, new Endpoint("machine-" + number, 6653, false), number);
+    machine.afterCommit(commit -> check(machine, commit));
+    machines.add(machine);
+    return machine;
+  }
+
+  ModelSwitch machine(int switchKey) {
+    return machines.get((int) cloud.switches.get(switchKey).datapathId() - 1);
+  }
+
+  private void check(ModelSwitch machine, ModelSwitch.Commit commit) {
+    commits++;
+    ruleWrites += commit.changed();
+    long to = commit.to().group();
+    long before = highest.getOrDefault(machine.datapathId(), 0L);
+    assertThat(to).as("Forward only").isGreaterThanOrEqualTo(before);
+    highest.put(machine.datapathId(), to);
+    Plan plan = plans.get((int) to);
+    assertThat(machine.rules())
+        .as("Prefix")
+        .isEqualTo(plan.rulesOn(plan.owner(machine.datapathId()).key()));
+  }
+
+  long group() {
+    return plans.size() - 1;
+  }
+
+  Plan plan() {
+    return plans.getLast();
+  }
+
+  /** Commits the cloud as it now is, as the next group. */
+  long commit() {
+    plans.add(cloud.plan());
+    upstreams.forEach(upstream -> upstream.publish(plan()));
+    return group();
+  }
+
+  long plug(int tenant, int switchKey, int ofport) {
+    cloud.ports.put(new Cloud.Slot(switchKey, ofport), tenant);
+    return commit();
+  }
+
+  long unplug(int switchKey, int ofport) {
+    cloud.ports.remove(new Cloud.Slot(switchKey, ofport));
+    return commit();
+  }
+
+  CompletableFuture<Pending> await(Change change, Duration timeout) {
+    var answer = new CompletableFuture<Pending>();
+    installs.await(
+        change,
+        timeout.toNanos(),
+        pending -> {
+          if (pending.installed()) {
+            checkInstalled(change);
+          }
+          answer.complete(pending);
+        });
+    return answer;
+  }
+
+  /** Each switch that the change touched must have passed it, even if it holds the same rules. */
+  private void checkInstalled(Change change) {
+    Plan before = plans.get((int) change.group() - 1);
+    Plan after = plans.get((int) change.group());
+    for (SwitchPut record : after.switches().values()) {
+      int key = record.key();
+      boolean touched =
+          IntStream.of(change.tenants())
+                  .anyMatch(t -> !before.rulesOn(key, t).equals(after.rulesOn(key, t)))
+              || IntStream.of(change.switches()).anyMatch(written -> written == key);
+      if (touched && plan().switches().containsKey(key)) {
+        assertThat(highest.getOrDefault(record.datapathId(), 0L))
+            .as("switch %d when group %d was called installed", key, change.group())
+            .isGreaterThanOrEqualTo(change.group());
+      }
+    }
+  }
+
+  Pending waitFor(long group, int tenant, Duration timeout) {
+    CompletableFuture<Pending> answer = await(new Change(group, tenant), timeout);
+    until(answer::isDone);
+    return answer.join();
+  }
+
+  /** Runs until the change is installed, and returns how long that took on the simulated clock. */
+  Duration install(long group, int tenant) {
+    long began = world.nanoTime();
+    assertThat(waitFor(group, tenant, Duration.ofSeconds(10)).installed()).isTrue();
+    return Duration.ofNanos(world.nanoTime() - began);
+  }
+
+  <T> T ask(Consumer<Consumer<T>> question) {
+    var answer = new CompletableFuture<T>();
+    question.accept(answer::complete);
+    until(answer::isDone);
+    return answer.join();
+  }
+
+  InstallStatus status() {
+    return ask(installs::status);
+  }
+
+  void until(BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, LONG)).as("progress within " + LONG).isTrue();
+  }
+
+  /** Runs until every switch is right, and the input controller knows it. */
+  void converge() {
+    for (int round = 0; round < 300 && !converged(); round++) {
+      world.run(Duration.ofMillis(100));
+    }
+    assertThat(status().lagging()).isEmpty();
+    assertThat(installs.installedThrough()).isEqualTo(group());
+    for (SwitchPut record : plan().switches().values()) {
+      assertThat(machine(record.key()).rules()).isEqualTo(plan().rulesOn(record.key()));
+    }
+  }
+
+  private boolean converged() {
+    return installs.installedThrough() == group()
+        && status().lagging().isEmpty()
+        && cloud.liveSwitches().stream()
+            .allMatch(key -> machine(key).rules().equals(plan().rulesOn(key)));
+  }
+
+  long versionOf(int switchKey) {
+    Version version = machine(switchKey).version();
+    return version == null ? 0 : version.group();
+  }
+}

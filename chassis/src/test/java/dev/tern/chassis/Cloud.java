@@ -1,0 +1,111 @@
+package dev.tern.chassis;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A toy configuration that tests edit, with every kind of universal rule in its {@link Plan}. */
+final class Cloud {
+  /** A port number on a switch. Tenants take turns at it, so their local rules share keys. */
+  record Slot(int switchKey, int ofport) implements Comparable<Slot> {
+    @Override
+    public int compareTo(Slot other) {
+      return Integer.compare(switchKey * 1000 + ofport, other.switchKey * 1000 + other.ofport);
+    }
+  }
+
+  /** Which tenant has each slot. */
+  final Map<Slot, Integer> ports = new TreeMap<>();
+
+  /** How many span-wide rules each tenant has. */
+  final Map<Integer, Integer> policies = new TreeMap<>(Map.of(0, 2));
+
+  final Map<Integer, SwitchPut> switches = new TreeMap<>();
+  private int lastKey;
+
+  /** Registers the machine under a new key, in place of any record that has its datapath. */
+  int register(ModelSwitch machine, long group, long adoptFrom) {
+    switches.values().removeIf(old -> old.datapathId() == machine.datapathId());
+    ports.keySet().removeIf(slot -> !switches.containsKey(slot.switchKey));
+    int key = ++lastKey;
+    switches.put(
+        key,
+        new SwitchPut(
+            key, "hv-" + key, machine.address(), machine.datapathId(), group, adoptFrom, false));
+    return key;
+  }
+
+  void adopt(int key, long from) {
+    switches.put(key, edited(switches.get(key), from, false));
+  }
+
+  void delete(int key) {
+    ports.keySet().removeIf(slot -> slot.switchKey == key);
+    switches.put(key, edited(switches.get(key), 0, true));
+  }
+
+  private static SwitchPut edited(SwitchPut old, long adoptFrom, boolean deleted) {
+    return new SwitchPut(
+        old.key(),
+        old.name(),
+        old.address(),
+        old.datapathId(),
+        old.createdGroup(),
+        adoptFrom,
+        deleted);
+  }
+
+  List<Integer> liveSwitches() {
+    return switches.values().stream().filter(put -> !put.deleted()).map(SwitchPut::key).toList();
+  }
+
+  Plan plan() {
+    var tenants = new TreeMap<Integer, Plan.Tenant>();
+    ports.forEach(
+        (slot, key) -> {
+          Plan.Tenant tenant = tenant(tenants, key);
+          tenant.span().add(slot.switchKey);
+          Match in = Match.ANY.with(Field.IN_PORT, slot.ofport);
+          tenant
+              .rules()
+              .add(
+                  UniversalRule.local(
+                      key, slot.switchKey, Rule.of(1, 5, in, Action.set(Field.METADATA, key))));
+          Match to = of(key).with(Field.REG0, slot.switchKey).with(Field.REG1, slot.ofport);
+          tenant
+              .rules()
+              .add(
+                  UniversalRule.located(
+                      key,
+                      slot.switchKey,
+                      Rule.of(2, 5, to, Action.output(slot.ofport)),
+                      Rule.of(2, 5, to, Action.set(Field.TUN_DST, slot.switchKey))));
+        });
+    policies.forEach(
+        (key, count) -> {
+          for (int i = 0; i < count; i++) {
+            Rule rule =
+                Rule.of(3, 5, of(key).with(Field.REG0, i), Action.set(Field.REG2, count % 2));
+            tenant(tenants, key).rules().add(UniversalRule.shared(key, rule));
+          }
+        });
+    return new Plan(new TreeMap<>(switches), tenants);
+  }
+
+  private static Match of(int tenant) {
+    return Match.ANY.with(Field.METADATA, tenant);
+  }
+
+  private static Plan.Tenant tenant(Map<Integer, Plan.Tenant> tenants, int key) {
+    return tenants.computeIfAbsent(key, _ -> new Plan.Tenant(new TreeSet<>(), new ArrayList<>()));
+  }
+}

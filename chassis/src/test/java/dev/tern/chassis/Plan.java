@@ -1,0 +1,108 @@
+package dev.tern.chassis;
+
+import dev.tern.node.Shard;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * The universal rules and switches at one group. It is the tests' oracle, and stands in for the
+ * logical layer: records are the plain difference between two plans.
+ */
+record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
+  static final Plan EMPTY = new Plan(Map.of(), Map.of());
+
+  record Tenant(Set<Integer> span, List<UniversalRule> rules) {
+    static final Tenant NONE = new Tenant(Set.of(), List.of());
+
+    private Tenant seenBy(Shard chassis, int key) {
+      var here = new TreeSet<>(span.stream().filter(chassis::owns).toList());
+      return here.isEmpty() && key != 0
+          ? NONE
+          : new Tenant(
+              here,
+              rules.stream()
+                  .filter(r -> !(r instanceof UniversalRule.Local l) || chassis.owns(l.switchKey()))
+                  .toList());
+    }
+  }
+
+  Tenant tenant(int key) {
+    return tenants.getOrDefault(key, Tenant.NONE);
+  }
+
+  boolean carries(int switchKey, int tenant) {
+    return tenant == 0
+        ? switches.containsKey(switchKey) && !switches.get(switchKey).deleted()
+        : tenant(tenant).span.contains(switchKey);
+  }
+
+  Set<EncodedRule> rulesOn(int switchKey, int tenant) {
+    var rules = new HashSet<EncodedRule>();
+    if (carries(switchKey, tenant)) {
+      tenant(tenant).rules.forEach(rule -> rules.add(rule.on(switchKey)));
+      rules.remove(null);
+    }
+    return rules;
+  }
+
+  Set<EncodedRule> rulesOn(int switchKey) {
+    var rules = new HashSet<EncodedRule>();
+    tenants.keySet().forEach(tenant -> rules.addAll(rulesOn(switchKey, tenant)));
+    return rules;
+  }
+
+  /** The record, live or deleted, that owns the datapath. */
+  SwitchPut owner(long datapathId) {
+    return switches.values().stream()
+        .filter(record -> record.datapathId() == datapathId)
+        .findAny()
+        .orElse(null);
+  }
+
+  /** What one logical shard tells one chassis shard to get it here from the other plan. */
+  List<byte[]> recordsSince(Plan before, Shard logical, Shard chassis) {
+    var records = new ArrayList<byte[]>();
+    Consumer<ChassisRecord> emit = record -> records.add(record.encode());
+    if (logical.owns(0)) {
+      new TreeSet<>(before.switches.keySet())
+          .stream()
+              .filter(key -> chassis.owns(key) && !switches.containsKey(key))
+              .forEach(key -> emit.accept(new ChassisRecord.SwitchDrop(key)));
+      new TreeMap<>(switches)
+          .values().stream()
+              .filter(put -> chassis.owns(put.key()) && !put.equals(before.switches.get(put.key())))
+              .forEach(emit);
+    }
+    var keys = new TreeSet<>(tenants.keySet());
+    keys.addAll(before.tenants.keySet());
+    for (int key : keys) {
+      if (logical.owns(key)) {
+        Tenant was = before.tenant(key).seenBy(chassis, key);
+        Tenant is = tenant(key).seenBy(chassis, key);
+        minus(is.span, was.span).forEach(on -> emit.accept(new ChassisRecord.SpanJoin(key, on)));
+        minus(is.rules, was.rules).forEach(rule -> emit.accept(new ChassisRecord.RuleAdd(rule)));
+        for (UniversalRule rule : minus(was.rules, is.rules)) {
+          records.add(ChassisRecord.removalOf(new ChassisRecord.RuleAdd(rule).encode()));
+        }
+        minus(was.span, is.span).forEach(on -> emit.accept(new ChassisRecord.SpanLeave(key, on)));
+      }
+    }
+    return records;
+  }
+
+  private static <T> List<T> minus(Collection<T> all, Collection<T> without) {
+    var gone = new HashSet<>(without);
+    return all.stream().filter(each -> !gone.contains(each)).toList();
+  }
+}

@@ -1,0 +1,134 @@
+package dev.tern.chassis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.Change;
+import dev.tern.confirm.Pending;
+import dev.tern.node.sim.SimHost;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random changes under random faults, judged by the {@link Bed}. {@code -Dtern.seeds=N} runs more,
+ * and {@code -Dtern.seed=S} replays one.
+ */
+class RandomFaultsTest {
+  private static final int TENANTS = 4;
+
+  @Test
+  void promisesHoldAndEveryChangeIsInstalledOnceFaultsStop() {
+    Long only = Long.getLong("tern.seed");
+    (only == null ? LongStream.range(0, Long.getLong("tern.seeds", 60)) : LongStream.of(only))
+        .parallel()
+        .forEach(
+            seed -> {
+              try {
+                new Story(seed).run();
+              } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError("replay with -Dtern.seed=" + seed, e);
+              }
+            });
+  }
+
+  private static final class Story {
+    private final Bed bed;
+    private final Random random;
+    private final List<CompletableFuture<Pending>> waits = new ArrayList<>();
+    private boolean secondTier;
+
+    Story(long seed) {
+      bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L));
+      random = bed.world.random();
+      bed.world.maxDelay(Duration.ofNanos(100_000L << random.nextInt(8)));
+      bed.machines.forEach(machine -> machine.bundleIdleLimit(Duration.ofMillis(60)));
+    }
+
+    void run() {
+      for (int step = 0; step < 150; step++) {
+        if (random.nextInt(4) == 0) {
+          fault();
+        } else {
+          change();
+        }
+        bed.world.run(Duration.ofNanos(random.nextLong(100_000L << random.nextInt(12))));
+      }
+      mend();
+      bed.converge();
+      bed.until(() -> waits.stream().allMatch(CompletableFuture::isDone));
+      assertThat(waits).allMatch(wait -> wait.join().installed());
+    }
+
+    private void change() {
+      Cloud cloud = bed.cloud;
+      int[] written = {};
+      int edits = 1 + random.nextInt(3);
+      if (random.nextInt(20) == 0) {
+        int key = cloud.register(pick(bed.machines), bed.group() + 1, 0);
+        written = new int[] {key};
+      } else if (random.nextInt(30) == 0 && cloud.liveSwitches().size() > 2) {
+        written = new int[] {pick(cloud.liveSwitches())};
+        cloud.delete(written[0]);
+      }
+      while (edits-- > 0) {
+        var slot = new Cloud.Slot(pick(cloud.liveSwitches()), 1 + random.nextInt(2));
+        switch (random.nextInt(4)) {
+          case 0 -> cloud.ports.remove(slot);
+          case 1 -> cloud.policies.put(1 + random.nextInt(TENANTS), random.nextInt(5));
+          default -> cloud.ports.put(slot, 1 + random.nextInt(TENANTS));
+        }
+      }
+      long group = bed.commit();
+      int[] tenant = {1 + random.nextInt(TENANTS)};
+      waits.add(bed.await(new Change(group, tenant, written), Duration.ofMinutes(5)));
+    }
+
+    private void fault() {
+      String node = pick(List.copyOf(bed.hosts.keySet()));
+      SimHost host = bed.hosts.get(node);
+      ModelSwitch machine = pick(bed.machines);
+      switch (random.nextInt(14)) {
+        case 0, 1 -> host.pause();
+        case 2 -> {
+          if (!node.startsWith("logical")) {
+            bed.start(node);
+          }
+        }
+        case 3 -> bed.world.cutOneWay(node, pick(List.copyOf(bed.hosts.keySet())));
+        case 4 -> bed.world.cutOneWay(node, machine.address().host());
+        case 5 -> bed.world.cutOneWay(machine.address().host(), node);
+        case 6 -> machine.restart();
+        case 7 -> machine.host().pause();
+        case 8 -> bed.world.resetAnyLink();
+        case 9 -> machine.reject(rule -> rule.table() == 2);
+        case 10 -> {
+          if (!secondTier && random.nextInt(3) == 0) {
+            secondTier = true;
+            bed.startTier("resized", 3);
+          }
+        }
+        case 11 -> host.resume();
+        default -> mend();
+      }
+    }
+
+    private void mend() {
+      bed.world.heal();
+      bed.hosts.values().forEach(SimHost::resume);
+      for (ModelSwitch machine : bed.machines) {
+        machine.host().resume();
+        machine.reject(_ -> false);
+      }
+    }
+
+    private <T> T pick(List<T> items) {
+      return items.get(random.nextInt(items.size()));
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.tern.chassis;
+
+import dev.tern.node.Loop;
+import dev.tern.node.Replica;
+import dev.tern.node.Shard;
+import dev.tern.node.Tuning;
+import dev.tern.stream.GroupOutput;
+import dev.tern.stream.Position;
+import dev.tern.stream.SnapshotSource;
+import dev.tern.stream.StreamSender;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Stands in for one logical replica, with a real sender. */
+final class Upstream implements SnapshotSource {
+  private final Loop loop;
+  private final Shard shard;
+  private final long cluster;
+  private final StreamSender sender;
+  private Plan plan;
+  private long group;
+
+  Upstream(Loop loop, Replica replica, long cluster, Plan plan, long group) {
+    this.loop = loop;
+    this.shard = replica.shard();
+    this.cluster = cluster;
+    this.plan = plan;
+    this.group = group;
+    this.sender = new StreamSender(loop, replica.endpoint(), this, Tuning.DEFAULTS);
+    loop.execute(() -> sender.start(position()));
+  }
+
+  private Position position() {
+    return new Position(cluster, group, group * 31);
+  }
+
+  void publish(Plan next) {
+    loop.execute(
+        () -> {
+          Plan before = plan;
+          plan = next;
+          group++;
+          sender.publish(
+              position(),
+              new GroupOutput() {
+                @Override
+                public List<byte[]> recordsFor(Shard destination) {
+                  return next.recordsSince(before, shard, destination);
+                }
+
+                @Override
+                public long bytes() {
+                  return 100;
+                }
+              });
+          sender.flush();
+        });
+  }
+
+  @Override
+  public void capture(Shard destination, Consumer<Snapshot> done) {
+    done.accept(
+        new Snapshot(position(), plan.recordsSince(Plan.EMPTY, shard, destination).iterator()));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tern.chassis.model;
+
+import dev.tern.chassis.model.ModelSwitch.FlowMod;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.Wire;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ErrorCode;
+import dev.tern.openflow.Messages;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The switch's side of OpenFlow 1.5 on one connection, which has one bundle at a time. */
+final class ModelConnection implements LinkHandler {
+  private static final int HELLO = 0;
+  private static final int ERROR = 1;
+  private static final int ECHO = 2;
+  private static final int FEATURES = 5;
+  private static final int MULTIPART = 18;
+  private static final int BARRIER = 20;
+  private static final int BUNDLE_CONTROL = 33;
+  private static final int BUNDLE_ADD = 34;
+  private static final int OPEN = 0;
+  private static final int COMMIT = 4;
+  private static final int RULES_PER_PART = 20;
+  private static final ErrorCode BAD_ACTION = new ErrorCode(2, 0);
+
+  private final ModelSwitch model;
+  private final Loop loop;
+  private Link link;
+  private @Nullable List<FlowMod> bundle;
+  private long bundleUsedAt;
+
+  ModelConnection(ModelSwitch model, Loop loop) {
+    this.model = model;
+    this.loop = loop;
+  }
+
+  @Override
+  public void opened(Link opened) {
+    link = opened;
+    link.send(Messages.hello(link.buffer(16)));
+  }
+
+  @Override
+  public void frame(ByteBuf in) {
+    int type = in.skipBytes(1).readUnsignedByte();
+    int xid = in.skipBytes(2).readInt();
+    if (bundle != null && loop.nanoTime() - bundleUsedAt > model.bundleIdleLimit.toNanos()) {
+      bundle = null;
+      model.expiredBundles++;
+      fail(0, ErrorCode.BUNDLE_TIMEOUT);
+    }
+    switch (type) {
+      case HELLO -> {}
+      case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
+      case FEATURES -> send(type + 1, xid, out -> out.writeLong(model.datapathId()).writeZero(16));
+      case MULTIPART -> dump(xid, model.dump(in.getUnsignedByte(16)));
+      case BUNDLE_CONTROL -> control(xid, in.readInt(), in.readUnsignedShort());
+      case BUNDLE_ADD -> add(xid, readFlowMod(in.skipBytes(16)));
+      default -> throw new AssertionError("a controller sent a message of type " + type);
+    }
+  }
+
+  private void control(int xid, int id, int request) {
+    List<FlowMod> staged = bundle;
+    bundle = null;
+    if (request == OPEN) {
+      if (staged != null) {
+        throw new AssertionError("a bundle was left open");
+      }
+      bundle = new ArrayList<>();
+      bundleUsedAt = loop.nanoTime();
+    } else if (staged == null) {
+      fail(xid, ErrorCode.UNKNOWN_BUNDLE);
+      return;
+    } else if (request == COMMIT && model.commit(staged) instanceof ErrorCode error) {
+      fail(xid, error);
+      fail(xid, ErrorCode.BUNDLE_MESSAGE_FAILED);
+      return;
+    }
+    send(BUNDLE_CONTROL, xid, out -> out.writeInt(id).writeShort(request + 1).writeShort(0));
+  }
+
+  private void add(int xid, FlowMod mod) {
+    if (mod.add() && model.rejected.test(mod.rule())) {
+      fail(xid, BAD_ACTION);
+      return;
+    }
+    if (bundle == null) {
+      bundle = new ArrayList<>();
+    }
+    bundle.add(mod);
+    bundleUsedAt = loop.nanoTime();
+  }
+
+  private static FlowMod readFlowMod(ByteBuf in) {
+    long cookie = in.readLong();
+    int table = in.skipBytes(8).readUnsignedByte();
+    boolean add = in.readUnsignedByte() == 0;
+    int timeouts = in.readInt();
+    int priority = in.readUnsignedShort();
+    boolean checkOverlap = (in.skipBytes(12).readUnsignedShort() & 2) != 0;
+    byte[] rule =
+        Wire.toBytes(
+            out ->
+                out.writeLong(cookie)
+                    .writeInt(timeouts)
+                    .writeShort(table)
+                    .writeShort(priority)
+                    .writeBytes(in.skipBytes(2)));
+    return new FlowMod(add, checkOverlap, EncodedRule.wrap(rule));
+  }
+
+  private void dump(int xid, List<EncodedRule> rules) {
+    for (int from = 0; from <= rules.size(); from += RULES_PER_PART) {
+      List<EncodedRule> part = rules.subList(from, Math.min(rules.size(), from + RULES_PER_PART));
+      boolean more = from + RULES_PER_PART <= rules.size();
+      send(
+          MULTIPART + 1,
+          xid,
+          out -> {
+            out.writeShort(1).writeShort(more ? 1 : 0).writeInt(0);
+            part.forEach(rule -> describe(out, rule));
+          });
+    }
+  }
+
+  private static void describe(ByteBuf out, EncodedRule rule) {
+    ByteBuf in = Unpooled.wrappedBuffer(rule.bytes());
+    int start = out.writerIndex();
+    out.writeInt(0).writeByte(rule.table()).writeByte(0).writeShort(rule.priority());
+    out.writeInt(in.getInt(8)).writeInt(0).writeLong(in.getLong(0));
+    out.writeBytes(in.skipBytes(16), (in.getUnsignedShort(18) + 7) & ~7);
+    out.writeInt(4).writeInt(0).writeBytes(in); // No counters, then the instructions.
+    out.setShort(start, out.writerIndex() - start);
+  }
+
+  private void fail(int xid, ErrorCode error) {
+    send(ERROR, xid, out -> out.writeShort(error.type()).writeShort(error.code()));
+  }
+
+  private void send(int type, int xid, Consumer<ByteBuf> body) {
+    ByteBuf out = link.buffer(32).writeByte(6).writeByte(type).writeShort(0).writeInt(xid);
+    body.accept(out);
+    link.send(out.setShort(2, out.writerIndex()));
+  }
+
+  @Override
+  public void closed(String reason) {}
+}
