@@ -42,7 +42,7 @@ final class Doorkeeper implements Gate.Effects {
 
   void tick() {
     gate.saved(folder.promises().log());
-    if (gate.state() == Gate.State.SHUT) {
+    if (gate.state() != Gate.State.OPEN) {
       for (PeerLink link : peers.links()) {
         if (link.hasRoom()) {
           link.send(FrameType.QUESTION, out -> out.writeLong(gate.round()));
@@ -75,7 +75,7 @@ final class Doorkeeper implements Gate.Effects {
             Wire.readList(in, Wire::readString));
     long roundBefore = gate.round();
     gate.heard(from.name(), round, report);
-    if (gate.round() != roundBefore) {
+    if (gate.round() != roundBefore && !gate.mayFollow()) {
       tick();
     }
   }

@@ -31,6 +31,10 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long PATIENCE_MILLIS = 120_000;
+
+  /** How long a member that was only just started may take to show up. */
+  private static final long ARRIVAL_MILLIS = 3000;
+
   private static final long RETRY_NANOS = 50_000_000;
 
   private final Loop loop;
@@ -62,11 +66,11 @@ final class Membership {
             .setLeaderId("")
             .addAllNewPeers(wanted)
             .build();
-    ask(request, loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PATIENCE_MILLIS), done);
+    ask(request, loop.nanoTime(), done);
   }
 
-  private void ask(ChangePeersRequest request, long deadlineNanos, CompletableFuture<Void> done) {
-    Closure next = status -> loop.execute(() -> answered(status, request, deadlineNanos, done));
+  private void ask(ChangePeersRequest request, long startNanos, CompletableFuture<Void> done) {
+    Closure next = status -> loop.execute(() -> answered(status, request, startNanos, done));
     Leader current = leader.get();
     // A member that was just removed follows no one, but may still ask around.
     PeerLink link = current != null ? peers.link(current.name()) : anyOf(request.getNewPeersList());
@@ -83,15 +87,16 @@ final class Membership {
 
   private static Status statusOf(@Nullable Object reply) {
     return reply instanceof ErrorResponse response
-        ? new Status(response.getErrorCode(), response.getErrorMsg())
+        ? new Status(response.getErrorCode(), "%s", response.getErrorMsg())
         : new Status(RaftError.EAGAIN, "the leader did not answer");
   }
 
   private void answered(
-      Status status, ChangePeersRequest request, long deadlineNanos, CompletableFuture<Void> done) {
+      Status status, ChangePeersRequest request, long startNanos, CompletableFuture<Void> done) {
     boolean invalid = status.getRaftError() == RaftError.EINVAL;
-    if (!status.isOk() && !invalid && loop.nanoTime() - deadlineNanos < 0) {
-      loop.schedule(RETRY_NANOS, () -> ask(request, deadlineNanos, done));
+    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
+    if (!status.isOk() && waitedMillis < (invalid ? ARRIVAL_MILLIS : PATIENCE_MILLIS)) {
+      loop.schedule(RETRY_NANOS, () -> ask(request, startNanos, done));
       return;
     }
     changing = false;

@@ -45,12 +45,14 @@ final class RaftCalls {
   private final DataFolder folder;
   private final Peers peers;
   private final Gate gate;
+  private final RightOfWay rightOfWay;
   private final Ballot ballot = new Ballot();
 
   /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
   private @Nullable AppendEntriesRequest earlyCommit;
 
-  RaftCalls(NodeImpl node, DataFolder folder, Peers peers, Gate gate) {
+  RaftCalls(NodeImpl node, DataFolder folder, Peers peers, Gate gate, RightOfWay rightOfWay) {
+    this.rightOfWay = rightOfWay;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
@@ -72,7 +74,13 @@ final class RaftCalls {
     if (link == null) {
       callback.complete(null, new RemotingException("there is no link to " + peer));
     } else if (request instanceof RequestVoteRequest vote) {
-      campaign(link, vote, timeoutMillis, callback);
+      if (!gate.mayCampaign(logOf(vote))) {
+        callback.complete(null, new RemotingException("the restart gate is not open"));
+      } else if (vote.getPreVote()) {
+        askPreVote(link, vote, timeoutMillis, callback);
+      } else {
+        askVote(link, vote, timeoutMillis, callback);
+      }
     } else if (request instanceof GetFileRequest) {
       link.call(
           request, timeoutMillis, (reply, error) -> offLoop(() -> callback.complete(reply, error)));
@@ -81,11 +89,22 @@ final class RaftCalls {
     }
   }
 
-  private void campaign(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
-    if (!gate.mayCampaign(logOf(vote))) {
-      done.complete(null, new RemotingException("the restart gate is not open"));
+  private void askPreVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
+    if (rightOfWay.yielding(vote.getTerm(), System.nanoTime())) {
       return;
     }
+    rightOfWay.asked(vote.getTerm(), System.nanoTime());
+    to.call(
+        vote,
+        millis,
+        (reply, error) -> {
+          if (!rightOfWay.yielding(vote.getTerm(), System.nanoTime())) {
+            done.complete(reply, error);
+          }
+        });
+  }
+
+  private void askVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
     Ballot.Voter voter =
         task ->
             to.call(
@@ -100,7 +119,7 @@ final class RaftCalls {
         vote,
         millis,
         (reply, error) -> {
-          if (!vote.getPreVote() && reply instanceof RequestVoteResponse r && r.getGranted()) {
+          if (granted(reply)) {
             ballot.granted(vote.getTerm(), voter, () -> done.complete(reply, null));
           } else {
             done.complete(reply, error);
@@ -108,7 +127,19 @@ final class RaftCalls {
         });
   }
 
-  void receive(Message request, RpcRequestClosure done) {
+  private static boolean granted(@Nullable Object reply) {
+    return reply instanceof RequestVoteResponse response && response.getGranted();
+  }
+
+  private Message preVote(PeerLink from, RequestVoteRequest vote) {
+    Message response = node.handlePreVoteRequest(vote);
+    if (granted(response)) {
+      rightOfWay.granted(from.name(), vote.getTerm(), System.nanoTime());
+    }
+    return response;
+  }
+
+  void receive(PeerLink from, Message request, RpcRequestClosure done) {
     gate.saved(folder.promises().log());
     if (!admits(request)) {
       done.run(new Status(RaftError.EBUSY, "the restart gate is not open"));
@@ -121,10 +152,7 @@ final class RaftCalls {
       }
       case RequestVoteRequest vote ->
           answer(
-              done,
-              vote.getPreVote()
-                  ? node.handlePreVoteRequest(vote)
-                  : node.handleRequestVoteRequest(vote));
+              done, vote.getPreVote() ? preVote(from, vote) : node.handleRequestVoteRequest(vote));
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install ->

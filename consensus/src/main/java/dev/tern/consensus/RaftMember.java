@@ -111,7 +111,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         throw new IOException("Raft cannot start from " + data);
       }
       doorkeeper = new Doorkeeper(self, node, folder, peers, found);
-      calls = new RaftCalls(node, folder, peers, doorkeeper.gate);
+      calls =
+          new RaftCalls(
+              node, folder, peers, doorkeeper.gate, new RightOfWay(self, 2 * settings.tickNanos()));
       availability = new Availability(self, doorkeeper, peers, barriers, folder, settings);
       built.complete(true);
     } finally {
@@ -328,7 +330,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       if (request instanceof ChangePeersRequest change) {
         membership.step(change, RaftCalls.closure(reply));
       } else {
-        calls.receive(request, RaftCalls.closure(reply));
+        calls.receive(from, request, RaftCalls.closure(reply));
       }
     }
 

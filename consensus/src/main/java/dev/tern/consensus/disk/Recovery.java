@@ -36,7 +36,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
     try {
       found = read(folder, member);
     } catch (DamagedException e) {
-      Path aside = aside(folder, e.getMessage(), alone);
+      Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
       for (String part : List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE)) {
         if (Files.exists(folder.resolve(part))) {
           Durable.rename(folder.resolve(part), aside.resolve(part));

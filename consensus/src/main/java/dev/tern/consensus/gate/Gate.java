@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the member takes no part in Raft. A proof bounds what the former self can have promised: a term,
  * which the member enters with its vote spent, and a floor for the log. While catching up it votes
  * as if its log ended at the floor, so a cluster whose members all restarted can still elect the
- * holder of the best log.
+ * holder of the best log. It also goes on asking, since a later proof may give a lower floor: the
+ * first can include an entry that was never committed and is now gone from every member.
  */
 public final class Gate {
   /** See the class comment. */
@@ -52,6 +53,7 @@ public final class Gate {
   private Set<String> heardInLastRound = Set.of();
   private long spentTerm;
   private LogEnd floor = LogEnd.EMPTY;
+  private LogEnd ownLog;
 
   /**
    * Creates a shut gate; {@link #start} comes next.
@@ -68,6 +70,7 @@ public final class Gate {
     this.self = self;
     this.mayFound = mayFound;
     this.effects = effects;
+    this.ownLog = disk.log();
     this.noted = note == null ? Promises.NONE : note.promises();
     this.own = new Report(disk.cluster(), disk.term(), disk.log(), Standing.UNPROVEN, members);
     if (members.equals(List.of(self)) || (note != null && note.vouchesFor(disk))) {
@@ -92,7 +95,7 @@ public final class Gate {
 
   /** Takes a peer's answer to a question that this very process asked. */
   public void heard(String peer, long askedInRound, Report report) {
-    if (state != State.SHUT || askedInRound != round) {
+    if (state == State.OPEN || askedInRound != round) {
       return;
     }
     reports.put(peer, report);
@@ -106,9 +109,7 @@ public final class Gate {
       if (missing(heardInLastRound).isEmpty()) {
         prove();
       } else {
-        heardInLastRound = Set.copyOf(reports.keySet());
-        reports.clear();
-        round++;
+        nextRound();
       }
     }
   }
@@ -127,21 +128,31 @@ public final class Gate {
     return confirming > leader.members().size() / 2;
   }
 
+  private void nextRound() {
+    heardInLastRound = Set.copyOf(reports.keySet());
+    reports.clear();
+    round++;
+  }
+
   private void prove() {
     Report best = best();
-    floor = best.log();
-    spentTerm = highestTerm();
-    if (noted.cluster() != 0 && noted.cluster() == best.cluster()) {
-      floor = floor.max(noted.log());
-      spentTerm = Math.max(spentTerm, noted.term());
+    boolean noteApplies = noted.cluster() != 0 && noted.cluster() == best.cluster();
+    LogEnd bound = noteApplies ? best.log().max(noted.log()) : best.log();
+    if (state == State.SHUT) {
+      state = State.CATCHING_UP;
+      floor = bound;
+      spentTerm = Math.max(highestTerm(), noteApplies ? noted.term() : 0);
+      effects.spendVote(spentTerm);
+    } else if (floor.reaches(bound)) {
+      floor = bound;
     }
-    state = State.CATCHING_UP;
-    effects.spendVote(spentTerm);
-    saved(own.log());
+    nextRound();
+    saved(ownLog);
   }
 
   /** This member's log, on disk, now ends here. */
   public void saved(LogEnd log) {
+    ownLog = log;
     if (state == State.CATCHING_UP && log.reaches(floor)) {
       open();
     }

@@ -1,0 +1,207 @@
+package dev.tern.consensus.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.gate.Promises;
+import dev.tern.node.Member;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DataFolderTest {
+  private static final int ENTRIES = 10;
+
+  @TempDir Path root;
+  private final Member member = new Member("a", UUID.randomUUID().toString(), 1000);
+  private Path data;
+
+  private DataFolder open(boolean alone) throws IOException {
+    return new DataFolder(data, member, alone, 150);
+  }
+
+  private static LogEntry entry(long term, long index) {
+    var entry = new LogEntry(EntryType.ENTRY_TYPE_DATA);
+    entry.setId(new LogId(index, term));
+    entry.setData(ByteBuffer.wrap(("entry " + index + " of term " + term).getBytes(UTF_8)));
+    return entry;
+  }
+
+  private List<Path> segments() throws IOException {
+    try (var files = Files.list(data.resolve("log"))) {
+      return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+    }
+  }
+
+  private List<String> setAside() throws IOException {
+    try (var files = Files.walk(data)) {
+      return files
+          .filter(file -> file.getParent().getFileName().toString().startsWith("damaged-"))
+          .map(file -> file.getFileName().toString())
+          .toList();
+    }
+  }
+
+  private static void flip(Path file, int position) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[position] ^= 0x10;
+    Files.write(file, bytes);
+  }
+
+  @BeforeEach
+  void write() throws IOException {
+    data = root.resolve("data");
+    try (var folder = open(false)) {
+      folder.keepNote();
+      folder.saveVote(1, "b");
+      for (int index = 1; index <= ENTRIES; index++) {
+        folder.append(List.of(entry(1, index)));
+      }
+    }
+    assertThat(segments()).hasSize(3);
+  }
+
+  @AfterEach
+  void removeNote() throws IOException {
+    Files.delete(NoteFile.pathOf(member));
+  }
+
+  @Test
+  void keepsWhatWasWrittenAndTheNoteVouchesForIt() throws IOException {
+    try (var folder = open(true)) {
+      assertThat(folder.promises()).isEqualTo(new Promises(0, 1, "b", new LogEnd(1, ENTRIES)));
+      assertThat(folder.noteAtStart().vouchesFor(folder.promises())).isTrue();
+      assertThat(folder.log().read(6)).isEqualTo(entry(1, 6));
+    }
+  }
+
+  @Test
+  void aReplacedTailNeverComesBack() throws IOException {
+    try (var folder = open(false)) {
+      folder.keepNote();
+      folder.dropAfter(2);
+      folder.append(List.of(entry(2, 3)));
+      assertThat(folder.log().read(4)).isNull();
+    }
+    try (var folder = open(true)) {
+      assertThat(folder.promises().log()).isEqualTo(new LogEnd(2, 3));
+      assertThat(folder.noteAtStart().vouchesFor(folder.promises())).isTrue();
+    }
+  }
+
+  @Test
+  void aFlippedBitAnywhereLeavesATruePrefixThatIsNotVouchedFor() throws IOException {
+    Path original = root.resolve("original");
+    PathUtils.copyDirectory(data, original);
+    for (Path segment : segments()) {
+      for (int position = 0; position < Files.size(segment); position += 7) {
+        flip(segment, position);
+        try (var folder = open(false)) {
+          long last = folder.promises().log().index();
+          for (int index = 1; index <= last; index++) {
+            assertThat(folder.log().read(index)).isEqualTo(entry(1, index));
+          }
+          assertThat(folder.noteAtStart().vouchesFor(folder.promises())).isEqualTo(last == ENTRIES);
+          folder.append(List.of(entry(1, last + 1)));
+        }
+        open(true).close();
+        PathUtils.deleteDirectory(data);
+        PathUtils.copyDirectory(original, data);
+      }
+    }
+  }
+
+  @Test
+  void aTornLastRecordIsDroppedEvenWithoutPeers() throws IOException {
+    Path last = segments().getLast();
+    Files.write(last, Arrays.copyOf(Files.readAllBytes(last), 80));
+    try (var folder = open(true)) {
+      assertThat(folder.promises().log().index()).isEqualTo(ENTRIES - 1);
+    }
+    assertThat(setAside()).isEmpty();
+  }
+
+  @Test
+  void corruptionIsRefusedWithoutPeersAndKeptAsideWithThem() throws IOException {
+    List<String> names = new ArrayList<>();
+    segments().forEach(file -> names.add(file.getFileName().toString()));
+    flip(segments().get(1), 40);
+    assertThatThrownBy(() -> open(true)).hasMessageContaining("entry 5 cannot be read");
+    assertThat(segments()).hasSize(3);
+    open(false).close();
+    assertThat(setAside()).containsExactlyInAnyOrderElementsOf(names.subList(1, 3));
+  }
+
+  @Test
+  void aMissingSegmentCutsTheLog() throws IOException {
+    Files.delete(segments().get(1));
+    try (var folder = open(false)) {
+      assertThat(folder.promises().log().index()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void aDamagedVoteEmptiesTheFolder() throws IOException {
+    flip(data.resolve("vote"), 12);
+    try (var folder = open(false)) {
+      assertThat(folder.promises()).isEqualTo(Promises.NONE);
+    }
+    assertThat(setAside()).containsExactlyInAnyOrder("vote", "log", "snapshot");
+  }
+
+  @Test
+  void aNewerFormatIsRefusedAndLeftAlone() throws IOException {
+    ByteBuffer vote = ByteBuffer.wrap(Files.readAllBytes(data.resolve("vote"))).putInt(4, 2);
+    int end = vote.limit() - 4;
+    Files.write(
+        data.resolve("vote"), vote.putInt(end, Seal.checksum(vote.array(), 0, end)).array());
+    assertThatThrownBy(() -> open(false)).hasMessageContaining("has format 2");
+    assertThat(setAside()).isEmpty();
+  }
+
+  @Test
+  void anotherMembersFolderIsRefused() {
+    assertThatThrownBy(() -> new DataFolder(data, new Member("z", "host", 1), false, 150))
+        .hasMessageContaining("is the data folder of a, not of z");
+  }
+
+  @Test
+  void aBackupIsSavedOnlyIfItIsWhole() throws IOException {
+    var out = new ByteArrayOutputStream();
+    SnapshotFile.write(
+        out,
+        new SnapshotFile.Header(7, false, 8, 0),
+        image -> image.write("state".getBytes(UTF_8)));
+    byte[] whole = out.toByteArray();
+    Path file = root.resolve("backup");
+    for (int position = 0; position < whole.length; position++) {
+      byte[] flipped = whole.clone();
+      flipped[position] ^= 1;
+      for (byte[] bad : List.of(flipped, Arrays.copyOf(whole, position))) {
+        assertThatThrownBy(() -> Backups.save(new ByteArrayInputStream(bad), file))
+            .isInstanceOf(DamagedException.class);
+      }
+    }
+    assertThat(file).doesNotExist();
+    try (var image = Backups.save(new ByteArrayInputStream(whole), file).openImage()) {
+      assertThat(image).hasContent("state");
+    }
+  }
+}
