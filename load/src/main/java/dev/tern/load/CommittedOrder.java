@@ -1,7 +1,7 @@
 package dev.tern.load;
 
+import dev.tern.client.Answer;
 import dev.tern.client.ApiAccess;
-import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
 import dev.tern.node.Json;
@@ -17,6 +17,7 @@ import tools.jackson.databind.JsonNode;
 /** Copies the committed groups from the API to a record, going on from where the record ends. */
 public final class CommittedOrder implements AutoCloseable {
   private static final int GROUPS_PER_CALL = 1000;
+  private static final int GONE = 410;
 
   private final TernClient client;
   private final BufferedWriter out;
@@ -76,14 +77,7 @@ public final class CommittedOrder implements AutoCloseable {
   }
 
   private int copySome() {
-    JsonNode groups;
-    try {
-      groups =
-          client.get("/v1/groups?from=" + (last + 1) + "&limit=" + GROUPS_PER_CALL).path("groups");
-    } catch (RefusedException e) {
-      throw new IllegalStateException(
-          "cannot record the committed order from group " + (last + 1) + ": " + e.getMessage(), e);
-    }
+    JsonNode groups = nextPage().path("groups");
     try {
       for (JsonNode group : groups) {
         if (number(group) != last + 1) {
@@ -97,6 +91,30 @@ public final class CommittedOrder implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     return groups.size();
+  }
+
+  /** A controller that has restarted may lack history that another still has. */
+  private JsonNode nextPage() {
+    String path = "/v1/groups?from=" + (last + 1) + "&limit=" + GROUPS_PER_CALL;
+    Answer answer = client.send("GET", path, null, "");
+    UnavailableException unasked = null;
+    for (int i = 0; answer.status() == GONE && i < client.access().api().size(); i++) {
+      try (var one = new TernClient(client.access().only(i), Duration.ofSeconds(1))) {
+        answer = one.send("GET", path, null, "");
+      } catch (UnavailableException e) {
+        unasked = e;
+      }
+    }
+    if (answer.status() == GONE && unasked != null) {
+      throw unasked;
+    } else if (answer.status() == GONE) {
+      throw new IllegalStateException(
+          "the checker needs the committed order from group 1, but no input controller still has"
+              + " group "
+              + (last + 1)
+              + "; use a new cluster, or the record of its earlier load");
+    }
+    return answer.orThrow().json();
   }
 
   private static long number(JsonNode group) {

@@ -39,6 +39,7 @@ final class Lane {
   private int open;
   private Runnable afterOutcome = () -> {};
   private volatile long saved;
+  private volatile double endSeconds;
 
   Lane(
       EventLoop loop,
@@ -53,6 +54,7 @@ final class Lane {
     this.source = source;
     this.courier = courier;
     this.record = record;
+    endSeconds = options.warmUpSeconds() + options.measuredSeconds();
     sampler = new SplittableRandom(options.seed);
   }
 
@@ -87,12 +89,13 @@ final class Lane {
   /** Plays the warm-up and the measured time, and completes when every request is recorded. */
   CompletableFuture<Void> run(long startUs) {
     var done = new CompletableFuture<Void>();
-    loop.execute(() -> play(workload.next(end()), startUs, done));
+    loop.execute(() -> play(workload.next(endSeconds), startUs, done));
     return done;
   }
 
-  private double end() {
-    return options.warmUpSeconds() + options.measuredSeconds();
+  /** Schedules nothing more. Any thread may call it. */
+  void finishEarly() {
+    endSeconds = 0;
   }
 
   private void play(Workload.Due first, long startUs, CompletableFuture<Void> done) {
@@ -107,7 +110,7 @@ final class Lane {
         boolean measured = due.seconds() >= options.warmUpSeconds();
         submit(edit, measured, dueUs(due, startUs), options.retryFor.toMillis() * 1000, _ -> {});
       }
-      due = workload.next(end());
+      due = workload.next(endSeconds);
     }
     Workload.Due next = due;
     long delayUs = dueUs(next, startUs) - WallClock.micros();

@@ -107,7 +107,13 @@ public final class Load implements AutoCloseable {
     if (measuring.isCompletedExceptionally()) {
       throw unchecked(measuring.exceptionNow());
     }
-    return recorder.finish(options.measuredSeconds());
+    double ranSeconds = (WallClock.micros() - startUs) / 1e6 - options.warmUpSeconds();
+    return recorder.finish(Math.clamp(ranSeconds, 1e-3, options.measuredSeconds()));
+  }
+
+  /** Makes {@link #run} return as soon as the changes sent so far are answered. */
+  public void finishEarly() {
+    lanes.forEach(Lane::finishEarly);
   }
 
   /**

@@ -18,7 +18,7 @@ record TenantShape(String name, int ports, int homes, double activity, boolean m
   static final String PREFIX = "load-";
 
   private static final double SIZE_EXPONENT = 0.5;
-  private static final double ACTIVITY_EXPONENT = 0.79;
+  private static final double ACTIVITY_EXPONENT = 0.8;
   private static final double PORTS_PER_HOME = 5;
   private static final double WIDEST_SHARE_OF_SWITCHES = 0.2;
   private static final double WIDE_TENANT_ACTIVITY = 0.01;

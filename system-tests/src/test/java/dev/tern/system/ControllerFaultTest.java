@@ -1,0 +1,145 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Namespaces;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Controllers fail under load. */
+class ControllerFaultTest {
+  /** Longer than the promised delay, so that waiting for the node's return cannot pass. */
+  private static final Duration OUTAGE = Duration.ofSeconds(12);
+
+  @TempDir Path dir;
+
+  @Test
+  void changesFlowWhileOneControllerPerLayerIsPausedAndThenTheirTwinsAreKilled()
+      throws IOException {
+    try (var run = new LoadedCluster(dir)) {
+      run.survive(
+          () -> {
+            endure(run, Fault.PAUSE, run.cluster.select("leader", "logical-0", "chassis-0"));
+            endure(run, Fault.KILL, run.cluster.select("leader", "logical-1", "chassis-1"));
+          });
+    }
+  }
+
+  /** The second round hits the twins of the first, so it also shows that those have rejoined. */
+  @OnRequest
+  @ParameterizedTest
+  @EnumSource(names = {"KILL", "WIPE", "PAUSE", "SLOW", "CUT", "CUT_OUT", "CUT_IN"})
+  void oneControllerPerLayerFailsAndRejoins(Fault fault) throws IOException {
+    try (var run = threePerLayer(fault)) {
+      run.survive(
+          () -> {
+            outage(run, fault, run.cluster.select("leader", "logical-0", "chassis-0"));
+            outage(run, fault, run.cluster.select("follower", "logical-1", "chassis-1"));
+          });
+    }
+  }
+
+  @OnRequest
+  @Test
+  void aChassisControllerLosesOnlyItsSwitches() throws IOException {
+    try (var run = threePerLayer(Fault.CUT_SWITCHES)) {
+      run.survive(
+          () -> {
+            outage(run, Fault.CUT_SWITCHES, run.cluster.select("chassis-0"));
+            outage(run, Fault.CUT_SWITCHES, run.cluster.select("chassis-1"));
+          });
+    }
+  }
+
+  /**
+   * The leader still has clients and lower layers, which must not be told or given anything stale.
+   */
+  @OnRequest
+  @Test
+  void theLeaderIsCutOffFromItsFollowersOnly() throws IOException {
+    try (var run = threePerLayer(Fault.CUT)) {
+      run.survive(
+          () -> {
+            List<Node> leader = run.cluster.select("leader");
+            run.cluster.chaos().cutBetween(leader, run.cluster.select("follower:all"));
+            Waiting.sleep(OUTAGE);
+            run.mend(leader);
+          });
+    }
+  }
+
+  /** After 2 s the switches still hold its open bundles; after 12 s they have expired. */
+  @OnRequest
+  @ParameterizedTest
+  @ValueSource(ints = {2, 12})
+  void aChassisControllerIsPausedInMidBundleAndWakes(int seconds) throws IOException {
+    String overtaken = "tern_chassis_bundles_total{result=\"overtaken\"}";
+    try (var run = threePerLayer(Fault.PAUSE)) {
+      run.survive(
+          () -> {
+            List<Node> sleeper = run.cluster.select("chassis-0");
+            List<Node> switches = run.cluster.select("switch:all");
+            long before = run.metric(sleeper, overtaken);
+            // Its bundles pile up at paused switches, which stage them once it cannot commit.
+            run.cluster.chaos().inflict(Fault.PAUSE, switches);
+            long goal = run.status("committed") + 30;
+            Waiting.until(LoadedCluster.EVENTUALLY, () -> run.status("committed") > goal);
+            run.cluster.chaos().inflict(Fault.PAUSE, sleeper);
+            run.mend(switches);
+            run.awaitProgress();
+            Waiting.sleep(Duration.ofSeconds(seconds));
+            run.mend(sleeper);
+            run.awaitProgress();
+            assertThat(run.metric(sleeper, overtaken))
+                .as("stale bundles refused")
+                .isGreaterThan(before);
+          });
+    }
+  }
+
+  @OnRequest
+  @ParameterizedTest
+  @ValueSource(strings = {"logical-0 logical-1", "chassis-0 chassis-1", "input:all", "controllers"})
+  void allReplicasDieAndRestart(String targets) throws IOException {
+    try (var run = threePerLayer(Fault.KILL)) {
+      // More than one controller of a layer is down, so no delay is promised.
+      run.check.maxDelay = LoadedCluster.EVENTUALLY;
+      var report =
+          run.survive(
+              () -> run.cluster.chaos().restart(run.cluster.select(targets.split(" ", -1))));
+      assertThat(report.switches().restarts()).isZero();
+    }
+  }
+
+  private LoadedCluster threePerLayer(Fault fault) {
+    if (!fault.cuts()) {
+      return new LoadedCluster(dir, "--logical=3", "--chassis=3");
+    }
+    assumeTrue(Namespaces.permitted(), "cuts need root");
+    return new LoadedCluster(dir, "--logical=3", "--chassis=3", "--partitionable");
+  }
+
+  private static void endure(LoadedCluster run, Fault fault, List<Node> nodes) {
+    run.cluster.chaos().inflict(fault, nodes);
+    run.awaitProgress();
+    run.mend(nodes);
+    run.awaitProgress();
+  }
+
+  private static void outage(LoadedCluster run, Fault fault, List<Node> nodes) {
+    run.cluster.chaos().inflict(fault, nodes, OUTAGE);
+    run.cluster.local().awaitReady(nodes);
+    run.awaitProgress();
+  }
+}
