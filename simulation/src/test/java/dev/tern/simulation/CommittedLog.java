@@ -1,0 +1,91 @@
+package dev.tern.simulation;
+
+import dev.tern.config.Command;
+import dev.tern.config.ConfigMachine;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.TenantRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Stands in for Raft: one log that never loses an entry. It also knows what each switch must hold
+ * after each group, from the plain compiler.
+ */
+final class CommittedLog {
+  static final long CLUSTER = 0xc1;
+
+  /** What one datapath holds after one group. Tenant 0 has the base rules. */
+  record Table(int switchKey, Map<Integer, Set<EncodedRule>> byTenant) {
+    Set<EncodedRule> rules() {
+      var all = new HashSet<EncodedRule>();
+      byTenant.values().forEach(all::addAll);
+      return all;
+    }
+  }
+
+  private final List<List<byte[]>> entries = new ArrayList<>();
+  private final ConfigMachine reference = new ConfigMachine();
+  private final List<Map<Long, Table>> tablesByGroup = new ArrayList<>(List.of(Map.of()));
+
+  CommittedLog() {
+    reference.found(CLUSTER);
+  }
+
+  ConfigMachine.Applied commit(List<Command> commands) {
+    List<byte[]> entry = commands.stream().map(Command::encode).toList();
+    ConfigMachine.Applied applied = reference.apply(entries.size(), entry);
+    entries.add(entry);
+    if (applied.group() != null) {
+      tablesByGroup.add(compile(reference.capture().resources()));
+    }
+    return applied;
+  }
+
+  private static Map<Long, Table> compile(List<Resource> resources) {
+    var tenants = new HashMap<Integer, TenantRules>();
+    resources.stream()
+        .filter(resource -> resource.tenant() != Resource.SYSTEM_TENANT)
+        .collect(Collectors.groupingBy(Resource::tenant))
+        .forEach((tenant, owned) -> tenants.put(tenant, PlainCompiler.compile(owned)));
+    var tables = new HashMap<Long, Table>();
+    for (Resource resource : resources) {
+      if (resource instanceof Switch node) {
+        var byTenant = new HashMap<Integer, Set<EncodedRule>>();
+        if (!node.deleted()) {
+          byTenant.put(
+              0,
+              Pipeline.BASE.stream().map(rule -> rule.on(node.key())).collect(Collectors.toSet()));
+          tenants.forEach((key, rules) -> byTenant.put(key, Set.copyOf(rules.on(node.key()))));
+        }
+        tables.put(node.datapathId(), new Table(node.key(), byTenant));
+      }
+    }
+    return tables;
+  }
+
+  int size() {
+    return entries.size();
+  }
+
+  List<byte[]> entry(int index) {
+    return entries.get(index);
+  }
+
+  long group() {
+    return tablesByGroup.size() - 1;
+  }
+
+  /** The tables of the datapaths that a switch, or its tombstone, owns after the group. */
+  Map<Long, Table> tables(long group) {
+    return tablesByGroup.get(Math.toIntExact(group));
+  }
+}

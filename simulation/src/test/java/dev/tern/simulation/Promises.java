@@ -1,0 +1,79 @@
+package dev.tern.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.config.Result;
+import dev.tern.simulation.CommittedLog.Table;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The promises, checked at each step that could break one: a switch's table changes only when it
+ * commits a bundle, and a client learns something only when a wait ends.
+ */
+final class Promises {
+  private final CommittedLog log;
+
+  /** The newest group that each datapath has ever held, also before a restart. */
+  private final Map<Long, Long> reached = new HashMap<>();
+
+  Promises(CommittedLog log) {
+    this.log = log;
+  }
+
+  /** Prefix covers All or nothing and Never flushed too: no group's table is half or empty. */
+  void committed(ModelSwitch machine, ModelSwitch.Commit commit) {
+    assertThat(commit.to()).as("Prefix: a bundle left no version").isNotNull();
+    long group = commit.to().group();
+    assertThat(group).as("Saved: only committed groups leave").isLessThanOrEqualTo(log.group());
+    assertThat(group).as("Forward only").isGreaterThanOrEqualTo(reached(machine.datapathId()));
+    reached.put(machine.datapathId(), group);
+    Table table = log.tables(group).get(machine.datapathId());
+    assertThat(table).as("Prefix: no switch has this datapath at group %d", group).isNotNull();
+    if (!machine.rules().equals(table.rules())) {
+      assertThat(machine.rules()).as("Prefix at group %d", group).isEqualTo(table.rules());
+    }
+  }
+
+  /** Every switch that the change touched has passed it, even if later groups undid it. */
+  void calledInstalled(Result.Accepted change) {
+    log.tables(change.group())
+        .forEach(
+            (datapath, after) -> {
+              Table before = log.tables(change.group() - 1).get(datapath);
+              Table now = log.tables(log.group()).get(datapath);
+              boolean stillOurs =
+                  now != null && now.switchKey() == after.switchKey() && !now.byTenant().isEmpty();
+              if (stillOurs && touches(change, before, after)) {
+                assertThat(reached(datapath))
+                    .as("Installed: datapath %d, when group %d was", datapath, change.group())
+                    .isGreaterThanOrEqualTo(change.group());
+              }
+            });
+  }
+
+  private static boolean touches(Result.Accepted change, Table before, Table after) {
+    if (before == null || before.switchKey() != after.switchKey()) {
+      return change.switches().contains(after.switchKey());
+    }
+    return change.tenants().stream()
+        .anyMatch(
+            tenant ->
+                !before
+                    .byTenant()
+                    .getOrDefault(tenant, Set.of())
+                    .equals(after.byTenant().getOrDefault(tenant, Set.of())));
+  }
+
+  /** Whether the switch holds the newest group's rules. A forgotten datapath may hold anything. */
+  boolean delivered(ModelSwitch machine) {
+    Table table = log.tables(log.group()).get(machine.datapathId());
+    return table == null || machine.rules().equals(table.rules());
+  }
+
+  private long reached(long datapath) {
+    return reached.getOrDefault(datapath, 0L);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tern.simulation;
+
+import dev.tern.chassis.ChassisController;
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.logical.LogicalController;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Member;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimHost;
+import dev.tern.node.sim.SimWorld;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** All three layers and their switches in one {@link SimWorld}. Each node is its own machine. */
+final class SimulatedCluster {
+  /** The machine of all switches, as the generated changes spell their addresses. */
+  static final String SWITCH_HOST = "127.0.0.1";
+
+  static final int CONTROLLER_PORT = 1000;
+
+  final SimWorld world;
+  final CommittedLog log = new CommittedLog();
+  final Promises promises = new Promises(log);
+  final Map<String, SimHost> hosts = new LinkedHashMap<>();
+  final Map<String, SimulatedInput> inputs = new LinkedHashMap<>();
+  final List<ModelSwitch> switches = new ArrayList<>();
+  final ClusterFile file;
+
+  SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
+    this.world = world;
+    this.file =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            "",
+            null,
+            true,
+            layer("input", 3),
+            layer("logical", logical),
+            layer("chassis", chassis),
+            tuning);
+    for (int i = 0; i < switchCount; i++) {
+      var machine = new ModelSwitch(world, new Endpoint(SWITCH_HOST, 6000 + i, false), i + 1);
+      machine.afterCommit(commit -> promises.committed(machine, commit));
+      switches.add(machine);
+    }
+    file.members().forEach(member -> restart(member.name()));
+  }
+
+  private static List<Member> layer(String role, int nodes) {
+    return IntStream.range(0, nodes)
+        .mapToObj(index -> new Member(role + "-" + index, role + "-" + index, CONTROLLER_PORT))
+        .toList();
+  }
+
+  /** Starts the node, after killing any that runs under its name. */
+  void restart(String name) {
+    if (hosts.containsKey(name)) {
+      hosts.get(name).kill();
+    }
+    SimHost host = world.host(name);
+    hosts.put(name, host);
+    Member member = file.member(name);
+    if (file.inputs().contains(member)) {
+      int onDisk = world.random().nextInt(log.size() + 1);
+      inputs.put(name, new SimulatedInput(host, file, member, log, onDisk));
+    } else if (file.logical().contains(member)) {
+      LogicalController.start(host, file, name);
+    } else {
+      ChassisController.start(host, file, name);
+    }
+  }
+
+  /** Ends every fault. */
+  void mend() {
+    world.heal();
+    for (String name : List.copyOf(hosts.keySet())) {
+      if (hosts.get(name).dead()) {
+        restart(name);
+      }
+    }
+    hosts.values().forEach(SimHost::resume);
+    inputs.values().forEach(input -> input.cutFromLeader(false));
+    for (ModelSwitch machine : switches) {
+      machine.host().resume();
+      machine.reject(_ -> false);
+    }
+  }
+
+  boolean delivered() {
+    return switches.stream().allMatch(promises::delivered);
+  }
+}

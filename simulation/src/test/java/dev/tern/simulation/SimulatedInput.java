@@ -1,0 +1,82 @@
+package dev.tern.simulation;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
+import dev.tern.confirm.CommitPoint;
+import dev.tern.confirm.Installs;
+import dev.tern.input.GroupPublisher;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Host;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.Member.Service;
+import java.util.function.Consumer;
+
+/** An input controller's real state machine, publisher and install tracker, over a given log. */
+final class SimulatedInput {
+  final Installs installs;
+  private final CommittedLog log;
+  private final Loop applier;
+  private final ConfigMachine machine = new ConfigMachine();
+  private final GroupPublisher publisher;
+  private int applied;
+
+  /** While true, this node hears of no commit and cannot ask the leader anything. */
+  private boolean cutFromLeader;
+
+  /**
+   * Starts the node.
+   *
+   * @param onDisk how many entries its disk holds, which may be far fewer than it once applied
+   */
+  SimulatedInput(Host host, ClusterFile cluster, Member self, CommittedLog log, int onDisk) {
+    this.log = log;
+    this.applier = host.newLoop("apply");
+    machine.found(CommittedLog.CLUSTER);
+    for (; applied < onDisk; applied++) {
+      machine.apply(applied, log.entry(applied));
+    }
+    publisher =
+        new GroupPublisher(
+            host.newLoop("groups"),
+            cluster.endpoint(self, Service.GROUPS),
+            cluster.tuning(),
+            machine,
+            applier,
+            host.newLoop("background"));
+    publisher.restart();
+    installs =
+        new Installs(
+            host.newLoop("installs"),
+            cluster.endpoint(self, Service.CONFIRMATIONS),
+            () -> CommittedLog.CLUSTER,
+            this::askLeader);
+    follow();
+  }
+
+  /** Applies what has been committed since the last call, an entry to a step. */
+  void follow() {
+    applier.execute(
+        () -> {
+          if (!cutFromLeader && applied < log.size()) {
+            Group group = machine.apply(applied, log.entry(applied++)).group();
+            if (group != null) {
+              publisher.publish(group);
+            }
+            follow();
+          }
+        });
+  }
+
+  void cutFromLeader(boolean cut) {
+    cutFromLeader = cut;
+    follow();
+  }
+
+  private void askLeader(Consumer<CommitPoint> answer) {
+    if (!cutFromLeader) {
+      var point = new CommitPoint(CommittedLog.CLUSTER, log.group());
+      applier.execute(() -> answer.accept(point));
+    }
+  }
+}
