@@ -86,6 +86,9 @@ static enum error format_set_field(struct context context, const uint8_t *at, si
     if (term_read(at + 4, length - 4, &term) != OK || !term.mask) {
         return ACTION_BAD_SET_TYPE;
     }
+    if (term.field == IN_PORT) {
+        return ACTION_BAD_SET_ARGUMENT;
+    }
     put_string(context.out, "set_field:");
     term_format(context.out, &term);
     put_string(context.out, "->");

@@ -11,9 +11,9 @@
 
 enum { FLOW_DESCRIPTIONS = 1, TABLE_FEATURES = 12, PORT_DESCRIPTIONS = 13 };
 
-/* An ofp_stats that says no packets and no bytes. */
-static const uint8_t counters[32] = {
-    0, 0, 0, 28, 0x80, 0x02, 4 << 1, 8, [16] = 0x80, 0x02, 5 << 1, 8
+/* An ofp_stats that says no age, no packets and no bytes. */
+static const uint8_t counters[40] = {
+    0, 0, 0, 40, 0x80, 0x02, 0, 8, [16] = 0x80, 0x02, 4 << 1, 8, [28] = 0x80, 0x02, 5 << 1, 8
 };
 
 static size_t begin_part(struct buffer *out, const uint8_t *request)

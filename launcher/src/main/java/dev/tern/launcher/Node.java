@@ -27,7 +27,7 @@ public record Node(
     return new Node(name, role, newPid, host, port, data, output, log, command);
   }
 
-  Node withCommand(List<String> newCommand) {
+  public Node withCommand(List<String> newCommand) {
     return new Node(name, role, pid, host, port, data, output, log, newCommand);
   }
 

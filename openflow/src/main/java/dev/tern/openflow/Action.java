@@ -74,7 +74,9 @@ public sealed interface Action {
     public SetField {
       field.check(value, mask);
       require(mask != 0, "a mask sets nothing", 0);
-      require(field != Field.IP_FRAG && field != Field.CT_STATE, "a field is read-only", field.id);
+      if (field == Field.IN_PORT || field == Field.IP_FRAG || field == Field.CT_STATE) {
+        throw new IllegalArgumentException(field.text + " cannot be set");
+      }
     }
   }
 

@@ -72,6 +72,7 @@ public enum Field {
   CT_NW_SRC(Oxm.nicira(120), 32, Style.IPV4),
   CT_NW_DST(Oxm.nicira(121), 32, Style.IPV4),
   CT_NW_PROTO(Oxm.nicira(119), 8, Style.DECIMAL),
+  /** Match it only beside CT_NW_PROTO: otherwise Open vSwitch leaves it out of a dump. */
   CT_TP_SRC(Oxm.nicira(124), 16, Style.DECIMAL),
   CT_TP_DST(Oxm.nicira(125), 16, Style.DECIMAL);
 

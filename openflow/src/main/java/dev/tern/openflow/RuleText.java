@@ -3,9 +3,7 @@ package dev.tern.openflow;
 import java.util.List;
 import java.util.Locale;
 
-/**
- * The one spelling of rules, which {@code ovs-ofctl} parses and {@code simswitch/} shares.
- */
+/** The one spelling of rules, which {@code ovs-ofctl} parses and {@code simswitch/} shares. */
 final class RuleText {
   private static final char[] HEX = "0123456789abcdef".toCharArray();
   private static final String[] CT_FLAGS = {

@@ -1,0 +1,198 @@
+package dev.tern.openflow;
+
+import static dev.tern.openflow.Field.ARP_OP;
+import static dev.tern.openflow.Field.ARP_THA;
+import static dev.tern.openflow.Field.CONJ_ID;
+import static dev.tern.openflow.Field.CT_LABEL;
+import static dev.tern.openflow.Field.CT_MARK;
+import static dev.tern.openflow.Field.CT_NW_PROTO;
+import static dev.tern.openflow.Field.CT_NW_SRC;
+import static dev.tern.openflow.Field.CT_STATE;
+import static dev.tern.openflow.Field.CT_TP_DST;
+import static dev.tern.openflow.Field.CT_ZONE;
+import static dev.tern.openflow.Field.ETH_DST;
+import static dev.tern.openflow.Field.ETH_SRC;
+import static dev.tern.openflow.Field.ETH_TYPE;
+import static dev.tern.openflow.Field.ICMP_CODE;
+import static dev.tern.openflow.Field.ICMP_TYPE;
+import static dev.tern.openflow.Field.IN_PORT;
+import static dev.tern.openflow.Field.IP_DST;
+import static dev.tern.openflow.Field.IP_FRAG;
+import static dev.tern.openflow.Field.IP_PROTO;
+import static dev.tern.openflow.Field.IP_SRC;
+import static dev.tern.openflow.Field.METADATA;
+import static dev.tern.openflow.Field.NW_TTL;
+import static dev.tern.openflow.Field.REG1;
+import static dev.tern.openflow.Field.REG3;
+import static dev.tern.openflow.Field.REG4;
+import static dev.tern.openflow.Field.REG5;
+import static dev.tern.openflow.Field.REG6;
+import static dev.tern.openflow.Field.REG7;
+import static dev.tern.openflow.Field.REG9;
+import static dev.tern.openflow.Field.TCP_DST;
+import static dev.tern.openflow.Field.TCP_SRC;
+import static dev.tern.openflow.Field.TUN_ID;
+import static dev.tern.openflow.Field.UDP_DST;
+import static dev.tern.openflow.Field.UDP_SRC;
+import static dev.tern.openflow.Field.VLAN_VID;
+import static dev.tern.openflow.Field.XREG2;
+import static dev.tern.openflow.Field.XREG7;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Random;
+
+/** Seeded rules that Open vSwitch accepts, over every field and action. */
+public final class RandomRules {
+  private static final EnumSet<Field> READ_ONLY =
+      EnumSet.of(
+          IN_PORT, CONJ_ID, CT_STATE, CT_ZONE, CT_MARK, CT_LABEL, ETH_TYPE, VLAN_VID, IP_PROTO,
+          IP_FRAG);
+
+  private final Random random;
+
+  /** The fields whose prerequisites the rule being made matches. */
+  private final List<Field> usable = new ArrayList<>();
+
+  public RandomRules(long seed) {
+    random = new Random(seed);
+  }
+
+  /** So many rules with distinct keys, in tables 0 to 99. */
+  public List<Rule> next(int count) {
+    var rules = new LinkedHashMap<Rule.Key, Rule>();
+    while (rules.size() < count) {
+      Rule rule = next();
+      rules.put(rule.key(), rule);
+    }
+    return List.copyOf(rules.values());
+  }
+
+  public Rule next() {
+    Match match = protocol();
+    Collections.shuffle(usable, random);
+    for (Field field : usable.subList(0, random.nextInt(6))) {
+      match = condition(match, field);
+    }
+    int table = random.nextInt(100);
+    return new Rule(table, random.nextInt(65_536), match, actions(table));
+  }
+
+  private Match protocol() {
+    usable.clear();
+    usable.addAll(EnumSet.range(IN_PORT, ETH_DST));
+    usable.add(VLAN_VID);
+    int kind = random.nextInt(7);
+    if (kind == 0) {
+      return Match.ANY;
+    } else if (kind == 1) {
+      usable.addAll(EnumSet.range(ARP_OP, ARP_THA));
+      return Match.ANY.with(ETH_TYPE, 0x806);
+    }
+    usable.addAll(List.of(IP_SRC, IP_DST, NW_TTL));
+    Match ip = Match.ANY.with(ETH_TYPE, 0x800);
+    return switch (kind) {
+      case 2 -> offering(ip.with(IP_PROTO, 6), TCP_SRC, TCP_DST);
+      case 3 -> offering(ip.with(IP_PROTO, 17), UDP_SRC, UDP_DST);
+      case 4 -> offering(ip.with(IP_PROTO, 1), ICMP_TYPE, ICMP_CODE);
+      case 5 -> ip.with(pick(List.of(Fragment.values())));
+      default ->
+          offering(
+              ip.withCtState(CtState.ESTABLISHED, 0).with(CT_NW_PROTO, 6), CT_NW_SRC, CT_TP_DST);
+    };
+  }
+
+  private Match offering(Match match, Field first, Field last) {
+    usable.addAll(EnumSet.range(first, last));
+    return match;
+  }
+
+  private Match condition(Match match, Field field) {
+    if (field == CT_STATE) {
+      return match.withCtState(CtState.TRACKED, random.nextInt(2) * CtState.INVALID);
+    } else if (field == VLAN_VID) {
+      return match.with(
+          field, 0x1000 | random.nextInt(4096), random.nextBoolean() ? 0x1000 : 0x1fff);
+    } else if (field.firstOverlaidRegister() >= 0 || field == CT_NW_PROTO) {
+      return match;
+    }
+    return match.with(field, value(field), mask(field));
+  }
+
+  private long value(Field field) {
+    boolean small = field == IN_PORT || field == ARP_OP;
+    return small ? 1 + random.nextInt(255) : random.nextLong() & field.fullMask();
+  }
+
+  private long mask(Field field) {
+    long full = field.fullMask();
+    return switch (field.maskable() ? random.nextInt(3) : 0) {
+      case 0 -> full;
+      case 1 -> full << random.nextInt(Math.min(64, field.bits())) & full;
+      default -> (random.nextLong() | 1) & full;
+    };
+  }
+
+  private List<Action> actions(int table) {
+    var actions = new ArrayList<Action>();
+    if (random.nextInt(10) == 0) {
+      return List.of(new Action.Conjunction(random.nextInt(), 1 + random.nextInt(3), 3));
+    }
+    for (int i = random.nextInt(5); i > 0; i--) {
+      actions.add(action());
+    }
+    if (random.nextBoolean()) {
+      actions.add(Action.gotoTable(table + 1 + random.nextInt(100)));
+    }
+    return actions;
+  }
+
+  private Action action() {
+    boolean ip = usable.contains(IP_SRC);
+    Field target =
+        pick(
+            usable.stream()
+                .filter(f -> !READ_ONLY.contains(f) && f.compareTo(ARP_THA) <= 0)
+                .toList());
+    return switch (random.nextInt(ip ? 13 : 9)) {
+      case 0 -> random.nextBoolean() ? Action.IN_PORT : Action.output(1 + random.nextInt(65_000));
+      case 1, 2 -> {
+        long mask = mask(target);
+        yield new Action.SetField(target, value(target) & mask, mask);
+      }
+      case 3 -> {
+        Field source = pick(usable.stream().filter(f -> f != VLAN_VID).toList());
+        int bits = random.nextBoolean() ? Math.min(source.bits(), target.bits()) : 5;
+        yield Action.move(slice(source, bits), slice(target, bits));
+      }
+      case 4 -> Action.resubmit(random.nextInt(254));
+      case 5 -> new Action.OutputField(slice(REG3, 16));
+      case 6 -> new Action.Push(slice(pick(List.of(ETH_SRC, XREG2, REG1, TUN_ID)), 32));
+      case 7 -> new Action.Pop(slice(pick(List.of(ETH_DST, XREG7, REG9, METADATA)), 32));
+      case 8 -> new Action.Clone(List.of(Action.set(REG4, 7), Action.resubmit(9)));
+      case 9 -> Action.DEC_TTL;
+      case 10 -> Action.track(slice(REG5, 16), random.nextInt(254));
+      case 11 -> commit();
+      default -> Action.CT_CLEAR;
+    };
+  }
+
+  private Action commit() {
+    return switch (random.nextInt(3)) {
+      case 0 -> Action.commit(slice(REG6, 16), Action.set(CT_LABEL, value(CT_LABEL)));
+      case 1 -> Action.forceCommit(slice(REG6, 16), Action.move(REG7, CT_MARK));
+      default -> new Action.Ct(true, false, null, random.nextInt(65_536), 7, List.of());
+    };
+  }
+
+  private Slice slice(Field field, int bits) {
+    return field.slice(random.nextInt(field.bits() - bits + 1), bits);
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

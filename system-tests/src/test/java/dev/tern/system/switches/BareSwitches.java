@@ -1,0 +1,75 @@
+package dev.tern.system.switches;
+
+import dev.tern.launcher.Cleanup;
+import dev.tern.launcher.ClusterSpec;
+import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Ports;
+import dev.tern.launcher.Processes;
+import dev.tern.launcher.Role;
+import dev.tern.system.Cli;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** One simulated switch and one Open vSwitch, with no controllers. */
+final class BareSwitches implements AutoCloseable {
+  private final Ports ports = Ports.reserve(402);
+  private final LocalCluster cluster;
+  private final Cleanup down;
+
+  BareSwitches(Path dir) {
+    Cli.run("--help").ok(); // Tells the launcher where the programs are.
+    var spec =
+        new ClusterSpec(1, 1, 1, 1, 1, ports.base(), false, false, null, true, Map.of(), Map.of());
+    cluster = LocalCluster.create(dir, spec);
+    down = new Cleanup(cluster::down);
+    cluster.start(cluster.nodes(Role.SWITCH));
+  }
+
+  Node simulated() {
+    return cluster.node("hv-0");
+  }
+
+  Node real() {
+    return cluster.node("hv-1");
+  }
+
+  List<String> simulatedLog() throws IOException {
+    return Files.readAllLines(Path.of(simulated().log()));
+  }
+
+  /** Starts the simulated switch afresh, with more options, for the caller to kill. */
+  Node restartSimulated(String... options) {
+    Node old = simulated();
+    Processes.kill(List.of(old));
+    var command = new ArrayList<>(old.command());
+    command.addAll(List.of(options));
+    return Processes.start(List.of(old.withCommand(command))).getFirst();
+  }
+
+  /** Runs {@code ovs-ofctl}, which must succeed, and returns its output. */
+  static String ofctl(String... arguments) throws IOException, InterruptedException {
+    var command = new ArrayList<>(List.of("ovs-ofctl", "-O", "OpenFlow15"));
+    command.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = process.inputReader().readAllAsString();
+    if (process.waitFor() != 0) {
+      throw new AssertionError(command + ": " + output);
+    }
+    return output;
+  }
+
+  static String address(Node node) {
+    return "tcp:" + node.host() + ":" + node.port();
+  }
+
+  @Override
+  public void close() {
+    down.close();
+    ports.close();
+  }
+}
