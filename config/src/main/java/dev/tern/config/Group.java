@@ -8,8 +8,13 @@ import java.util.List;
  * The accepted changes of one log entry.
  *
  * @param changes in order. Replayed as an operator's, they give the same resources
+ * @param answers one for each change
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  */
 public record Group(
-    Position position, List<Change> changes, List<ConfigRecord> records, List<byte[]> encoded) {}
+    Position position,
+    List<Change> changes,
+    List<Result.Accepted> answers,
+    List<ConfigRecord> records,
+    List<byte[]> encoded) {}

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenGroup implements Transaction.Effects {
   private final State state;
   private final List<Change> changes = new ArrayList<>();
+  private final List<Result.Accepted> answers = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
   OpenGroup(State state) {
@@ -29,7 +30,8 @@ final class OpenGroup implements Transaction.Effects {
     }
     state.revision++;
     transaction.commit(this);
-    return transaction.answer();
+    answers.add(transaction.answer());
+    return answers.getLast();
   }
 
   @Override
@@ -72,6 +74,6 @@ final class OpenGroup implements Transaction.Effects {
       chain = Digests.chain(chain, encoded.getLast());
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
-    return new Group(state.position, changes, records, encoded);
+    return new Group(state.position, changes, answers, records, encoded);
   }
 }

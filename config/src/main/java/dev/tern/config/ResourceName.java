@@ -26,6 +26,13 @@ public record ResourceName(Kind kind, String tenant, String name) {
     return new ResourceName(to, to.inTenant() ? tenant : "", called);
   }
 
+  /** Names count up alike (t1/p32, t2/p22), which a record's own hash would pile up. */
+  @Override
+  public int hashCode() {
+    return (tenant.hashCode() * 0x9e3779b1 + name.hashCode()) * 0x9e3779b1
+        + kind.collection().hashCode();
+  }
+
   @Override
   public String toString() {
     return kind + " " + (tenant.isEmpty() ? "" : tenant + "/") + name;

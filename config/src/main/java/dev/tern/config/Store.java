@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live resources, with the indexes that keep a change's work proportional to the change. The
  * indexes follow from the resources alone, so {@link #remove} undoes {@link #add} exactly. It
- * checks nothing, but a port's subnet must be present whenever the port is added or removed.
+ * checks nothing, but a resource's tenant, and a port's subnet, must be present when it is added or
+ * removed.
  */
 final class Store {
   private static final Holdings NOTHING = new Holdings();
@@ -42,6 +43,7 @@ final class Store {
   private final Map<Kind, Int2ObjectOpenHashMap<Resource>> byKey = new EnumMap<>(Kind.class);
   private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LongOpenHashSet> referrers = new Long2ObjectOpenHashMap<>();
+  private final Map<ResourceName, Resource> byName = new HashMap<>();
   private final Map<Claim, Resource> claims = new HashMap<>();
 
   /** Subnets by the key of their network or router, and then by first address. */
@@ -65,16 +67,15 @@ final class Store {
   }
 
   @Nullable Resource find(ResourceName name) {
-    return around(name).of(name.kind()).get(name.name());
+    return byName.get(name);
   }
 
   /** The holdings that the name is, or would be, among. */
   Holdings around(ResourceName name) {
-    Holdings system = holdings(Resource.SYSTEM_TENANT);
     if (!name.kind().inTenant()) {
-      return system;
+      return holdings(Resource.SYSTEM_TENANT);
     }
-    Resource tenant = system.of(Kind.TENANT).get(name.tenant());
+    Resource tenant = find(ResourceName.ofTenant(name.tenant()));
     return tenant == null ? NOTHING : holdings(tenant.key());
   }
 
@@ -143,6 +144,7 @@ final class Store {
   void add(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).put(resource.key(), resource);
+    byName.put(nameOf(resource), resource);
     byTenant.computeIfAbsent(holder(resource), _ -> new Holdings()).add(resource);
     forEachReference(
         resource, to -> referrers.computeIfAbsent(to, _ -> new LongOpenHashSet(2)).add(id));
@@ -155,6 +157,7 @@ final class Store {
   void remove(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).remove(resource.key());
+    byName.remove(nameOf(resource));
     Holdings holdings = holdings(holder(resource));
     holdings.remove(resource);
     if (holdings.isEmpty()) {
