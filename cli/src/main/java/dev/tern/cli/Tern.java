@@ -38,6 +38,7 @@ import picocli.CommandLine.ScopeType;
       QuotaCommand.class,
       AdoptCommand.class,
       StatusCommand.class,
+      TraceCommand.class,
 
       // Testing.
       ChaosCommand.class,

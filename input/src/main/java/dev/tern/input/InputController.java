@@ -110,6 +110,7 @@ public final class InputController implements AutoCloseable {
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration).addTo(routes);
+      new TraceRoutes(configuration, waits, workers).addTo(routes);
       new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
           .addTo(routes);
 

@@ -2,7 +2,10 @@ package dev.tern.logical;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
+import dev.tern.config.RandomChanges;
+import dev.tern.config.RuleEstimate;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
@@ -11,7 +14,7 @@ import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
-import dev.tern.pipeline.RandomChanges;
+import dev.tern.pipeline.RandomTenants;
 import dev.tern.pipeline.Saved;
 import dev.tern.stream.GroupOutput;
 import java.nio.ByteBuffer;
@@ -45,9 +48,20 @@ class IncrementalCompilerTest {
     var run = new Run(1 + seed % 5);
     for (List<JsonNode> batch : batches(changes(seed), new Random(seed), 4)) {
       run.apply(batch);
-      assertThat(run.tables()).isEqualTo(fromScratch(run.saved));
+      assertThat(run.tables()).isEqualTo(fromScratch(run.saved.machine));
     }
     assertThat(run.accepted).as("groups that were accepted").isGreaterThan(CHANGES / 5);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void compilesWhateverTheStateMachineAcceptsWithinItsEstimate(int seed) {
+    var source = new RandomChanges(seed, RandomChanges.Shape.SMALL);
+    var run = new Run(1 + seed % 3);
+    for (int i = 0; i < CHANGES; i++) {
+      run.compile(source.nextGroup(4));
+      assertThat(run.tables()).isEqualTo(fromScratch(source.machine()));
+    }
   }
 
   @ParameterizedTest(name = "seed {0}")
@@ -93,7 +107,7 @@ class IncrementalCompilerTest {
     var run = new Run(1 + seed % 3);
     List<JsonNode> changes = changes(seed);
     run.apply(changes.subList(0, CHANGES / 2));
-    var expected = fromScratch(run.saved);
+    var expected = fromScratch(run.saved.machine);
     var snapshots = run.shards.stream().map(run.compiler::snapshot).toList();
     run.apply(changes.subList(CHANGES / 2, changes.size()));
 
@@ -110,9 +124,9 @@ class IncrementalCompilerTest {
    * Random edits, and towards the end a switch that moves, one that goes, and a tenant that goes.
    */
   private static List<JsonNode> changes(int seed) {
-    var source = new RandomChanges(new Random(seed), Saved.switchNames(SWITCHES));
+    var source = new RandomTenants(new Random(seed), Saved.switchNames(SWITCHES));
     List<JsonNode> changes = new ArrayList<>(List.of(Saved.putSwitches(SWITCHES)));
-    RandomChanges.TENANTS.forEach(tenant -> changes.add(source.newTenant(tenant)));
+    RandomTenants.TENANTS.forEach(tenant -> changes.add(source.newTenant(tenant)));
     IntStream.range(0, CHANGES).forEach(_ -> changes.add(source.next()));
     String rare =
         """
@@ -132,10 +146,10 @@ class IncrementalCompilerTest {
     return batches;
   }
 
-  private static Map<Integer, Set<EncodedRule>> fromScratch(Saved saved) {
+  private static Map<Integer, Set<EncodedRule>> fromScratch(ConfigMachine machine) {
     Map<Integer, List<Resource>> byTenant = new HashMap<>();
     Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
-    for (Resource resource : saved.machine.capture().resources()) {
+    for (Resource resource : machine.capture().resources()) {
       byTenant.computeIfAbsent(resource.tenant(), _ -> new ArrayList<>()).add(resource);
       if (resource instanceof Switch node && !node.deleted()) {
         tables.put(node.key(), new HashSet<>(Pipeline.BASE.stream().map(r -> r.on(0)).toList()));
@@ -144,6 +158,10 @@ class IncrementalCompilerTest {
     for (List<Resource> resources : byTenant.values()) {
       var rules = PlainCompiler.compile(resources);
       rules.span().forEach(switchKey -> tables.get(switchKey).addAll(rules.on(switchKey)));
+      List<Integer> sizes = rules.span().stream().map(key -> rules.on(key).size()).toList();
+      RuleEstimate estimate = RuleEstimate.of(resources);
+      assertThat(sizes).allMatch(size -> size <= estimate.perSwitch());
+      assertThat(sizes.stream().mapToLong(size -> size).sum()).isLessThanOrEqualTo(estimate.inAll());
     }
     return tables;
   }
@@ -172,11 +190,15 @@ class IncrementalCompilerTest {
     void apply(List<JsonNode> changes) {
       Group group = saved.offer(changes).group();
       if (group != null) {
+        compile(group);
+      }
+    }
+
+    void compile(Group group) {
         accepted++;
         GroupOutput output = compiler.apply(group.records());
         shards.forEach(
             shard -> output.recordsFor(shard).forEach(chassis.get(shard.index())::apply));
-      }
     }
 
     IncrementalCompiler restore(Random random) {

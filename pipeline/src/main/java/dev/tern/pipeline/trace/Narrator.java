@@ -13,8 +13,8 @@ import dev.tern.pipeline.Cause;
 import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Table;
-import dev.tern.pipeline.trace.Fabric.Entry;
-import dev.tern.pipeline.trace.Fabric.Visit;
+import dev.tern.pipeline.trace.Interpreter.Entry;
+import dev.tern.pipeline.trace.Interpreter.Visit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -6,9 +6,9 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Field;
 import dev.tern.pipeline.Packets;
-import dev.tern.pipeline.trace.Fabric.Exit;
-import dev.tern.pipeline.trace.Fabric.Visit;
-import dev.tern.pipeline.trace.Fabric.Walk;
+import dev.tern.pipeline.trace.Interpreter.Exit;
+import dev.tern.pipeline.trace.Interpreter.Visit;
+import dev.tern.pipeline.trace.Interpreter.Walk;
 import dev.tern.pipeline.trace.Trace.Step;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,12 +23,12 @@ public final class Tracer {
   private static final int REPLY_TTL = 64;
 
   private final Names names;
-  private final Fabric fabric;
+  private final Interpreter interpreter;
   private final IntFunction<String> switchName;
 
   private Tracer(Collection<? extends Resource> resources, IntFunction<String> switchName) {
     this.names = new Names(resources);
-    this.fabric = new Fabric(resources);
+    this.interpreter = new Interpreter(resources);
     this.switchName = switchName;
   }
 
@@ -110,7 +110,7 @@ public final class Tracer {
         return null;
       }
       var narrator = new Narrator(names, from);
-      Walk walk = fabric.send(at.switchKey(), at.ofport(), packet);
+      Walk walk = interpreter.send(at.switchKey(), at.ofport(), packet);
       for (Visit visit : walk.visits()) {
         String doom = walk.exit() == null ? narrator.failure(visit) : null;
         tell(visit, doom == null ? narrator.progress(visit) : doom);

@@ -14,7 +14,7 @@ import tools.jackson.databind.node.ObjectNode;
  * tenants share, so they collide and are reused often. It does not track the configuration: some of
  * its changes are refused.
  */
-public final class RandomChanges {
+public final class RandomTenants {
   public static final List<String> TENANTS = List.of("red", "green", "blue");
 
   /** Ports at and around the ends of the ranges that rules use. */
@@ -31,7 +31,7 @@ public final class RandomChanges {
   private final Random random;
   private final List<String> switches;
 
-  public RandomChanges(Random random, List<String> switches) {
+  public RandomTenants(Random random, List<String> switches) {
     this.random = random;
     this.switches = switches;
   }

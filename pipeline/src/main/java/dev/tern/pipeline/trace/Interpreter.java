@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * that switches are sent, and knows nothing of what they are for. Connections that one packet
  * commits are there for the next.
  */
-final class Fabric {
+final class Interpreter {
   /** A rule on a switch. Base rules have no cause. */
   record Entry(Rule rule, UniversalRule universal, @Nullable Cause cause) {}
 
@@ -61,7 +61,7 @@ final class Fabric {
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
 
-  Fabric(Collection<? extends Resource> resources) {
+  Interpreter(Collection<? extends Resource> resources) {
     Pipeline.BASE.forEach(rule -> rules.put(rule, null));
     PlainCompiler.compile(resources, rules::put);
   }

@@ -1,0 +1,144 @@
+package dev.tern.input;
+
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Literals;
+import dev.tern.config.Refusal;
+import dev.tern.config.ResourceName;
+import dev.tern.input.InstallWaits.Standing;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
+import dev.tern.node.http.Response;
+import dev.tern.pipeline.trace.Probe;
+import dev.tern.pipeline.trace.Trace;
+import dev.tern.pipeline.trace.Tracer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+
+/**
+ * Traces a packet through the rules of the latest saved configuration, and says whether the tenant's
+ * switches have confirmed those rules.
+ */
+record TraceRoutes(Configuration configuration, InstallWaits waits, Workers workers) {
+  private static final Duration INSTALL_WAIT = Duration.ofMillis(500);
+  private static final int LAST_PORT = SecurityGroup.Rule.LAST_PORT;
+  private static final int DEFAULT_SOURCE_PORT = 49_152;
+  private static final int DEFAULT_TTL = 64;
+  private static final Pattern ADDRESS_LIKE = Pattern.compile("[0-9]+(\\.[0-9]+){3}|.*[:/].*");
+
+  /** What a trace needs of the configuration, all from one group. */
+  private record Scene(
+      long group, Probe probe, List<Resource> resources, Map<Integer, String> switchNames) {}
+
+  void addTo(Routes routes) {
+    routes.forTenants(
+        "GET /v1/tenants/{tenant}/ports/{name}/trace"
+            + "?to&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
+        TenantLimits.COMPILING_COST,
+        this::trace);
+  }
+
+  private CompletableFuture<Response> trace(Call call) {
+    return workers.compiling(
+        compiler ->
+            configuration
+                .read(machine -> scene(call, machine))
+                .thenCompose(
+                    scene ->
+                        standing(scene)
+                            .thenApplyAsync(standing -> answer(call, scene, standing), compiler)));
+  }
+
+  private CompletableFuture<Standing> standing(Scene scene) {
+    var reach = new Reach(scene.group, List.of(scene.probe.from().tenant()), List.of());
+    return waits.until(reach, System.nanoTime() + INSTALL_WAIT.toNanos());
+  }
+
+  private static Response answer(Call call, Scene scene, Standing standing) {
+    Trace trace =
+        Tracer.trace(
+            scene.resources, key -> Objects.requireNonNull(scene.switchNames.get(key)), scene.probe);
+    return Responses.object(
+        json -> {
+          standing.writeTo(json.writeNumberProperty("group", scene.group), call.access());
+          json.writePOJOProperty(
+              "trace", call.access().isOperator() ? trace : trace.withoutPlacement());
+        });
+  }
+
+  private static Scene scene(Call call, ConfigMachine machine) {
+    Probe probe = probe(call, machine);
+    List<Resource> resources = machine.resourcesOf(probe.from().tenant());
+    Map<Integer, String> switchNames = new HashMap<>();
+    for (Resource resource : resources) {
+      if (resource instanceof Port port && port.binding() instanceof Port.Binding at) {
+        switchNames.computeIfAbsent(
+            at.switchKey(), key -> Objects.requireNonNull(machine.find(Kind.SWITCH, key)).name());
+      }
+    }
+    return new Scene(machine.position().group(), probe, resources, switchNames);
+  }
+
+  private static Probe probe(Call call, ConfigMachine machine) {
+    Port from = port(call, machine, call.variable("name"));
+    String to = parameter(call, "to", Function.identity(), "");
+    if (to.isEmpty()) {
+      throw Call.invalid("to", "a port's name or an IPv4 address", to);
+    }
+    boolean hasPort = call.request().parameter("dst_port") != null;
+    Probe.Protocol protocol = protocol(call, hasPort);
+    boolean needsPort = protocol == Probe.Protocol.TCP || protocol == Probe.Protocol.UDP;
+    if (needsPort != hasPort) {
+      throw Call.invalid(
+          "dst_port",
+          needsPort ? "a port number for tcp and udp" : "none for arp and icmp",
+          parameter(call, "dst_port", Function.identity(), ""));
+    }
+    return new Probe(
+        from,
+        protocol,
+        parameter(call, "src_mac", Literals::mac, from.mac()),
+        parameter(call, "src_ip", Literals::ip, from.ip()),
+        (int) call.number("src_port", DEFAULT_SOURCE_PORT, 1, LAST_PORT),
+        parameter(call, "dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
+        ADDRESS_LIKE.matcher(to).matches()
+            ? parameter(call, "to", Literals::ip, 0)
+            : port(call, machine, to).ip(),
+        (int) call.number("dst_port", 0, 1, LAST_PORT),
+        (int) call.number("ttl", DEFAULT_TTL, 0, 255));
+  }
+
+  private static Probe.Protocol protocol(Call call, boolean hasPort) {
+    String text = parameter(call, "protocol", Function.identity(), hasPort ? "tcp" : "icmp");
+    try {
+      return Probe.Protocol.valueOf(text.toUpperCase(Locale.ROOT));
+    } catch (IllegalArgumentException _) {
+      throw Call.invalid("protocol", "tcp, udp, icmp or arp", text);
+    }
+  }
+
+  private static Port port(Call call, ConfigMachine machine, String name) {
+    return (Port)
+        machine.resource(call.caller(), new ResourceName(Kind.PORT, call.variable("tenant"), name));
+  }
+
+  private static <T> T parameter(Call call, String name, Function<String, T> parse, T byDefault) {
+    String text = call.request().parameter(name);
+    try {
+      return text == null ? byDefault : parse.apply(text.strip());
+    } catch (Refusal refusal) {
+      String cause = refusal.problem().reason();
+      throw new ApiException(
+          Response.problem(400, name + ": " + cause, Map.of("field", name, "cause", cause)));
+    }
+  }
+}

@@ -1,0 +1,351 @@
+package dev.tern.system.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.RefusedException;
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.OpenVSwitch;
+import dev.tern.node.Json;
+import dev.tern.pipeline.RandomTenants;
+import dev.tern.system.Fabric;
+import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.TestCluster;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.packets.Intent.Machine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Real packets through stock Open vSwitch, programmed by real controllers. {@code -Dtern.seeds=N}
+ * runs more seeds, and {@code -Dtern.trace.one.in=1} traces every first packet.
+ */
+class ForwardingTest {
+  private static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
+  private static final String EGRESS = "{'direction':'egress'}";
+  private static final String INGRESS = "{'direction':'ingress'}";
+  private static final Plug CLIENT = new Plug("hv-0", 7_001);
+  private static final Plug SERVER = new Plug("hv-1", 7_002);
+
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+  private static TernClient client;
+  private static Fabric fabric;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(dir, 0, "--ovs=" + SWITCHES.size());
+    client = cluster.client();
+    fabric = new Fabric(cluster.local());
+    fabric.plug(List.of(CLIENT, SERVER));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void startAfresh() {
+    client.get("/v1/tenants").get("items").forEach(t -> install(delete(Intent.text(t, "name"))));
+    fabric.forgetConnections();
+    fabric.forgetCachedVerdicts();
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("tern.seeds", 1));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyVerdictAgreesWithTheModelAndWithTrace(int seed) {
+    var changes = new RandomTenants(new Random(seed), SWITCHES);
+    RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
+    var comparison = new Comparison(client, fabric, new Random(seed));
+    for (int round = 0; round < 45; round++) {
+      comparison.round();
+      IntStream.range(0, 3).forEach(_ -> offer(changes.next(), "?wait=installed&timeout=60s"));
+    }
+    System.out.printf(
+        "seed %d: %d verdicts, %d traces, %s%n",
+        seed, comparison.verdicts, comparison.traces, comparison.cases);
+
+    assertThat(comparison.verdicts).isGreaterThanOrEqualTo(10_000);
+    assertThat(comparison.cases.keySet())
+        .contains("ARP for a port", "ARP for a gateway", "ARP for nobody", "broadcast")
+        .contains("switched on one switch", "switched between switches")
+        .contains("routed on one switch", "routed between switches", "TTL ran out", "gateway ping")
+        .contains("static route between switches", "dead next hop")
+        .contains("spoofed MAC", "spoofed IP", "spoofed ARP", "unasked ARP reply")
+        .contains("allowed only with port_min", "allowed only with remote_cidr", "no rule")
+        .contains("allowed only with remote_group", "overlapping rules", "unfiltered")
+        .contains("reply", "revoked connection", "from a disabled port", "from a port that has left");
+  }
+
+  @Test
+  void aConnectionLastsAsLongAsAnyRuleAllowsIt() {
+    String narrow = "{'direction':'ingress','protocol':'tcp','port_min':80,'port_max':80}";
+    String byGroup = "{'direction':'ingress','remote_group':'client'}";
+    install(pair("red", EGRESS, narrow + "," + byGroup));
+    Datagram syn = ask(Kind.SYN);
+    assertArrives(CLIENT, syn.bytes(), SERVER);
+    assertArrives(SERVER, syn.reply().bytes(), CLIENT);
+
+    for (String left : List.of(narrow, byGroup, narrow + "," + narrow, narrow)) {
+      install(group("red", "server", left));
+      assertArrives(CLIENT, syn.again().bytes(), SERVER);
+      assertArrives(SERVER, syn.reply().again().bytes(), CLIENT);
+    }
+    // Both ports may now open connections the other way, which does not save this one.
+    install(group("red", "server", EGRESS) + "," + group("red", "client", EGRESS + "," + INGRESS));
+    assertDropped(CLIENT, syn.again().bytes());
+    assertDropped(SERVER, syn.reply().again().bytes());
+  }
+
+  @Test
+  void anIcmpErrorPassesOnlyWithItsConnection() {
+    install(pair("red", EGRESS, "{'direction':'ingress','protocol':'udp'}"));
+    Datagram ask = ask(Kind.UDP);
+    assertDropped(SERVER, ask.refusal());
+    assertArrives(CLIENT, ask.bytes(), SERVER);
+    assertArrives(SERVER, ask.refusal(), CLIENT);
+
+    install(delete("red"));
+    install(pair("blue", EGRESS, INGRESS));
+    assertDropped(SERVER, ask.refusal());
+  }
+
+  @Test
+  void aTenantThatInheritsAddressesAndOfportsInheritsNoConnection() {
+    Datagram ask = ask(Kind.UDP);
+    install(pair("red", EGRESS, INGRESS));
+    assertArrives(CLIENT, ask.bytes(), SERVER);
+    assertArrives(SERVER, ask.reply().bytes(), CLIENT);
+
+    install(delete("red"));
+    install(pair("blue", EGRESS, INGRESS));
+    assertThat(fabric.ovs(SERVER.switchName()).appctl("dpctl/dump-conntrack"))
+        .contains("zone=" + SERVER.ofport());
+    assertDropped(SERVER, ask.reply().bytes());
+
+    // The same packet may open a connection of the new tenant's own, which then has replies.
+    install(group("blue", "server", EGRESS) + "," + group("blue", "client", INGRESS));
+    assertDropped(CLIENT, ask.bytes());
+    assertArrives(SERVER, ask.reply().bytes(), CLIENT);
+    assertArrives(CLIENT, ask.bytes(), SERVER);
+  }
+
+  @Test
+  void aPacketSentTheMomentTheWaitReturnsGetsThrough() {
+    int tenants = 30;
+    List<Plug> plugs =
+        IntStream.range(0, 2 * tenants)
+            .mapToObj(i -> new Plug(SWITCHES.get(i % SWITCHES.size()), 8_000 + i))
+            .toList();
+    fabric.plug(plugs);
+    for (int i = 0; i < tenants; i++) {
+      Plug from = plugs.get(2 * i);
+      Plug to = plugs.get(2 * i + 1);
+      String tenant = "t" + i;
+      client.changeAndWait(ops(tenant(tenant, EGRESS, INGRESS) + "," + port(tenant, "client", 2, from)));
+      JsonNode answer = client.changeAndWait(ops(port(tenant, "server", 3, to)));
+      assertArrives(from, ask(Kind.SYN).bytes(), to);
+      assertArrives(to, ask(Kind.SYN).reply().bytes(), from);
+      assertThat(answer.get("installed").asBoolean()).isTrue();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void nothingCrossesTenantsWhileASwitchIsHeldBack(int seed) {
+    var changes = new RandomTenants(new Random(seed), SWITCHES);
+    RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
+    Intent old = Intent.read(client);
+    fabric.plug(old.plugs());
+    String held = SWITCHES.getLast();
+    OpenVSwitch laggard = fabric.ovs(held);
+    String listener = laggard.vsctl(List.of("get-controller", OpenVSwitch.BRIDGE)).strip();
+    laggard.vsctl(List.of("set-controller", OpenVSwitch.BRIDGE, "punix:br-int.nobody"));
+    int acrossTheGap = 0;
+    try {
+      for (String tenant : RandomTenants.TENANTS) {
+        IntStream.range(0, 4).forEach(_ -> offer(changes.next(), ""));
+        acrossTheGap += floodAcross(old, held);
+        client.change(ops(delete(tenant)));
+        client.change(List.copyOf(changes.newTenant(tenant).values()));
+        reuseOfports(old, tenant, held);
+        acrossTheGap += floodAcross(old, held);
+      }
+    } finally {
+      laggard.vsctl(List.of("set-controller", OpenVSwitch.BRIDGE, listener));
+    }
+    assertThat(acrossTheGap).as("packets between the held switch and the others").isPositive();
+  }
+
+  /** Gives a new tenant's ports the ofports that its predecessor's had on the live switches. */
+  private static void reuseOfports(Intent old, String tenant, String held) {
+    List<Plug> taken = Intent.read(client).plugs();
+    for (Machine was : old.machines()) {
+      Plug plug = was.plug();
+      if (was.tenant().equals(tenant) && !plug.switchName().equals(held) && !taken.contains(plug)) {
+        client.change(
+            ops(
+                "{'op':'patch','kind':'port','tenant':'%s','name':'%s','switch':'%s','ofport':%d}"
+                    .formatted(tenant, was.name(), plug.switchName(), plug.ofport())));
+      }
+    }
+  }
+
+  /**
+   * Every machine sends to every address in use. A machine on the held switch is the one that the
+   * switch believes in. Returns how many packets arrived from or at that switch.
+   */
+  private static int floodAcross(Intent old, String held) {
+    long group = client.get("/v1/status").get("committed").asLong();
+    Intent now = Intent.read(client);
+    fabric.plug(now.plugs());
+    LiveSwitches.await(cluster, group, held);
+    fabric.forgetCachedVerdicts();
+    List<Machine> machines =
+        Stream.concat(
+                old.machines().stream().filter(each -> each.plug().switchName().equals(held)),
+                now.machines().stream().filter(each -> !each.plug().switchName().equals(held)))
+            .toList();
+    var believed = new Intent(List.of(), machines);
+    int across = 0;
+    for (Machine sender : machines) {
+      List<Frame> frames = new ArrayList<>();
+      for (End to : machines.stream().map(peer -> peer.end(80)).distinct().toList()) {
+        for (End via : List.of(to, to.withMac(Reachability.GATEWAY_MAC))) {
+          var packet = new Datagram(Kind.UDP, sender.end(80), via, Datagram.TTL);
+          frames.add(new Frame(sender.plug(), packet.bytes()));
+        }
+      }
+      for (Frame frame : fabric.send(frames)) {
+        Machine receiver = believed.at(frame.plug()).orElseThrow();
+        assertThat(List.of(receiver.tenant(), receiver.era()))
+            .as("%s from %s", frame, sender)
+            .isEqualTo(List.of(sender.tenant(), sender.era()));
+        boolean fromHeld = sender.plug().switchName().equals(held);
+        across += fromHeld != frame.plug().switchName().equals(held) ? 1 : 0;
+      }
+    }
+    return across;
+  }
+
+  @Test
+  void traceNamesTheDecidingRuleAndHidesPlacementFromTenants() {
+    install(pair("red", EGRESS, "{'direction':'ingress','protocol':'tcp','remote_group':'client'}"));
+    assertThat(cluster.cli("trace", "red/client", "server", "--tcp", "80").ok().out())
+        .contains("hv-1: ingress is allowed at port server by rules[0] of security group server")
+        .contains("ingress tcp from security group client", "delivered: it reaches port server");
+    assertThat(cluster.cli("trace", "red/client", "10.0.0.3", "--udp", "53", "--rules").ok().out())
+        .contains("hv-0 TUNNEL", "table=21,")
+        .contains("dropped: no ingress rule of the groups of port server (server) allows udp 53");
+    assertThat(cluster.cli("trace", "red/client", "servr").err()).contains("did you mean");
+    assertThat(cluster.cli("trace", "red/client", "fe80::1").err()).contains("only IPv4");
+
+    String token = client.call("POST", "/v1/tenants/red/tokens", null).get("token").asString();
+    String[] asTenant = {"trace", "client", "server", "--tcp=80", "-o", "json", "--token", token};
+    JsonNode apart = cluster.cli(asTenant).ok().json();
+    install(port("red", "server", 3, new Plug(CLIENT.switchName(), 7_003)));
+    assertThat(cluster.cli(asTenant).ok().json().get("trace")).isEqualTo(apart.get("trace"));
+    assertThat(apart.toString()).contains("rules[0]").doesNotContain("hv-", "table", "7002");
+
+    install(tenant("blue", EGRESS, INGRESS) + "," + port("blue", "client", 2, new Plug("hv-2", 7_004)));
+    assertThat(cluster.cli("trace", "blue/client", "10.0.0.3", "--token", token).err())
+        .contains("for tenant red only");
+  }
+
+  private static Datagram ask(Kind kind) {
+    return new Datagram(
+        kind,
+        new End("52:54:00:00:00:02", "10.0.0.2", 40_000),
+        new End("52:54:00:00:00:03", "10.0.0.3", 80),
+        Datagram.TTL);
+  }
+
+  private static void assertArrives(Plug from, byte[] frame, Plug at) {
+    assertThat(fabric.send(new Frame(from, frame)))
+        .map(Frame::toString)
+        .containsExactly(new Frame(at, frame).toString());
+  }
+
+  private static void assertDropped(Plug from, byte[] frame) {
+    assertThat(fabric.send(new Frame(from, frame))).isEmpty();
+  }
+
+  /** A tenant with a client and a server, each in a group of its own name with these rules. */
+  private static String pair(String name, String clientRules, String serverRules) {
+    return String.join(
+        ",",
+        tenant(name, clientRules, serverRules),
+        port(name, "client", 2, CLIENT),
+        port(name, "server", 3, SERVER));
+  }
+
+  private static String tenant(String name, String clientRules, String serverRules) {
+    return """
+        {'op':'put','kind':'tenant','name':'%1$s'},
+        {'op':'put','kind':'network','tenant':'%1$s','name':'n'},
+        {'op':'put','kind':'subnet','tenant':'%1$s','name':'s','network':'n','cidr':'10.0.0.0/24'},
+        %2$s,%3$s
+        """
+        .formatted(name, group(name, "client", clientRules), group(name, "server", serverRules));
+  }
+
+  private static String group(String tenant, String name, String rules) {
+    return "{'op':'put','kind':'security_group','tenant':'%s','name':'%s','rules':[%s]}"
+        .formatted(tenant, name, rules);
+  }
+
+  private static String port(String tenant, String name, int host, Plug plug) {
+    return """
+        {'op':'put','kind':'port','tenant':'%1$s','name':'%2$s','subnet':'s','ip':'10.0.0.%3$d',
+         'mac':'52:54:00:00:00:0%3$d','switch':'%4$s','ofport':%5$d,'security_groups':['%2$s']}
+        """
+        .formatted(tenant, name, host, plug.switchName(), plug.ofport());
+  }
+
+  private static String delete(String tenant) {
+    return "{'op':'delete','kind':'tenant','name':'%s','cascade':true}".formatted(tenant);
+  }
+
+  private static List<JsonNode> ops(String text) {
+    return List.copyOf(Json.MAPPER.readTree("[" + text.replace('\'', '"') + "]").values());
+  }
+
+  private static void install(String ops) {
+    install(Json.MAPPER.<JsonNode>valueToTree(ops(ops)));
+    fabric.forgetCachedVerdicts();
+  }
+
+  private static void install(JsonNode ops) {
+    assertThat(client.changeAndWait(List.copyOf(ops.values())).get("installed").asBoolean()).isTrue();
+  }
+
+  /** Sends a random change, which may well be invalid. */
+  private static void offer(JsonNode ops, String query) {
+    try {
+      JsonNode answer =
+          client.call("POST", "/v1/changes" + query, Json.MAPPER.createObjectNode().set("ops", ops));
+      assertThat(query.isEmpty() || answer.get("installed").asBoolean()).isTrue();
+    } catch (RefusedException refused) {
+      assertThat(refused.status()).isIn(400, 404, 409);
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package dev.tern.system.packets;
+
+import dev.tern.client.TernClient;
+import dev.tern.system.Fabric.Plug;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Every tenant's resources, as the API lists them.
+ *
+ * @param machines the ports that are bound to a switch
+ */
+record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
+  /**
+   * A port that is bound to a switch.
+   *
+   * @param era tells its tenant from an earlier one with the same name
+   */
+  record Machine(JsonNode port, JsonNode subnet, long era) {
+    String tenant() {
+      return text(port, "tenant");
+    }
+
+    String name() {
+      return text(port, "name");
+    }
+
+    String network() {
+      return text(subnet, "network");
+    }
+
+    String ip() {
+      return text(port, "ip");
+    }
+
+    String mac() {
+      return text(port, "mac");
+    }
+
+    Plug plug() {
+      return new Plug(text(port, "switch"), port.get("ofport").asInt());
+    }
+
+    boolean enabled() {
+      return port.path("enabled").asBoolean(true);
+    }
+
+    boolean filtered() {
+      return port.path("filtered").asBoolean(true);
+    }
+
+    List<String> groups() {
+      return port.path("security_groups").valueStream().map(JsonNode::asString).toList();
+    }
+
+    Datagram.End end(int servicePort) {
+      return new Datagram.End(mac(), ip(), servicePort);
+    }
+  }
+
+  static Intent read(TernClient client) {
+    var intent = new Intent(new ArrayList<>(), new ArrayList<>());
+    for (JsonNode tenant : client.get("/v1/tenants").get("items")) {
+      String name = text(tenant, "name");
+      for (String kind : List.of("subnets", "routers", "security-groups", "ports")) {
+        client.get("/v1/tenants/" + name + "/" + kind).get("items").forEach(intent.resources::add);
+      }
+      intent
+          .all(name, "port")
+          .filter(port -> port.hasNonNull("switch"))
+          .map(
+              port ->
+                  new Machine(
+                      port,
+                      intent.get(name, "subnet", text(port, "subnet")),
+                      tenant.get("revision").asLong()))
+          .forEach(intent.machines::add);
+    }
+    return intent;
+  }
+
+  /** A field's text, or the empty string if it is not set. */
+  static String text(JsonNode resource, String field) {
+    return resource.hasNonNull(field) ? resource.get(field).asString() : "";
+  }
+
+  Stream<JsonNode> all(String tenant, String kind) {
+    return resources.stream()
+        .filter(each -> text(each, "tenant").equals(tenant) && text(each, "kind").equals(kind));
+  }
+
+  JsonNode get(String tenant, String kind, String name) {
+    return all(tenant, kind).filter(each -> text(each, "name").equals(name)).findAny().orElseThrow();
+  }
+
+  Optional<Machine> at(Plug plug) {
+    return machines.stream().filter(machine -> machine.plug().equals(plug)).findAny();
+  }
+
+  Machine machine(String tenant, String name) {
+    return machines.stream()
+        .filter(machine -> machine.tenant().equals(tenant) && machine.name().equals(name))
+        .findAny()
+        .orElseThrow();
+  }
+
+  List<Plug> plugs() {
+    return machines.stream().map(Machine::plug).toList();
+  }
+}

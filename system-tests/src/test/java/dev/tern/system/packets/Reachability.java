@@ -1,0 +1,218 @@
+package dev.tern.system.packets;
+
+import static dev.tern.system.packets.Intent.text;
+
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.packets.Intent.Machine;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Where a packet should end, from the API's documented meaning alone. It shares no code with the
+ * compiler and knows nothing of tables or tunnels. It names each case that it meets, so that a test
+ * can tell which it has covered.
+ */
+final class Reachability {
+  static final String GATEWAY_MAC = "02:74:72:00:00:00";
+
+  record Arrival(Machine at, Datagram packet) {}
+
+  /** A connection that a port has let through, by its first packet. */
+  private record Memory(Plug plug, String protocol, String from, int fromPort, String to, int toPort) {
+    static Memory of(Machine port, String protocol, End from, End to) {
+      return new Memory(port.plug(), protocol, from.ip(), from.port(), to.ip(), to.port());
+    }
+  }
+
+  private final Set<Memory> memories = new HashSet<>();
+  private final Consumer<String> cases;
+  private Intent intent = new Intent(List.of(), List.of());
+
+  Reachability(Consumer<String> cases) {
+    this.cases = cases;
+  }
+
+  void use(Intent latest) {
+    intent = latest;
+  }
+
+  Optional<Arrival> send(Plug plug, Datagram packet) {
+    Machine sender = intent.at(plug).orElse(null);
+    if (sender == null) {
+      return dropped("from a port that has left");
+    } else if (!sender.enabled()) {
+      return dropped("from a disabled port");
+    } else if (!packet.from().mac().equals(sender.mac())) {
+      return dropped("spoofed MAC");
+    } else if (!packet.from().ip().equals(sender.ip())) {
+      return dropped(packet.kind() == Kind.ARP_REQUEST ? "spoofed ARP" : "spoofed IP");
+    } else if (packet.kind() == Kind.ARP_REPLY) {
+      return dropped("unasked ARP reply");
+    } else if (packet.kind() == Kind.ARP_REQUEST) {
+      return resolve(sender, packet);
+    } else if (packet.to().mac().equals(GATEWAY_MAC)) {
+      return route(sender, packet);
+    }
+    return live(sender, sender.network())
+        .filter(port -> port.mac().equals(packet.to().mac()))
+        .findAny()
+        .map(receiver -> carry(sender, receiver, packet, "switched"))
+        .orElseGet(
+            () -> dropped(packet.to().mac().equals(Datagram.BROADCAST) ? "broadcast" : "unknown MAC"));
+  }
+
+  private Optional<Arrival> resolve(Machine sender, Datagram request) {
+    String ip = request.to().ip();
+    boolean gateway =
+        intent
+            .all(sender.tenant(), "subnet")
+            .filter(subnet -> text(subnet, "network").equals(sender.network()))
+            .anyMatch(subnet -> subnet.hasNonNull("router") && text(subnet, "gateway_ip").equals(ip));
+    Optional<String> mac =
+        gateway ? Optional.of(GATEWAY_MAC) : owner(sender, sender.network(), ip).map(Machine::mac);
+    cases.accept(gateway ? "ARP for a gateway" : mac.isEmpty() ? "ARP for nobody" : "ARP for a port");
+    return mac.map(found -> new Datagram(Kind.ARP_REPLY, new End(found, ip, 0), request.from(), 0))
+        .map(reply -> new Arrival(sender, reply));
+  }
+
+  private Optional<Arrival> route(Machine sender, Datagram packet) {
+    String router = text(sender.subnet(), "router");
+    if (router.isEmpty()) {
+      return dropped("no router");
+    }
+    List<JsonNode> subnets =
+        intent.all(sender.tenant(), "subnet").filter(s -> text(s, "router").equals(router)).toList();
+    String target = packet.to().ip();
+    if (subnets.stream().anyMatch(subnet -> text(subnet, "gateway_ip").equals(target))) {
+      if (packet.kind() != Kind.PING || !passes(sender, true, packet, Optional.empty())) {
+        return dropped("not answered by the gateway");
+      }
+      cases.accept("gateway ping");
+      return Optional.of(new Arrival(sender, packet.reply()));
+    }
+    if (packet.ttl() <= 1) {
+      return dropped("TTL ran out");
+    }
+    int attached = holder(subnets, target).map(subnet -> length(text(subnet, "cidr"))).orElse(-1);
+    Optional<String> nexthop =
+        intent
+            .get(sender.tenant(), "router", router)
+            .path("routes")
+            .valueStream()
+            .filter(route -> within(target, text(route, "destination")))
+            .filter(route -> length(text(route, "destination")) > attached)
+            .max(Comparator.comparingInt(route -> length(text(route, "destination"))))
+            .map(route -> text(route, "nexthop"));
+    String ip = nexthop.orElse(target);
+    Machine receiver =
+        holder(subnets, ip)
+            .flatMap(subnet -> owner(sender, text(subnet, "network"), ip))
+            .orElse(null);
+    if (receiver == null) {
+      return dropped(nexthop.isPresent() ? "dead next hop" : "no route or no such port");
+    }
+    End from = packet.from().withMac(GATEWAY_MAC);
+    var routed = new Datagram(packet.kind(), from, packet.to().withMac(receiver.mac()), packet.ttl() - 1);
+    return carry(sender, receiver, routed, nexthop.isPresent() ? "static route" : "routed");
+  }
+
+  private Optional<Arrival> carry(Machine sender, Machine receiver, Datagram packet, String how) {
+    if (receiver.equals(sender)) {
+      return dropped("back to its sender");
+    }
+    if (!passes(sender, true, packet, owner(sender, receiver.network(), packet.to().ip()))
+        || !passes(receiver, false, packet, Optional.of(sender))) {
+      return Optional.empty();
+    }
+    boolean together = sender.plug().switchName().equals(receiver.plug().switchName());
+    cases.accept(how + (together ? " on one switch" : " between switches"));
+    return Optional.of(new Arrival(receiver, packet));
+  }
+
+  /** Whether a port's security groups let a packet out or in. */
+  private boolean passes(Machine port, boolean out, Datagram packet, Optional<Machine> remote) {
+    if (!port.filtered()) {
+      cases.accept("unfiltered");
+      return true;
+    }
+    String protocol = packet.kind().protocol;
+    boolean reply = memories.contains(Memory.of(port, protocol, packet.to(), packet.from()));
+    if (!reply && (packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK)) {
+      cases.accept("answer to nothing");
+      return false;
+    }
+    Memory own = Memory.of(port, protocol, packet.from(), packet.to());
+    String direction = out != reply ? "egress" : "ingress";
+    String remoteIp = (out ? packet.to() : packet.from()).ip();
+    int service = (reply ? packet.from() : packet.to()).port();
+    List<JsonNode> allowing =
+        port.groups().stream()
+            .map(group -> intent.get(port.tenant(), "security_group", group))
+            .flatMap(group -> group.path("rules").valueStream())
+            .filter(rule -> text(rule, "direction").equals(direction))
+            .filter(rule -> !rule.has("protocol") || text(rule, "protocol").equals(protocol))
+            .filter(rule -> service >= rule.path("port_min").asInt(0))
+            .filter(rule -> service <= rule.path("port_max").asInt(65_535))
+            .filter(rule -> !rule.has("remote_cidr") || within(remoteIp, text(rule, "remote_cidr")))
+            .filter(rule -> !rule.has("remote_group") || member(remote, text(rule, "remote_group")))
+            .toList();
+    if (allowing.isEmpty()) {
+      boolean known = reply || memories.contains(own);
+      cases.accept(known ? "revoked connection" : port.groups().isEmpty() ? "no group" : "no rule");
+      return false;
+    }
+    if (reply) {
+      cases.accept("reply");
+    } else {
+      memories.add(own);
+    }
+    if (allowing.size() > 1) {
+      cases.accept("overlapping rules");
+    } else {
+      Stream.of("port_min", "remote_cidr", "remote_group")
+          .filter(allowing.getFirst()::has)
+          .forEach(field -> cases.accept("allowed only with " + field));
+    }
+    return true;
+  }
+
+  private static boolean member(Optional<Machine> port, String group) {
+    return port.isPresent() && port.get().groups().contains(group);
+  }
+
+  private Stream<Machine> live(Machine neighbour, String network) {
+    return intent.machines().stream()
+        .filter(port -> port.tenant().equals(neighbour.tenant()) && port.network().equals(network))
+        .filter(Machine::enabled);
+  }
+
+  private Optional<Machine> owner(Machine neighbour, String network, String ip) {
+    return live(neighbour, network).filter(port -> port.ip().equals(ip)).findAny();
+  }
+
+  private static Optional<JsonNode> holder(List<JsonNode> subnets, String ip) {
+    return subnets.stream().filter(subnet -> within(ip, text(subnet, "cidr"))).findAny();
+  }
+
+  private static boolean within(String ip, String cidr) {
+    int differing = Datagram.address(ip) ^ Datagram.address(cidr.substring(0, cidr.indexOf('/')));
+    return Integer.numberOfLeadingZeros(differing) >= length(cidr);
+  }
+
+  private static int length(String cidr) {
+    return Integer.parseInt(cidr.substring(cidr.indexOf('/') + 1));
+  }
+
+  private Optional<Arrival> dropped(String reason) {
+    cases.accept(reason);
+    return Optional.empty();
+  }
+}
