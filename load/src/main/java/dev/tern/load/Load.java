@@ -29,7 +29,6 @@ import tools.jackson.databind.JsonNode;
  */
 public final class Load implements AutoCloseable {
   private static final int CHANGES_PER_SECOND_PER_LANE = 8000;
-  private static final int CONNECTIONS_PER_NODE = 1000;
   private static final Duration POPULATE_INSTALL_TIME = Duration.ofMinutes(5);
 
   private final LoadOptions options;
@@ -64,12 +63,14 @@ public final class Load implements AutoCloseable {
     loops =
         new MultiThreadIoEventLoopGroup(
             laneCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
+    // With three nodes, enough that requests queue here only once answers take most of a second.
+    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 8000);
     String run = Long.toString(WallClock.micros(), Character.MAX_RADIX);
     for (int i = 0; i < laneCount; i++) {
       EventLoop loop = loops.next();
       int share = options.part + i * options.parts;
       var workload = new Workload(options, switches, share, laneCount * options.parts);
-      var courier = new Courier(access, loop, CONNECTIONS_PER_NODE / laneCount, recorder::add);
+      var courier = new Courier(access, loop, connectionsPerNode / laneCount, recorder::add);
       lanes.add(new Lane(loop, options, workload, run + "-" + share, courier, recorder::add));
     }
     follower = Thread.ofPlatform().daemon().name("committed-order").start(this::follow);

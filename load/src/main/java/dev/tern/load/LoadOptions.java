@@ -7,11 +7,13 @@ import picocli.CommandLine.Option;
 public final class LoadOptions {
   @Option(
       names = "--scale",
+      paramLabel = "N",
       description = "1 is 4,000 switches, 3,000 tenants and 60,000 ports (default: 1).")
   public double scale = 1;
 
   @Option(
       names = "--rate",
+      paramLabel = "N",
       description = "Changes a second, of all generators together (default: 2,000 times scale).")
   public double rate;
 
@@ -27,7 +29,10 @@ public final class LoadOptions {
       description = "Load before that, checked but not measured (default: 10s).")
   public Duration warmUp = Duration.ofSeconds(10);
 
-  @Option(names = "--seed", description = "The same seed gives the same changes (default: 1).")
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The same seed gives the same changes (default: 1).")
   public long seed = 1;
 
   @Option(names = "--wait", description = "Send every change with wait=installed.")
@@ -42,10 +47,16 @@ public final class LoadOptions {
   @Option(names = "--wide-tenant", description = "Add one very wide tenant, under churn.")
   public boolean wideTenant;
 
-  @Option(names = "--wide-ports", description = "That tenant's ports (default: 5000).")
+  @Option(
+      names = "--wide-ports",
+      paramLabel = "N",
+      description = "That tenant's ports (default: 5000).")
   public int widePorts = 5000;
 
-  @Option(names = "--wide-switches", description = "That tenant's switches (default: 1000).")
+  @Option(
+      names = "--wide-switches",
+      paramLabel = "N",
+      description = "That tenant's switches (default: 1000).")
   public int wideSwitches = 1000;
 
   @Option(
@@ -53,10 +64,16 @@ public final class LoadOptions {
       description = "The widest tenant adds 500 ports every 4 seconds and drops them 2 later.")
   public boolean surges;
 
-  @Option(names = "--parts", description = "How many generators share the tenants (default: 1).")
+  @Option(
+      names = "--parts",
+      paramLabel = "N",
+      description = "How many generators share the tenants (default: 1).")
   public int parts = 1;
 
-  @Option(names = "--part", description = "Which of them this is, from 0 (default: 0).")
+  @Option(
+      names = "--part",
+      paramLabel = "N",
+      description = "Which of them this is, from 0 (default: 0).")
   public int part;
 
   @Option(
