@@ -49,6 +49,10 @@ final class Backlog {
     return rules;
   }
 
+  long firstInFlight() {
+    return lacks != null || entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().update.group();
+  }
+
   long age(long now) {
     return entries.isEmpty() ? 0 : now - entries.getFirst().addedAt;
   }

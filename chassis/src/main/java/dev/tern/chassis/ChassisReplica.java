@@ -155,8 +155,9 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
   private void tick() {
     if (fleet != null) {
       fleet.tick();
+    } else {
+      twin.report(Progress.COLD, 0);
     }
-    twin.report(progress());
     boolean seldom = ++ticks % TICKS_PER_STATUS == 0;
     if (fleet != null && (seldom || !twin.servesAll())) {
       reports.sendSoon();

@@ -8,7 +8,6 @@ import dev.tern.chassis.table.Update;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
-import dev.tern.confirm.ReplicaView;
 import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.stream.Position;
@@ -120,11 +119,12 @@ final class Fleet implements RuleStore.Listener {
     now = context.loop.nanoTime();
     allowance.tick();
     context.twin.judge(cluster, head);
-    ReplicaView twin = context.twin.view(cluster);
+    long servedThrough = head;
     SwitchControl toAudit = null;
     long longest = allowance.mayAudit() ? context.pace.auditPeriodNanos() : Long.MAX_VALUE;
     for (SwitchControl control : switches.values()) {
-      control.tick(twin);
+      control.tick();
+      servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
       if (longest != Long.MAX_VALUE && control.unauditedNanos() > longest) {
         longest = control.unauditedNanos();
         toAudit = control;
@@ -134,7 +134,7 @@ final class Fleet implements RuleStore.Listener {
       toAudit.audit();
     }
     decide();
-    progressed = true;
+    context.twin.report(progress(), servedThrough);
   }
 
   /** Takes over at once, without waiting for a tick. */

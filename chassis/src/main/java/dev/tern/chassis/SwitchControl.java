@@ -10,7 +10,6 @@ import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.ReplicaView;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +101,11 @@ final class SwitchControl implements Session.Listener {
 
   boolean serving() {
     return serving;
+  }
+
+  /** The first group that is in flight from this replica, or {@link Long#MAX_VALUE}. */
+  long firstInFlight() {
+    return serving ? backlog.firstInFlight() : Long.MAX_VALUE;
   }
 
   void startCold(long group) {
@@ -215,14 +219,12 @@ final class SwitchControl implements Session.Listener {
     return version != null && version.cluster() == fleet.cluster() ? version : null;
   }
 
-  void tick(@Nullable ReplicaView twin) {
+  void tick() {
     if (job != null && jobTicksLeft > 0 && --jobTicksLeft == 0) {
       releaseResyncRoom();
     }
     if (!backlog.isEmpty()) {
-      if (twin != null) {
-        backlog.confirm(Math.min(twin.confirmedThrough(key), fleet.head()));
-      }
+      backlog.confirm(Math.min(fleet.twin().confirmedThrough(fleet.cluster(), key), fleet.head()));
       long age = backlog.age(fleet.now());
       // A standby hears of confirmations only as fast as the twin's slowest prompt switch.
       boolean late = age > (duty.driving() ? 1 : 4) * Pace.LAGGING_NANOS;
@@ -250,8 +252,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private boolean mayHandBack() {
-    ReplicaView twin = fleet.twin().view(fleet.cluster());
-    return (twin == null || twin.lagging(key) == null) && fleet.allowance().takeHandBack();
+    return !fleet.twin().findsLagging(key) && fleet.allowance().takeHandBack();
   }
 
   private void setServing(boolean now) {

@@ -69,9 +69,20 @@ final class Twin {
     return connection != null && connection.findsUsFit;
   }
 
-  /** What the twin has reported, if it is about this cluster. It is true even of an unfit twin. */
-  @Nullable ReplicaView view(long cluster) {
-    return connection != null && connection.view.cluster() == cluster ? connection.view : null;
+  boolean findsLagging(int switchKey) {
+    return connection != null && connection.view.lagging(switchKey) != null;
+  }
+
+  /** The group through which the switch has confirmed, or 0. It is true even of an unfit twin. */
+  long confirmedThrough(long cluster, int switchKey) {
+    if (connection == null || connection.view.cluster() != cluster) {
+      return 0;
+    }
+    // The report's own frontier would not do when the replicas share the switches: each would wait
+    // for the other's.
+    return connection.serving.contains(switchKey) && !findsLagging(switchKey)
+        ? connection.servedThrough
+        : connection.view.confirmedThrough(switchKey);
   }
 
   /** Tells the twin, with the next report, whether this replica serves the switch. */
@@ -99,10 +110,14 @@ final class Twin {
             && connection.view.head() >= headBefore;
   }
 
-  /** Ends a tick. */
-  void report(Progress progress) {
+  /**
+   * Ends a tick.
+   *
+   * @param servedThrough every switch that is served and not lagging has confirmed this group
+   */
+  void report(Progress progress, long servedThrough) {
     if (connection != null) {
-      connection.report(progress);
+      connection.report(progress, servedThrough);
     }
   }
 
@@ -116,6 +131,11 @@ final class Twin {
     private Link link;
 
     IntSet serving = IntSet.of();
+    long servedThrough;
+
+    /** Takes effect with the verdict that follows it, which has the matching group. */
+    private IntSet nextServing = IntSet.of();
+
     boolean servingSent;
     boolean findsUsFit;
     int silentTicks;
@@ -127,7 +147,7 @@ final class Twin {
           link, HELLO, out -> out.writeInt(FORMAT).writeInt(shard.index()).writeInt(shard.count()));
     }
 
-    void report(Progress progress) {
+    void report(Progress progress, long ownServedThrough) {
       if (!link.writable()) {
         return;
       }
@@ -139,7 +159,8 @@ final class Twin {
             SERVING,
             body -> Wire.writeList(body, served, (to, key) -> Wire.writeVarLong(to, key)));
       }
-      link.send(Wire.frame(out, VERDICT, body -> body.writeBoolean(fit)));
+      link.send(
+          Wire.frame(out, VERDICT, body -> body.writeBoolean(fit).writeLong(ownServedThrough)));
     }
 
     @Override
@@ -151,8 +172,12 @@ final class Twin {
       silentTicks = 0;
       switch (type) {
         case HELLO -> hello(frame);
-        case SERVING -> serving = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
-        case VERDICT -> findsUsFit = frame.readBoolean();
+        case SERVING -> nextServing = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
+        case VERDICT -> {
+          findsUsFit = frame.readBoolean();
+          servedThrough = frame.readLong();
+          serving = nextServing;
+        }
         default -> view.read(type, frame);
       }
     }

@@ -1,0 +1,38 @@
+package dev.tern.chassis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.confirm.Lack;
+import org.junit.jupiter.api.Test;
+
+class LacksTest {
+  private final Lacks lacks = new Lacks();
+
+  @Test
+  void moreUpdatesOfACarriedTenantAreNoNews() {
+    assertThat(lacks.add(7, 10, false)).isTrue();
+    assertThat(lacks.add(7, 11, false)).isFalse();
+    assertThat(lacks.list()).containsExactly(new Lack(7, 10, Lack.OPEN));
+    lacks.confirm(10);
+    assertThat(lacks.list()).containsExactly(new Lack(7, 11, Lack.OPEN));
+    lacks.confirm(11);
+    assertThat(lacks.list()).isEmpty();
+  }
+
+  @Test
+  void groupsBetweenLeavingAndReturningAreNotLacked() {
+    lacks.add(7, 10, false);
+    lacks.add(7, 12, true);
+    lacks.add(7, 20, false);
+    assertThat(lacks.list()).containsExactly(new Lack(7, 10, 12), new Lack(7, 20, Lack.OPEN));
+  }
+
+  @Test
+  void endlessChurnStaysBoundedAndStillCoversEveryUpdate() {
+    for (int group = 1; group <= 5000; group++) {
+      lacks.add(group, group, true);
+    }
+    assertThat(lacks.list()).hasSize(512).startsWith(new Lack(Lack.ANY_TENANT, 1, 4489));
+    assertThat(lacks.list().get(1)).isEqualTo(new Lack(4490, 4490, 4490));
+  }
+}
