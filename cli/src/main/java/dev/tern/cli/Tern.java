@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,42 +21,43 @@ import picocli.CommandLine.ScopeType;
       "3:the cluster is unavailable; nothing was applied",
       "4:the change may or may not have been applied",
       "5:saved, but not yet installed when the wait ran out"
-    },
-    subcommands = {
-      // Trying it on one machine.
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      ResizeCommand.class,
-
-      // The client.
-      ApplyCommand.class,
-      GetCommand.class,
-      DeleteCommand.class,
-      DrainCommand.class,
-      RulesCommand.class,
-      TokenCommand.class,
-      QuotaCommand.class,
-      AdoptCommand.class,
-      StatusCommand.class,
-      TraceCommand.class,
-
-      // Testing.
-      ChaosCommand.class,
-      BenchCommand.class,
-      LoadCommand.class,
-      CheckCommand.class,
-
-      // Deploying.
-      InitCommand.class,
-      CertsCommand.class,
-      ControllerCommand.Input.class,
-      ControllerCommand.Logical.class,
-      ControllerCommand.Chassis.class,
-      SwitchesCommand.class,
-      CompletionCommand.class,
     })
 public final class Tern {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          // Trying it on one machine.
+          DemoCommand.class,
+          UpCommand.class,
+          DownCommand.class,
+          ResizeCommand.class,
+
+          // The client.
+          ApplyCommand.class,
+          GetCommand.class,
+          DeleteCommand.class,
+          DrainCommand.class,
+          RulesCommand.class,
+          TokenCommand.class,
+          QuotaCommand.class,
+          AdoptCommand.class,
+          StatusCommand.class,
+          TraceCommand.class,
+
+          // Testing.
+          ChaosCommand.class,
+          BenchCommand.class,
+          LoadCommand.class,
+          CheckCommand.class,
+
+          // Deploying.
+          InitCommand.class,
+          CertsCommand.class,
+          ControllerCommand.Input.class,
+          ControllerCommand.Logical.class,
+          ControllerCommand.Chassis.class,
+          SwitchesCommand.class,
+          CompletionCommand.class);
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -68,8 +70,13 @@ public final class Tern {
 
   /** The command, ready to execute; tests give it their own output writers. */
   public static CommandLine commandLine() {
-    return new CommandLine(new Tern())
-        .registerConverter(Duration.class, Durations::parse)
+    return commandLine(COMMANDS);
+  }
+
+  private static CommandLine commandLine(List<Class<?>> commands) {
+    var tern = new CommandLine(new Tern());
+    commands.forEach(tern::addSubcommand);
+    return tern.registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
@@ -78,6 +85,12 @@ public final class Tern {
   }
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // Reading every command's options would take longer than most commands do.
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> args.length > 0 && type != CompletionCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
   }
 }
