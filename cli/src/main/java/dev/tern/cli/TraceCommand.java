@@ -110,7 +110,8 @@ final class TraceCommand implements Runnable {
                   + query.entrySet().stream()
                       .map(each -> each.getKey() + "=" + TernClient.escape(each.getValue()))
                       .collect(Collectors.joining("&", "/trace?", "")));
-      output.print(answer, out -> print(Json.MAPPER.treeToValue(answer.get("trace"), Trace.class), out));
+      output.print(
+          answer, out -> print(Json.MAPPER.treeToValue(answer.get("trace"), Trace.class), out));
       if (!answer.path("installed").asBoolean()) {
         output.err().println("Not every switch has confirmed these rules yet; see 'tern status'.");
       }

@@ -25,8 +25,8 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /**
- * Traces a packet through the rules of the latest saved configuration, and says whether the tenant's
- * switches have confirmed those rules.
+ * Traces a packet through the rules of the latest saved configuration, and says whether the
+ * tenant's switches have confirmed those rules.
  */
 record TraceRoutes(Configuration configuration, InstallWaits waits, Workers workers) {
   private static final Duration INSTALL_WAIT = Duration.ofMillis(500);
@@ -66,7 +66,9 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
   private static Response answer(Call call, Scene scene, Standing standing) {
     Trace trace =
         Tracer.trace(
-            scene.resources, key -> Objects.requireNonNull(scene.switchNames.get(key)), scene.probe);
+            scene.resources,
+            key -> Objects.requireNonNull(scene.switchNames.get(key)),
+            scene.probe);
     return Responses.object(
         json -> {
           standing.writeTo(json.writeNumberProperty("group", scene.group), call.access());

@@ -161,7 +161,8 @@ class IncrementalCompilerTest {
       List<Integer> sizes = rules.span().stream().map(key -> rules.on(key).size()).toList();
       RuleEstimate estimate = RuleEstimate.of(resources);
       assertThat(sizes).allMatch(size -> size <= estimate.perSwitch());
-      assertThat(sizes.stream().mapToLong(size -> size).sum()).isLessThanOrEqualTo(estimate.inAll());
+      assertThat(sizes.stream().mapToLong(size -> size).sum())
+          .isLessThanOrEqualTo(estimate.inAll());
     }
     return tables;
   }
@@ -195,10 +196,9 @@ class IncrementalCompilerTest {
     }
 
     void compile(Group group) {
-        accepted++;
-        GroupOutput output = compiler.apply(group.records());
-        shards.forEach(
-            shard -> output.recordsFor(shard).forEach(chassis.get(shard.index())::apply));
+      accepted++;
+      GroupOutput output = compiler.apply(group.records());
+      shards.forEach(shard -> output.recordsFor(shard).forEach(chassis.get(shard.index())::apply));
     }
 
     IncrementalCompiler restore(Random random) {

@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.SortedMap;
@@ -38,7 +37,8 @@ final class Comparison {
   private record Verdict(Sent sent, Optional<Arrival> arrival) {}
 
   /** A connection whose first packet and reply both arrived. */
-  private record Conversation(Machine client, Datagram ask, Machine server, Datagram reply, Instant began) {}
+  private record Conversation(
+      Machine client, Datagram ask, Machine server, Datagram reply, Instant began) {}
 
   final SortedMap<String, Integer> cases = new TreeMap<>();
   int verdicts;
@@ -123,8 +123,7 @@ final class Comparison {
     compare(conversations.stream().map(each -> again(each.server, each.reply)).toList());
     // What a port remembers after it has moved or changed is left open, past that one packet.
     conversations.removeIf(each -> !unchanged(each.client) || !unchanged(each.server));
-    compare(
-        conversations.stream().limit(CONVERSATIONS).map(c -> again(c.client, c.ask)).toList());
+    compare(conversations.stream().limit(CONVERSATIONS).map(c -> again(c.client, c.ask)).toList());
   }
 
   private Sent again(Machine was, Datagram packet) {
@@ -147,12 +146,15 @@ final class Comparison {
 
   private List<Verdict> compare(List<Sent> packets) {
     List<Verdict> expected =
-        packets.stream().map(sent -> new Verdict(sent, model.send(sent.plug, sent.packet))).toList();
+        packets.stream()
+            .map(sent -> new Verdict(sent, model.send(sent.plug, sent.packet)))
+            .toList();
     List<Frame> frames = packets.stream().map(s -> new Frame(s.plug, s.packet.bytes())).toList();
     var unexpected = new ArrayList<>(fabric.send(frames).stream().map(Frame::toString).toList());
     List<Verdict> missing = new ArrayList<>();
     for (Verdict verdict : expected) {
-      Optional<Frame> frame = verdict.arrival.map(to -> new Frame(to.at().plug(), to.packet().bytes()));
+      Optional<Frame> frame =
+          verdict.arrival.map(to -> new Frame(to.at().plug(), to.packet().bytes()));
       if (frame.isPresent() && !unexpected.remove(frame.get().toString())) {
         missing.add(verdict);
       }
@@ -167,7 +169,9 @@ final class Comparison {
     Machine sender = intent.at(verdict.sent.plug).orElseThrow();
     Datagram packet = verdict.sent.packet;
     String protocol = packet.kind().protocol;
-    var path = new StringBuilder("/v1/tenants/%s/ports/%s/trace".formatted(sender.tenant(), sender.name()));
+    var path =
+        new StringBuilder(
+            "/v1/tenants/%s/ports/%s/trace".formatted(sender.tenant(), sender.name()));
     path.append("?protocol=" + protocol + "&ttl=" + packet.ttl());
     path.append("&to=" + packet.to().ip() + "&dst_mac=" + packet.to().mac());
     path.append("&src_ip=" + packet.from().ip() + "&src_mac=" + packet.from().mac());
@@ -178,7 +182,10 @@ final class Comparison {
     assertThat(told(trace)).as("%s gave %s", path, trace).isEqualTo(told(verdict));
     assertThat(trace.get("reason").asString()).isNotBlank();
     reply.ifPresent(
-        back -> assertThat(told(trace.get("reply"))).as("%s gave %s", path, trace).isEqualTo(told(back)));
+        back ->
+            assertThat(told(trace.get("reply")))
+                .as("%s gave %s", path, trace)
+                .isEqualTo(told(back)));
     traces += reply.isPresent() ? 2 : 1;
   }
 
@@ -189,7 +196,11 @@ final class Comparison {
   private static String told(Verdict verdict) {
     return verdict
         .arrival
-        .map(to -> to.at().plug().equals(verdict.sent.plug) ? "answered" : "delivered " + to.at().name())
+        .map(
+            to ->
+                to.at().plug().equals(verdict.sent.plug)
+                    ? "answered"
+                    : "delivered " + to.at().name())
         .orElse("dropped");
   }
 }

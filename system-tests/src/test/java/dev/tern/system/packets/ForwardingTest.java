@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
-import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
@@ -16,9 +16,12 @@ import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Intent.Machine;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -78,7 +81,8 @@ class ForwardingTest {
     var comparison = new Comparison(client, fabric, new Random(seed));
     for (int round = 0; round < 45; round++) {
       comparison.round();
-      IntStream.range(0, 3).forEach(_ -> offer(changes.next(), "?wait=installed&timeout=60s"));
+      IntStream.range(0, 3)
+          .forEach(_ -> offer(changes.next()).ifPresent(saved -> awaitAllBut("", saved)));
     }
     System.out.printf(
         "seed %d: %d verdicts, %d traces, %s%n",
@@ -93,7 +97,8 @@ class ForwardingTest {
         .contains("spoofed MAC", "spoofed IP", "spoofed ARP", "unasked ARP reply")
         .contains("allowed only with port_min", "allowed only with remote_cidr", "no rule")
         .contains("allowed only with remote_group", "overlapping rules", "unfiltered")
-        .contains("reply", "revoked connection", "from a disabled port", "from a port that has left");
+        .contains(
+            "reply", "revoked connection", "from a disabled port", "from a port that has left");
   }
 
   @Test
@@ -161,7 +166,8 @@ class ForwardingTest {
       Plug from = plugs.get(2 * i);
       Plug to = plugs.get(2 * i + 1);
       String tenant = "t" + i;
-      client.changeAndWait(ops(tenant(tenant, EGRESS, INGRESS) + "," + port(tenant, "client", 2, from)));
+      client.changeAndWait(
+          ops(tenant(tenant, EGRESS, INGRESS) + "," + port(tenant, "client", 2, from)));
       JsonNode answer = client.changeAndWait(ops(port(tenant, "server", 3, to)));
       assertArrives(from, ask(Kind.SYN).bytes(), to);
       assertArrives(to, ask(Kind.SYN).reply().bytes(), from);
@@ -183,10 +189,11 @@ class ForwardingTest {
     int acrossTheGap = 0;
     try {
       for (String tenant : RandomTenants.TENANTS) {
-        IntStream.range(0, 4).forEach(_ -> offer(changes.next(), ""));
+        IntStream.range(0, 4)
+            .forEach(_ -> offer(changes.next()).ifPresent(saved -> awaitAllBut(held, saved)));
         acrossTheGap += floodAcross(old, held);
-        client.change(ops(delete(tenant)));
-        client.change(List.copyOf(changes.newTenant(tenant).values()));
+        awaitAllBut(held, client.change(ops(delete(tenant))));
+        awaitAllBut(held, client.change(List.copyOf(changes.newTenant(tenant).values())));
         reuseOfports(old, tenant, held);
         acrossTheGap += floodAcross(old, held);
       }
@@ -202,10 +209,10 @@ class ForwardingTest {
     for (Machine was : old.machines()) {
       Plug plug = was.plug();
       if (was.tenant().equals(tenant) && !plug.switchName().equals(held) && !taken.contains(plug)) {
-        client.change(
-            ops(
-                "{'op':'patch','kind':'port','tenant':'%s','name':'%s','switch':'%s','ofport':%d}"
-                    .formatted(tenant, was.name(), plug.switchName(), plug.ofport())));
+        String patch =
+            "{'op':'patch','kind':'port','tenant':'%s','name':'%s','switch':'%s','ofport':%d}"
+                .formatted(tenant, was.name(), plug.switchName(), plug.ofport());
+        awaitAllBut(held, client.change(ops(patch)));
       }
     }
   }
@@ -215,10 +222,8 @@ class ForwardingTest {
    * switch believes in. Returns how many packets arrived from or at that switch.
    */
   private static int floodAcross(Intent old, String held) {
-    long group = client.get("/v1/status").get("committed").asLong();
     Intent now = Intent.read(client);
     fabric.plug(now.plugs());
-    LiveSwitches.await(cluster, group, held);
     fabric.forgetCachedVerdicts();
     List<Machine> machines =
         Stream.concat(
@@ -249,7 +254,8 @@ class ForwardingTest {
 
   @Test
   void traceNamesTheDecidingRuleAndHidesPlacementFromTenants() {
-    install(pair("red", EGRESS, "{'direction':'ingress','protocol':'tcp','remote_group':'client'}"));
+    install(
+        pair("red", EGRESS, "{'direction':'ingress','protocol':'tcp','remote_group':'client'}"));
     assertThat(cluster.cli("trace", "red/client", "server", "--tcp", "80").ok().out())
         .contains("hv-1: ingress is allowed at port server by rules[0] of security group server")
         .contains("ingress tcp from security group client", "delivered: it reaches port server");
@@ -266,7 +272,8 @@ class ForwardingTest {
     assertThat(cluster.cli(asTenant).ok().json().get("trace")).isEqualTo(apart.get("trace"));
     assertThat(apart.toString()).contains("rules[0]").doesNotContain("hv-", "table", "7002");
 
-    install(tenant("blue", EGRESS, INGRESS) + "," + port("blue", "client", 2, new Plug("hv-2", 7_004)));
+    install(
+        tenant("blue", EGRESS, INGRESS) + "," + port("blue", "client", 2, new Plug("hv-2", 7_004)));
     assertThat(cluster.cli("trace", "blue/client", "10.0.0.3", "--token", token).err())
         .contains("for tenant red only");
   }
@@ -335,17 +342,29 @@ class ForwardingTest {
   }
 
   private static void install(JsonNode ops) {
-    assertThat(client.changeAndWait(List.copyOf(ops.values())).get("installed").asBoolean()).isTrue();
+    assertThat(client.changeAndWait(List.copyOf(ops.values())).get("installed").asBoolean())
+        .isTrue();
   }
 
   /** Sends a random change, which may well be invalid. */
-  private static void offer(JsonNode ops, String query) {
+  private static Optional<JsonNode> offer(JsonNode ops) {
     try {
-      JsonNode answer =
-          client.call("POST", "/v1/changes" + query, Json.MAPPER.createObjectNode().set("ops", ops));
-      assertThat(query.isEmpty() || answer.get("installed").asBoolean()).isTrue();
+      return Optional.of(client.change(List.copyOf(ops.values())));
     } catch (RefusedException refused) {
       assertThat(refused.status()).isIn(400, 404, 409);
+      return Optional.empty();
     }
+  }
+
+  /** Waits until no switch but the held one lacks a saved change. */
+  private static void awaitAllBut(String held, JsonNode saved) {
+    String path = "/v1/groups/" + saved.get("group") + "?wait=installed&timeout=20ms";
+    BooleanSupplier done =
+        () -> {
+          JsonNode group = client.get(path);
+          return group.get("installed").asBoolean()
+              || group.get("pending_switches").equals(Json.MAPPER.valueToTree(List.of(held)));
+        };
+    assertThat(Waiting.until(Duration.ofMinutes(1), done)).isTrue();
   }
 }

@@ -93,7 +93,10 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
   }
 
   JsonNode get(String tenant, String kind, String name) {
-    return all(tenant, kind).filter(each -> text(each, "name").equals(name)).findAny().orElseThrow();
+    return all(tenant, kind)
+        .filter(each -> text(each, "name").equals(name))
+        .findAny()
+        .orElseThrow();
   }
 
   Optional<Machine> at(Plug plug) {

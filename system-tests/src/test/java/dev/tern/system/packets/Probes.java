@@ -11,7 +11,8 @@ import java.util.Random;
 final class Probes {
   private static final List<Kind> KINDS =
       List.of(Kind.ARP_REQUEST, Kind.PING, Kind.PING, Kind.UDP, Kind.UDP, Kind.SYN, Kind.SYN);
-  private static final List<String> FAR = List.of("172.16.1.9", "172.20.0.1", "8.8.8.8", "10.0.2.77");
+  private static final List<String> FAR =
+      List.of("172.16.1.9", "172.20.0.1", "8.8.8.8", "10.0.2.77");
 
   private final Random random;
 
@@ -38,7 +39,8 @@ final class Probes {
     int source = arp ? 0 : ++sourcePort;
     int service = arp || kind.protocol.equals("icmp") ? source : pick(RandomTenants.SERVICE_PORTS);
     End from =
-        new End(chance(30) ? peer.mac() : sender.mac(), chance(25) ? peer.ip() : sender.ip(), source);
+        new End(
+            chance(30) ? peer.mac() : sender.mac(), chance(25) ? peer.ip() : sender.ip(), source);
     return new Datagram(kind, from, new End(mac, ip, service), chance(10) ? random.nextInt(3) : 64);
   }
 

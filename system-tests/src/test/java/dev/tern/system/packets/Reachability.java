@@ -26,7 +26,8 @@ final class Reachability {
   record Arrival(Machine at, Datagram packet) {}
 
   /** A connection that a port has let through, by its first packet. */
-  private record Memory(Plug plug, String protocol, String from, int fromPort, String to, int toPort) {
+  private record Memory(
+      Plug plug, String protocol, String from, int fromPort, String to, int toPort) {
     static Memory of(Machine port, String protocol, End from, End to) {
       return new Memory(port.plug(), protocol, from.ip(), from.port(), to.ip(), to.port());
     }
@@ -66,7 +67,9 @@ final class Reachability {
         .findAny()
         .map(receiver -> carry(sender, receiver, packet, "switched"))
         .orElseGet(
-            () -> dropped(packet.to().mac().equals(Datagram.BROADCAST) ? "broadcast" : "unknown MAC"));
+            () ->
+                dropped(
+                    packet.to().mac().equals(Datagram.BROADCAST) ? "broadcast" : "unknown MAC"));
   }
 
   private Optional<Arrival> resolve(Machine sender, Datagram request) {
@@ -75,10 +78,12 @@ final class Reachability {
         intent
             .all(sender.tenant(), "subnet")
             .filter(subnet -> text(subnet, "network").equals(sender.network()))
-            .anyMatch(subnet -> subnet.hasNonNull("router") && text(subnet, "gateway_ip").equals(ip));
+            .anyMatch(
+                subnet -> subnet.hasNonNull("router") && text(subnet, "gateway_ip").equals(ip));
     Optional<String> mac =
         gateway ? Optional.of(GATEWAY_MAC) : owner(sender, sender.network(), ip).map(Machine::mac);
-    cases.accept(gateway ? "ARP for a gateway" : mac.isEmpty() ? "ARP for nobody" : "ARP for a port");
+    cases.accept(
+        gateway ? "ARP for a gateway" : mac.isEmpty() ? "ARP for nobody" : "ARP for a port");
     return mac.map(found -> new Datagram(Kind.ARP_REPLY, new End(found, ip, 0), request.from(), 0))
         .map(reply -> new Arrival(sender, reply));
   }
@@ -89,7 +94,10 @@ final class Reachability {
       return dropped("no router");
     }
     List<JsonNode> subnets =
-        intent.all(sender.tenant(), "subnet").filter(s -> text(s, "router").equals(router)).toList();
+        intent
+            .all(sender.tenant(), "subnet")
+            .filter(s -> text(s, "router").equals(router))
+            .toList();
     String target = packet.to().ip();
     if (subnets.stream().anyMatch(subnet -> text(subnet, "gateway_ip").equals(target))) {
       if (packet.kind() != Kind.PING || !passes(sender, true, packet, Optional.empty())) {
@@ -120,7 +128,8 @@ final class Reachability {
       return dropped(nexthop.isPresent() ? "dead next hop" : "no route or no such port");
     }
     End from = packet.from().withMac(GATEWAY_MAC);
-    var routed = new Datagram(packet.kind(), from, packet.to().withMac(receiver.mac()), packet.ttl() - 1);
+    var routed =
+        new Datagram(packet.kind(), from, packet.to().withMac(receiver.mac()), packet.ttl() - 1);
     return carry(sender, receiver, routed, nexthop.isPresent() ? "static route" : "routed");
   }
 
