@@ -1,0 +1,194 @@
+package dev.tern.confirm;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Framing;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.Shard;
+import dev.tern.node.Wire;
+import dev.tern.node.sim.SimHost;
+import dev.tern.node.sim.SimWorld;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class InstallsTest {
+  private static final long CLUSTER = 5;
+  private static final Endpoint INPUT = new Endpoint("input", 1, false);
+
+  private final SimWorld world = new SimWorld(1);
+  private final List<Consumer<CommitPoint>> questions = new ArrayList<>();
+  private final Installs installs =
+      new Installs(world.host("input").newLoop("confirm"), INPUT, () -> CLUSTER, questions::add);
+
+  /** A chassis replica that says what the test tells it to. */
+  private final class Replica implements InputLinks.Reporter {
+    final SimHost host = world.host("chassis");
+    final InputLinks links;
+    private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+    private Progress progress = Progress.COLD;
+
+    Replica(int index, int count) {
+      Loop loop = host.newLoop("shard");
+      links = new InputLinks(loop, "chassis", new Shard(index, count), this);
+      loop.execute(() -> links.start(List.of(INPUT)));
+      world.run(ofMillis(20));
+    }
+
+    Replica lags(int key, Lack... lacks) {
+      lagging.put(key, new LaggingSwitch(key, "hv", "late", List.of(lacks), 0, false, false));
+      links.changed(key);
+      return this;
+    }
+
+    Replica at(long head, Map<Integer, Long> inFlight) {
+      return says(new Progress(CLUSTER, head, new Int2LongOpenHashMap(inFlight)));
+    }
+
+    Replica says(Progress next) {
+      progress = next;
+      links.report();
+      world.run(ofMillis(20));
+      return this;
+    }
+
+    @Override
+    public Progress progress() {
+      return progress;
+    }
+
+    @Override
+    public Int2ObjectMap<LaggingSwitch> lagging() {
+      return lagging;
+    }
+
+    @Override
+    public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
+      answer.accept(Optional.empty());
+    }
+  }
+
+  private Pending pending(long group, int tenant) {
+    var answer = new CompletableFuture<Pending>();
+    installs.await(new Change(group, tenant), 0, answer::complete);
+    world.runUntil(answer::isDone, ofSeconds(1));
+    return answer.resultNow();
+  }
+
+  @Test
+  void everyShardMustSpeak() {
+    assertThat(pending(1, 7).undecided(3)).isTrue();
+    new Replica(0, 2).at(9, Map.of());
+    assertThat(pending(1, 7).undecided()).containsExactly(new Shard(1, 2));
+    new Replica(1, 2).at(8, Map.of());
+    assertThat(pending(8, 7).installed()).isTrue();
+    assertThat(pending(9, 7).installed()).isFalse();
+    assertThat(installs.installedThrough()).isEqualTo(8);
+  }
+
+  @Test
+  void oneTenantsUpdatesInFlightHoldUpOnlyItsOwnLaterChanges() {
+    new Replica(0, 1).at(9, Map.of(7, 5L));
+    assertThat(pending(4, 7).installed()).isTrue();
+    assertThat(pending(6, 7).installed()).isFalse();
+    assertThat(pending(9, 8).installed()).isTrue();
+  }
+
+  @Test
+  void aWarmReplicaOverrulesAColdOnesDoubt() {
+    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 9)).at(9, Map.of());
+    assertThat(pending(6, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+    new Replica(0, 1).lags(3, new Lack(8, 5, Lack.OPEN)).at(9, Map.of());
+    assertThat(pending(6, 7).installed()).isTrue();
+    assertThat(pending(6, 8).installed()).isFalse();
+  }
+
+  @Test
+  void shardsOfDifferentTiersDoNotAddUp() {
+    new Replica(0, 2).at(9, Map.of());
+    new Replica(1, 3).at(9, Map.of());
+    new Replica(2, 3).at(9, Map.of());
+    assertThat(pending(9, 7).installed()).isFalse();
+    new Replica(0, 3).at(9, Map.of());
+    assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  @Test
+  void reportsAboutAnotherClusterCountForNothing() {
+    new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, new Int2LongOpenHashMap()));
+    assertThat(pending(1, 7).installed()).isFalse();
+    assertThat(installs.installedThrough()).isZero();
+  }
+
+  @Test
+  void theFrontierOutlivesItsReporter() {
+    new Replica(0, 1).at(9, Map.of()).host.kill();
+    world.run(ofMillis(50));
+    assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  @Test
+  void anAnswerToAnEarlierQuestionIsNoCommitPointForALaterOne() {
+    InputLinks links = new Replica(0, 1).links;
+    long earlier = links.askCommitPoint();
+    world.run(ofMillis(20));
+    long later = links.askCommitPoint();
+    questions.getFirst().accept(new CommitPoint(CLUSTER, 10));
+    questions.getFirst().accept(new CommitPoint(CLUSTER, 10));
+    world.run(ofMillis(20));
+    assertThat(links.commitPoint(earlier)).isEqualTo(new CommitPoint(CLUSTER, 10));
+    assertThat(links.commitPoint(later)).isNull();
+    questions.getLast().accept(new CommitPoint(CLUSTER, 12));
+    world.run(ofMillis(20));
+    assertThat(links.commitPoint(later)).isEqualTo(new CommitPoint(CLUSTER, 12));
+  }
+
+  @Test
+  void garbageClosesItsOwnLinkAndNothingElse() {
+    world.allowBadFrames();
+    Replica replica = new Replica(0, 1).at(9, Map.of());
+    Loop loop = world.host("stranger").newLoop("noise");
+    int[] closed = {0};
+    for (int i = 0; i < 500; i++) {
+      byte[] noise = new byte[world.random().nextInt(40)];
+      world.random().nextBytes(noise);
+      int type = 2 + i % 8;
+      loop.connect(
+          INPUT,
+          Framing.TERN,
+          new LinkHandler() {
+            @Override
+            public void opened(Link link) {
+              Wire.send(link, Frames.HELLO, out -> out.writeBytes(new byte[] {1, 0, 2, 0}));
+              Wire.send(link, type, out -> out.writeBytes(noise));
+            }
+
+            @Override
+            public void frame(ByteBuf frame) {}
+
+            @Override
+            public void closed(String reason) {
+              closed[0]++;
+            }
+          });
+    }
+    world.run(ofMillis(200));
+    assertThat(closed[0]).isGreaterThan(300);
+    replica.at(10, Map.of());
+    assertThat(pending(10, 7).installed()).isTrue();
+    assertThat(pending(11, 7).installed()).isFalse();
+  }
+}
