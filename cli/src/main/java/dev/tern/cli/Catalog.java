@@ -42,7 +42,7 @@ record Catalog(TernClient client) {
   }
 
   List<JsonNode> portsOn(String switchName) {
-    return pages(KindName.path(Kind.SWITCH, "", switchName) + "/ports");
+    return client.get(KindName.path(Kind.SWITCH, "", switchName) + "/ports").path("items").valueStream().toList();
   }
 
   /** Takes NAME or TENANT/NAME. A caller who can see just one tenant need not name it. */
