@@ -1,0 +1,43 @@
+# Knowing that a change is installed
+
+## Problem
+
+`wait=installed` must never answer early, and must not hang on a dead switch that has nothing to do
+with the change. Every input controller needs the answer, at up to 25,000 changes a second and 64
+chassis shards, which is about a million bundles a second.
+
+## Options
+
+Sizes are worked out, not measured.
+
+| Report | Cost at each input controller | Fault |
+| --- | --- | --- |
+| One watermark for each shard | Constant | One dead switch hangs every wait |
+| Each confirmation | One entry for each bundle: a million a second | Cost |
+| A watermark over prompt switches, and a list of lagging ones | Constant in calm | Every tenant waits for the slowest prompt switch, until it is declared lagging |
+| Each tenant's first group in flight, and a list of lagging switches | One entry for each tenant in flight, in at most 8,000 reports a second | A wait that runs out within 250 ms can name only a shard's switches, not the very ones |
+
+What a lagging switch lacks had three candidates too:
+
+| Lack | Fault |
+| --- | --- |
+| Every (group, tenant) that touched it | Grows without bound. It also calls a change installed while the switch lacks the port that the change builds on, or that it repeats |
+| Each tenant's first lacking group | A tenant whose VM has migrated off a dead switch waits for it for ever |
+| Runs, from a tenant's first lacking group until it leaves the switch | A change waits for a dead switch that lacks the tenant's earlier rules, even if the change itself alters nothing there |
+
+## Choice
+
+Tenants in flight, and runs. A run stays open while the tenant is on the switch, so a dead switch
+causes a report only when another tenant is first touched or leaves. Past 512 ended runs the oldest
+merge into one that names every tenant, which can make a wait hang but never end early.
+
+Reports carry only what a switch has proved. So they need no roles or epochs: an input controller
+takes the word of whichever replica, of whichever tier, knows more, and the twins use the same
+reports to trim their backlogs.
+
+A cold replica says that each switch may lack anything up to its first group. The tempting
+alternative, to call older changes installed because a snapshot contains them, answers early.
+
+A deleted switch that cannot be reached was the awkward case. Dropping it from waits would let a
+standby that is merely cut off from it say "installed". It stays in waits, and is left out only of the
+status's `installed` figure, which would otherwise stop for good at a scrapped machine.

@@ -1,0 +1,65 @@
+# Who decides what a switch gets
+
+## Problem
+
+At Tern's load the chassis layer sends about 80,000 bundles a second, each two writes and two reads.
+That is far more than one thread's system calls, so a shard's sockets must spread over several
+loops. Yet each decision about a switch needs the shard's last group, the twin's word and the resync
+budget. The layer also may not keep a table for each switch: 4,000 tables of shared rules would be
+stored twice over, once by each replica.
+
+## Options
+
+These were weighed, not built side by side.
+
+| Where a switch's backlog and state live | For | Against |
+| --- | --- | --- |
+| On its driver loop | A busy switch's next bundle needs no thread hop | Takeover, pacing and reports each need a protocol between loops. The standby must wake its drivers for every group |
+| On the compute loop; drivers only run jobs | One thread decides everything. The standby's drivers sleep. The same code runs in simulation with nothing shared but immutable lists | Every outcome crosses back, and a switch that was busy waits for that hop |
+
+| How a replica knows that a delta fits the switch | For | Against |
+| --- | --- | --- |
+| A history of groups, searched from the switch's version | The starting design | A quiet switch's version is older than any short history, so it needs a second mechanism |
+| Each queued update keeps the table's digest before it | One comparison covers live updates, takeover, a cold start with equal tables and a corrupt version | Rests on a 64-bit sum of hashes |
+
+| What is encoded once | For | Against |
+| --- | --- | --- |
+| A tenant's whole delta as bundle bytes | One copy for each switch | Homes of located rules, joins and merged bundles all need a second path |
+| Each rule; the driver picks and copies | One path | A 64-byte header is written for each rule on each switch |
+
+## Choice
+
+The compute loop decides, digests say what fits, and rules are encoded one by one.
+
+Three points of safety came out of thinking through paused peers:
+
+- **A backlog is empty only when the version has passed every group that touched the switch**, even
+  if they cancel out.
+- **A cold replica treats its first group as having touched every switch.** It cannot know which
+  bundle a paused peer has staged, so an equal digest is not enough to confirm: it moves the version.
+- **A job is bound to the connection on which it was decided.** A first fill that was queued just as
+  the connection broke must not run on the next one, where the switch may have restarted again and
+  the commit point is old.
+
+The version rule's `CREATED` turned out to decide nothing. The input layer lets only one record, live
+or deleted, own a datapath id in any group, so comparing groups already orders two owners. Comparing
+creating groups would be wrong: an older switch can be edited to take a newer one's datapath id.
+
+Adoption names the foreign cluster's id and is not a flag. With a flag, two live clusters that had
+both adopted a switch would overwrite each other for ever.
+
+## Takeover without roles
+
+A replica drives each switch that its twin does not claim to serve, and the second yields when both
+claim. The first idea was a timer on the standby for each unconfirmed update. It cannot tell a dead
+primary from one that is pacing resyncs or waiting for a commit point, and would have doubled the
+work of a mass refill. So the driver says which switches it cannot serve, and only silence or falling
+behind in groups is judged from outside.
+
+## What failed
+
+The twins first traded one frontier for all prompt switches. While they shared a shard, each one's
+frontier waited for the switches that the other drove, and so for the other's frontier. Bundles went
+out on time, but a wait took 1.0 s on the simulated clock, until the switches were declared lagging.
+The random fault test could not see it, since it asserts no times; the hand-back story did. Each
+replica now also reports a frontier over only the switches that it serves.
