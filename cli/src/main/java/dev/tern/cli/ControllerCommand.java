@@ -104,7 +104,9 @@ abstract class ControllerCommand implements Callable<Integer> {
 
     @Override
     void start(ClusterFile cluster) {
-      InputController.start(cluster, name, data.toAbsolutePath(), found);
+      var controller = InputController.start(cluster, name, data.toAbsolutePath(), found);
+      // On SIGTERM a leader hands over, which is quicker than an election.
+      Runtime.getRuntime().addShutdownHook(new Thread(controller::close, "hand-over"));
     }
   }
 

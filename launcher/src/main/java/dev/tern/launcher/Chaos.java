@@ -112,7 +112,10 @@ public final class Chaos {
   public void roll(List<Node> nodes) {
     for (Node node : nodes) {
       cluster.awaitReady(cluster.controllers());
-      restart(List.of(node));
+      List<Node> one = List.of(node);
+      note("stop", one);
+      hold(() -> Processes.stop(one), one, Duration.ZERO);
+      awaitReady(one);
     }
   }
 

@@ -20,7 +20,7 @@ class BenchTest {
     assertThat(report.at("/cluster/logical").asInt()).isEqualTo(2);
     assertThat(report.at("/cluster/chassis").asInt()).isEqualTo(3);
     assertThat(report.path("events").findValuesAsString("action"))
-        .containsSubsequence("start", "retire", "kill", "ready");
+        .containsSubsequence("start", "retire", "stop", "ready");
   }
 
   @Test
