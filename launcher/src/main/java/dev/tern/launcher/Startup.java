@@ -18,9 +18,7 @@ public final class Startup {
     try (var undo = new Cleanup(() -> cluster.abandon(starting));
         var client = new TernClient(cluster.access())) {
       progress.accept("Starting " + Words.nodes(starting));
-      // Controllers first: their JVMs start while the switches do.
-      cluster.start(starting.stream().filter(Node::isController).toList());
-      cluster.start(starting.stream().filter(node -> !node.isController()).toList());
+      cluster.start(starting);
       cluster.awaitReady(cluster.nodes());
       cluster.layout().ovs().awaitWired();
       if (!cluster.founded()) {

@@ -4,6 +4,9 @@ import dev.tern.client.TernClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 
 /** Chooses nodes by words: a name, {@code leader}, {@code follower}, or a role with a count. */
@@ -46,14 +49,16 @@ public record Targets(LocalCluster cluster, RandomGenerator random) {
 
   public Node leader() {
     try (var client = new TernClient(cluster.access())) {
-      var name = new String[] {""};
-      Waiting.until(
-          TernClient.DEFAULT_PATIENCE,
-          () -> !(name[0] = client.get("/v1/status").path("leader").asString("")).isEmpty());
-      if (name[0].isEmpty()) {
+      var name = new AtomicReference<>("");
+      BooleanSupplier elected =
+          () -> {
+            name.set(client.get("/v1/status").path("leader").asString(""));
+            return !"".equals(name.get());
+          };
+      if (!Waiting.until(TernClient.DEFAULT_PATIENCE, elected)) {
         throw new IllegalStateException("the input controllers have no leader");
       }
-      return cluster.node(name[0]);
+      return cluster.node(Objects.requireNonNull(name.get()));
     }
   }
 
