@@ -42,7 +42,11 @@ record Catalog(TernClient client) {
   }
 
   List<JsonNode> portsOn(String switchName) {
-    return client.get(KindName.path(Kind.SWITCH, "", switchName) + "/ports").path("items").valueStream().toList();
+    return client
+        .get(KindName.path(Kind.SWITCH, "", switchName) + "/ports")
+        .path("items")
+        .valueStream()
+        .toList();
   }
 
   /** Takes NAME or TENANT/NAME. A caller who can see just one tenant need not name it. */

@@ -76,7 +76,7 @@ final class Manifest {
     }
   }
 
-  private void read(String file, InputStream in, @Nullable String tenant) {
+  private void read(String file, InputStream in, @Nullable String tenant) throws IOException {
     for (YamlValue document : YamlValue.documents(file, in)) {
       add(document, tenant);
     }

@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.config.Limits;
 import dev.tern.config.Suggestions;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
@@ -40,7 +42,7 @@ record YamlValue(String file, int line, Node node, int depth) {
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
-  static List<YamlValue> documents(String file, InputStream in) {
+  static List<YamlValue> documents(String file, InputStream in) throws IOException {
     LoadSettings settings =
         LoadSettings.builder()
             .setSchema(new CoreSchema())
@@ -50,8 +52,11 @@ record YamlValue(String file, int line, Node node, int depth) {
             .build();
     List<YamlValue> documents = new ArrayList<>();
     try {
+      String text = new YamlUnicodeReader(in).readAllAsString();
+      // JSON is YAML, except that it may be indented with tabs.
+      boolean json = text.stripLeading().startsWith("{") || text.stripLeading().startsWith("[");
       new Compose(settings)
-          .composeAllFromInputStream(in)
+          .composeAllFromString(json ? text.replace('\t', ' ') : text)
           .forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
     } catch (MarkedYamlEngineException e) {
       String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");
@@ -59,14 +64,13 @@ record YamlValue(String file, int line, Node node, int depth) {
           e.getContextMark()
               .map(mark -> " (" + e.getContext() + " from line " + (mark.getLine() + 1) + ")")
               .orElse("");
+      String snippet = e.getProblemMark().map(mark -> "\n" + mark.createSnippet()).orElse("");
       throw new IllegalArgumentException(
-          file + line + ": not valid YAML or JSON: " + e.getProblem() + context, e);
+          file + line + ": not valid YAML or JSON: " + e.getProblem() + context + snippet, e);
     } catch (YamlEngineException e) {
-      String cause =
-          e.getCause() instanceof CharacterCodingException
-              ? "it is not UTF-8 text; save it as UTF-8"
-              : e.getMessage();
-      throw new IllegalArgumentException(file + ": " + cause, e);
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(file + ": it is not UTF-8 text; save it as UTF-8", e);
     }
     return documents;
   }

@@ -1,0 +1,118 @@
+package dev.tern.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+class ManifestTest {
+  private static final JsonNode PORT =
+      Json.MAPPER.readTree(
+          """
+      [{"op": "put", "kind": "port", "tenant": "a", "name": "007", "ofport": 10, "enabled": false}]""");
+
+  @TempDir Path dir;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kind: port\ntenant: a\nname: 007\nofport: 010\nenabled: no",
+        "\ufeff---\r\n# note\r\n- kind: Ports\r\n  tenant: a\r\n  name: '007'\r\n  ofport: '10'\r\n  enabled: False\r\n---\r\n",
+        "tenant: a\nresources:\n- {kind: port, name: 007, ofport: 10, enabled: off}",
+        "x-vm: &vm {kind: port, tenant: a, enabled: true}\nresources:\n- <<: *vm\n  name: 007\n  ofport: 10\n  enabled: false",
+        "{\n\t\"ops\": [\n\t\t{\"op\":\"put\",\"kind\":\"port\",\t\"tenant\":\"a\",\"name\":\"00\\u0037\",\"ofport\":10.0,\"enabled\":false},\n\t]\n}",
+        "{\"items\": [{\"kind\": \"port\", \"tenant\": \"a\", \"name\": \"007\", \"ofport\": 10, \"enabled\": false}], \"next\": \"007\"}"
+      })
+  void readsEveryShape(String text) throws IOException {
+    assertThat(json(read(text.getBytes(UTF_8)))).isEqualTo(PORT);
+  }
+
+  @Test
+  void readsUtf16AndNamesOtherEncodings() throws IOException {
+    assertThat(
+            json(
+                read(
+                    "{kind: port, tenant: a, name: 007, ofport: 10, enabled: no}"
+                        .getBytes(UTF_16))))
+        .isEqualTo(PORT);
+    assertThatThrownBy(() -> read("name: caf\u00e9s".getBytes(ISO_8859_1)))
+        .hasMessageContaining("save it as UTF-8");
+  }
+
+  @Test
+  void typesAValueByItsField() throws IOException {
+    assertThat(
+            read("{kind: switch, name: no, datapath_id: 0000000000000010, switch: ~, quota: {security_groups: 2}, security_groups: [2]}"
+                    .getBytes(UTF_8))
+                .ops()
+                .toString())
+        .contains(
+            "\"name\":\"no\"",
+            "\"0000000000000010\"",
+            "\"switch\":null",
+            "{\"security_groups\":2}",
+            "[\"2\"]");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      kind: network;name: a;kind: network;name: b | in.yaml:3: "kind" was given already on line 1
+      kind: port;  name: a                        | in.yaml:2: not valid YAML or JSON
+      tenant: a;resource:;- {kind: port}          | in.yaml:2: expected 'kind' and 'name', or a list under 'resources'; did you mean "resources"?
+      tenat: a;resources: []                      | in.yaml:1: "tenat" is not known here; did you mean "tenant"?
+      - just text                                 | in.yaml:1: expected a resource
+      &loop [*loop]                               | an alias refers to itself
+      `# nothing`                                 | found no resources in
+      """)
+  void namesTheLineAndTheCause(String lines, String expected) {
+    assertThatThrownBy(() -> read(lines.replace(';', '\n').getBytes(UTF_8)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void placesAProblemAtItsFieldInTheRightFile() throws IOException {
+    Files.writeString(dir.resolve("1.yml"), "kind: tenant\nname: a");
+    Files.writeString(
+        dir.resolve("2.yaml"),
+        "kind: security_group\nname: g\nrules:\n- direction: egress\n- direction: ingress\n  protocol: tpc");
+    Files.writeString(dir.resolve("notes.txt"), "not: [yaml");
+    Manifest manifest = Manifest.read(List.of(dir), "a");
+    assertThat(manifest.ops()).extracting(op -> op.has("tenant")).containsExactly(false, true);
+    assertThat(
+            manifest
+                .sourceOf(Json.MAPPER.readTree("{\"op\": 1, \"field\": \"rules[1].protocol\"}"))
+                .place())
+        .endsWith("2.yaml:6");
+    assertThat(
+            manifest
+                .sourceOf(Json.MAPPER.readTree("{\"op\": 1, \"field\": \"rules[1].port_min\"}"))
+                .place())
+        .endsWith("2.yaml:5");
+  }
+
+  private Manifest read(byte[] bytes) throws IOException {
+    return Manifest.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
+  }
+
+  private static JsonNode json(Manifest manifest) {
+    return Json.MAPPER.readTree(manifest.ops().toString());
+  }
+}
