@@ -19,7 +19,7 @@ final class AppliedState implements StateMachine<Result> {
   private final ConfigMachine machine;
   private final GroupPublisher publisher;
   private final GroupHistory history;
-  private final Consumer<Answered> observer;
+  private final Consumer<Group> observer;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -28,7 +28,7 @@ final class AppliedState implements StateMachine<Result> {
       ConfigMachine machine,
       GroupPublisher publisher,
       GroupHistory history,
-      Consumer<Answered> observer) {
+      Consumer<Group> observer) {
     this.machine = machine;
     this.publisher = publisher;
     this.history = history;
@@ -64,14 +64,13 @@ final class AppliedState implements StateMachine<Result> {
     Group group = applied.group();
     if (group != null) {
       publisher.publish(group);
-      Answered answered = Answered.of(applied, group);
-      history.add(answered);
-      for (Result.Accepted answer : answered.answers()) {
+      history.add(group);
+      for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {
           countSwitches();
         }
       }
-      observer.accept(answered);
+      observer.accept(group);
     }
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();

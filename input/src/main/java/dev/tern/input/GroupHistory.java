@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.config.Group;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -55,13 +56,13 @@ final class GroupHistory {
     workBeforeOldest = work;
   }
 
-  void add(Answered group) {
+  void add(Group group) {
     long cost = group.changes().size() + group.records().size() / RECORDS_PER_UNIT;
     byte[] encoded = Wire.toBytes(out -> write(out, group));
     add(new Entry(group.position().group(), System.nanoTime(), work + cost, encoded));
   }
 
-  private static void write(ByteBuf out, Answered group) {
+  private static void write(ByteBuf out, Group group) {
     for (int i = 0; i < group.changes().size(); i++) {
       SavedChange.write(out, group.changes().get(i), group.answers().get(i));
     }

@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.config.Group;
 import dev.tern.confirm.Installs;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -9,7 +10,7 @@ import java.util.function.Consumer;
  * Times groups from saved to installed, whether or not a caller waits for them. At most one group
  * in each 10 ms is timed, so that the cost does not grow with the load. Runs on the apply thread.
  */
-final class InstallSampler implements Consumer<Answered> {
+final class InstallSampler implements Consumer<Group> {
   private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A group that takes longer is recorded as taking this long. */
@@ -28,7 +29,7 @@ final class InstallSampler implements Consumer<Answered> {
   }
 
   @Override
-  public void accept(Answered group) {
+  public void accept(Group group) {
     if (!live.getAsBoolean()) {
       return;
     }

@@ -10,6 +10,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.Loop;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,11 @@ final class Monitor {
 
   boolean ready() {
     return log.ready() && System.nanoTime() - pulseNanos < STUCK_NANOS;
+  }
+
+  /** The names of the input controllers that vote. */
+  List<String> members() {
+    return log.status().members();
   }
 
   Own own() {

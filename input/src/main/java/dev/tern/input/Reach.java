@@ -2,7 +2,7 @@ package dev.tern.input;
 
 import dev.tern.config.Result;
 import dev.tern.confirm.Change;
-import dev.tern.model.Resource;
+import java.util.Arrays;
 import java.util.List;
 
 /** The keys of the tenants and switches that a change, or a whole group, wrote. */
@@ -18,12 +18,13 @@ record Reach(long group, List<Integer> tenants, List<Integer> switches) {
         parts.stream().flatMap(part -> part.switches.stream()).distinct().toList());
   }
 
-  /** What to wait for. A written switch counts as a change to the system tenant. */
   Change awaited() {
-    int[] keys = new int[tenants.size() + (switches.isEmpty() ? 0 : 1)];
-    for (int i = 0; i < keys.length; i++) {
-      keys[i] = i < tenants.size() ? tenants.get(i) : Resource.SYSTEM_TENANT;
-    }
-    return new Change(group, keys);
+    return new Change(group, array(tenants), array(switches));
+  }
+
+  private static int[] array(List<Integer> keys) {
+    int[] array = new int[keys.size()];
+    Arrays.setAll(array, keys::get);
+    return array;
   }
 }

@@ -3,7 +3,6 @@ package dev.tern.input;
 import dev.tern.config.Command;
 import dev.tern.config.Result;
 import dev.tern.confirm.Installs;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,8 @@ final class Settler {
   synchronized CompletableFuture<?> settle() {
     if (underWay.isDone()) {
       var progress = new CompletableFuture<Command.Settle>();
-      progress.complete(new Command.Settle(installs.installedThrough(), List.of()));
+      installs.settled(
+          known -> progress.complete(new Command.Settle(known.group(), known.lagging())));
       underWay = progress.thenCompose(this::record).exceptionally(_ -> false);
     }
     return underWay;

@@ -101,6 +101,12 @@ record StatusRoutes(
       committed = Math.max(committed, node.group() == null ? 0 : node.group());
       nodes.add(node);
     }
+    for (String voter : monitor.members()) {
+      if (cluster.inputs().stream().noneMatch(listed -> listed.name().equals(voter))) {
+        String detail = "it votes, but " + name + " was started from a cluster file without it";
+        nodes.add(new Node(voter, "input", "unlisted", false, null, null, detail));
+      }
+    }
     cluster
         .logical()
         .forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), askedAt)));

@@ -1,0 +1,82 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.EventCursor.Place;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each change creates a tenant, and the one named n gets the key n. */
+class EventFeedTest {
+  private final Groups groups = new Groups(1 << 20);
+  private final Set<Integer> held = new HashSet<>();
+  private final EventFeed feed =
+      new EventFeed(
+          groups.history,
+          _ -> true,
+          reach -> completedFuture(!held.contains(reach.tenants().getFirst())));
+  private final long start = System.nanoTime();
+  private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
+  private int created;
+
+  private void addGroup(int changes) {
+    groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
+  }
+
+  private List<String> look(int limit, long nowNanos) {
+    EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
+    cursor = page.cursor().toString();
+    return page.events().stream()
+        .map(event -> Groups.tenantOf(event.change()) + (event.installed() ? "" : " late"))
+        .toList();
+  }
+
+  @Test
+  void laterChangesPassAHeldOneWhichIsToldOnceItIsInstalledOrOverdue() {
+    held.addAll(List.of(2, 3));
+    addGroup(3);
+    addGroup(1);
+    assertThat(look(10, start)).containsExactly("1", "4");
+    assertThat(look(10, start)).isEmpty();
+    held.remove(3);
+    assertThat(look(10, start)).containsExactly("3");
+    assertThat(look(10, System.nanoTime() + EventFeed.PATIENCE_NANOS)).containsExactly("2 late");
+    assertThat(look(10, start)).isEmpty();
+  }
+
+  @Test
+  void aFullCursorFirstWaitsAndThenDropsItsOldest() {
+    IntStream.rangeClosed(1, EventCursor.MOST_AWAITED + 1).forEach(held::add);
+    addGroup(EventCursor.MOST_AWAITED + 2);
+    assertThat(look(1000, start)).isEmpty();
+    assertThat(look(1000, System.nanoTime() + EventFeed.CROWDED_PATIENCE_NANOS))
+        .containsExactly("1 late", "" + created);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void everyChangeIsToldExactlyOnceAndNeverEarly(int seed) {
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    for (int step = 0; step < 300; step++) {
+      int first = created + 1;
+      addGroup(1 + random.nextInt(12));
+      IntStream.rangeClosed(first, created).filter(_ -> random.nextBoolean()).forEach(held::add);
+      held.removeIf(_ -> random.nextInt(100) == 0);
+      List<String> events = look(1 + random.nextInt(15), start);
+      assertThat(events).noneMatch(name -> held.contains(Integer.parseInt(name)));
+      told.addAll(events);
+    }
+    held.clear();
+    told.addAll(look(10_000, start));
+    assertThat(told).hasSize(created).doesNotHaveDuplicates();
+  }
+}

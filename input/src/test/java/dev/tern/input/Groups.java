@@ -1,0 +1,38 @@
+package dev.tern.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.OperationParser;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Fills a history from a real state machine. */
+final class Groups {
+  final GroupHistory history;
+  private final ConfigMachine machine = new ConfigMachine();
+
+  Groups(long historyBytes) {
+    history = new GroupHistory(historyBytes);
+    machine.found(1);
+  }
+
+  /** Adds one group, with one change that puts each of the tenants. */
+  void add(String... tenants) {
+    List<byte[]> commands = Stream.of(tenants).map(Groups::command).toList();
+    history.add(machine.apply(0, commands).group());
+  }
+
+  private static byte[] command(String tenant) {
+    String body = CheckedApi.body(CheckedApi.put("tenant", tenant, "")).replace('\'', '"');
+    var change = new Change(OperationParser.change(body.getBytes(UTF_8)), null);
+    return new Command.Submit(Caller.OPERATOR, change).encode();
+  }
+
+  static String tenantOf(SavedChange saved) {
+    return saved.change().ops().getFirst().target().name();
+  }
+}
