@@ -45,6 +45,13 @@ final class Backlog {
     return history.work() - done;
   }
 
+  /** How long the oldest group that is not computed has waited, as far as the history tells. */
+  long ageNanos(List<Reporter> reporters, long nowNanos) {
+    long computed = Math.min(computed(reporters), history.newest());
+    GroupHistory.Entry waiting = history.find(Math.max(computed + 1, history.oldest()));
+    return waiting == null ? 0 : Math.max(0, nowNanos - waiting.appliedNanos());
+  }
+
   /** The fewest shards that any tier lacks, given the shard count to expect if none is heard. */
   static int unservedShards(List<Reporter> reporters, int expected) {
     return tiers(reporters).entrySet().stream()

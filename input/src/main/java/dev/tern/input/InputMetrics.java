@@ -43,6 +43,7 @@ final class InputMetrics {
   static final Gauge COMMITTED = gauge("committed_group", "The newest group applied here.");
   static final Gauge INSTALLED = gauge("installed_group", "The newest group on every switch.");
   static final Gauge BACKLOG = gauge("backlog", "Saved work that some chassis shard lacks.");
+  static final Gauge BACKLOG_AGE = gauge("backlog_age_seconds", "Age of the oldest such work.");
   static final Gauge LAGGING = gauge("lagging_switches", "Switches that are late or in trouble.");
   static final Gauge SWITCHES = gauge("switches", "Registered switches.");
   static final Gauge UNSERVED =

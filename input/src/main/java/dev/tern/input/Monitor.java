@@ -79,6 +79,7 @@ final class Monitor {
 
   private void measure(InstallStatus status) {
     InputMetrics.BACKLOG.set((double) backlog.update(status.reporters(), System.nanoTime()));
+    InputMetrics.BACKLOG_AGE.set(backlog.ageNanos(status.reporters(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(Backlog.unservedShards(status.reporters(), chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) status.installed());

@@ -51,7 +51,10 @@ class ApiTest {
       for (var method : path.getValue().properties()) {
         var query = new TreeSet<String>();
         for (JsonNode reference : method.getValue().path("parameters")) {
-          JsonNode parameter = document.at(reference.get("$ref").asString().substring(1));
+          JsonNode parameter =
+              reference.has("$ref")
+                  ? document.at(reference.get("$ref").asString().substring(1))
+                  : reference;
           if (parameter.get("in").asString().equals("query")) {
             query.add(parameter.get("name").asString());
           }

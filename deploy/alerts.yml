@@ -1,0 +1,69 @@
+# Example Prometheus alerts. They expect one job, "tern", that scrapes every controller of one
+# cluster. docs/monitoring.md says what to do at each.
+groups:
+  - name: tern
+    rules:
+      - alert: TernNotSaving
+        expr: max(tern_input_ready{job="tern"}) == 0 or absent(tern_input_ready{job="tern"})
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: No input controller takes changes.}
+
+      - alert: TernNotInstalling
+        expr: >
+          min(tern_input_unserved_chassis_shards) > 0 or
+          min(tern_input_backlog_age_seconds and tern_input_ready == 1) > 10
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: Saved changes are not reaching the chassis controllers.}
+
+      - alert: TernStreamMismatch
+        expr: increase(tern_stream_mismatches_total[10m]) > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} got different records from two replicas."}
+
+      - alert: TernControllerDown
+        expr: up{job="tern"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not answer."}
+
+      - alert: TernInputNotReady
+        expr: tern_input_ready == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is running but takes no changes."}
+
+      - alert: TernSwitchesLagging
+        expr: min(tern_input_lagging_switches and tern_input_ready == 1) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "Switches late or in trouble: {{ $value }}."}
+
+      - alert: TernInstallsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(tern_input_stage_seconds_bucket{stage="install"}[5m]))) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: One group in a hundred takes over 250 ms from saved to installed.}
+
+      - alert: TernOverloaded
+        expr: sum(rate(tern_http_responses_total{code="429"}[2m])) - sum(rate(tern_input_throttled_total{cause="tenant_rate"}[2m])) > 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: Changes are being refused for overload.}
+
+      - alert: TernLeaderUnstable
+        expr: min(increase(tern_log_leader_changes_total[10m])) > 5
+        labels: {severity: ticket}
+        annotations: {summary: The input controllers keep electing leaders.}
+
+      - alert: TernSnapshotsFailing
+        expr: increase(tern_log_snapshots_total{result="failed"}[30m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} cannot write a snapshot, so its log keeps growing."}
+
+      - alert: TernTablesEdited
+        expr: sum(increase(tern_chassis_bundles_total{result="repaired"}[30m])) > 0
+        labels: {severity: ticket}
+        annotations: {summary: An audit repaired a switch whose rules something else had changed.}

@@ -1,0 +1,78 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Waiting;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Headless Chromium, from the PATH. */
+final class Browser implements AutoCloseable {
+  final ChromeDriver driver;
+
+  Browser() {
+    var options = new ChromeOptions().setBinary(onPath("chromium").toFile());
+    options.addArguments(
+        "--headless",
+        "--disable-gpu",
+        "--disable-quic",
+        "--no-first-run",
+        "--disable-background-networking",
+        "--disable-component-update",
+        "--disable-sync",
+        "--window-size=1280,1100");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    var service =
+        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver").toFile());
+    driver = new ChromeDriver(service.build(), options);
+  }
+
+  static boolean installed(String program) {
+    return candidates(program).findAny().isPresent();
+  }
+
+  private static Path onPath(String program) {
+    return candidates(program).findFirst().orElseThrow();
+  }
+
+  private static Stream<Path> candidates(String program) {
+    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+        .map(folder -> Path.of(folder, program))
+        .filter(Files::isExecutable);
+  }
+
+  /** Types into a field and presses Enter. */
+  void enter(String selector, String text) {
+    var field = driver.findElement(By.cssSelector(selector));
+    field.clear();
+    field.sendKeys(text, Keys.ENTER);
+  }
+
+  /** The visible text of an element, on one line. */
+  String text(String selector) {
+    return driver.findElement(By.cssSelector(selector)).getText().replaceAll("\\s+", " ");
+  }
+
+  void awaitText(String selector, String... parts) {
+    boolean shown =
+        Waiting.until(
+            Duration.ofSeconds(60), () -> Stream.of(parts).allMatch(text(selector)::contains));
+    assertThat(shown).as("%s in: %s", List.of(parts), text("body")).isTrue();
+  }
+
+  @Override
+  public void close() {
+    driver.quit();
+  }
+}
