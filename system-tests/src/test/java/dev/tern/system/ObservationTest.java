@@ -150,7 +150,8 @@ class ObservationTest {
     assertThat(events.at("/0/revision")).isEqualTo(held.at("/resources/0/revision"));
     assertThat(strings(events.at("/0/ops"), "/name")).containsExactly("a", "shared");
 
-    CheckedApi.Reply own = api(2).as(stuck.token()).get("/v1/events?wait=60s&cursor=" + cursor(quiet));
+    CheckedApi.Reply own =
+        api(2).as(stuck.token()).get("/v1/events?wait=60s&cursor=" + cursor(quiet));
     assertThat(strings(own.ok().at("/events/0/ops"), "/name")).containsExactly("a");
     assertThat(own.text()).doesNotContain("free", "hv-");
     api.get("/v1/events?cursor=1.0000000000000001.1-0").expect(410);
@@ -184,7 +185,12 @@ class ObservationTest {
   }
 
   private static List<String> matches(String pattern, String text) {
-    return Pattern.compile(pattern).matcher(text).results().map(MatchResult::group).distinct().toList();
+    return Pattern.compile(pattern)
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .toList();
   }
 
   private static void promtool(String input, String... arguments) throws Exception {
@@ -244,7 +250,8 @@ class ObservationTest {
 
   /** Switches at one of this test's own ports, where nothing listens. */
   private static String[] absentSwitches(int count) {
-    String fields = "'address': 'tcp:127.0.0.1:%d', 'datapath_id': '%016x', 'tunnel_ip': '10.7.%d.%d'";
+    String fields =
+        "'address': 'tcp:127.0.0.1:%d', 'datapath_id': '%016x', 'tunnel_ip': '10.7.%d.%d'";
     return IntStream.range(0, count)
         .mapToObj(
             i ->
