@@ -52,7 +52,7 @@ final class Applier<R> extends StateMachineAdapter {
   }
 
   /** The state at one point of the log. */
-  record Capture(SnapshotFile.Header header, StateMachine.Image image) {}
+  private record Capture(SnapshotFile.Header header, StateMachine.Image image) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
   private static final Counter SNAPSHOTS =
@@ -161,13 +161,14 @@ final class Applier<R> extends StateMachineAdapter {
     bytesUntilSnapshot = ThreadLocalRandom.current().nextLong(bytes * 3 / 4, bytes * 5 / 4);
   }
 
-  Capture capture() {
-    turn.lock();
-    try {
-      return new Capture(new SnapshotFile.Header(cluster, false, timeMillis, 0), machine.capture());
-    } finally {
-      turn.unlock();
-    }
+  private Capture capture() {
+    return new Capture(new SnapshotFile.Header(cluster, false, timeMillis, 0), machine.capture());
+  }
+
+  /** Call in turn. */
+  StateMachine.Image backUp() {
+    Capture capture = capture();
+    return out -> SnapshotFile.write(out, capture.header, capture.image);
   }
 
   @Override

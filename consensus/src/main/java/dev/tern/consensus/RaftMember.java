@@ -7,11 +7,9 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
-import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Note;
 import dev.tern.consensus.net.FrameType;
-import dev.tern.consensus.net.LinkRpcFactory;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ClusterFile;
@@ -23,13 +21,11 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +103,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       barriers = new ReadBarriers(loop, node, applyThread);
       membership = new Membership(loop, self, node, peers, () -> leader);
       if (!RaftNodes.start(
-          node, settings, inputs, folder.storage(Fatal::stop), applier, new Out())) {
+          node, settings, inputs, folder.storage(Fatal::stop), applier, this::send)) {
         throw new IOException("Raft cannot start from " + data);
       }
       doorkeeper = new Doorkeeper(self, node, folder, peers, found);
@@ -266,14 +262,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public void backUp(OutputStream out) throws IOException {
-    try {
-      readBarrier().join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RefusedException refused ? refused : e;
-    }
-    Applier.Capture capture = applier.capture();
-    SnapshotFile.write(out, capture.header(), capture.image());
+  public CompletableFuture<StateMachine.Image> backUp() {
+    return readBarrier().thenApplyAsync(_ -> applier.backUp(), applyThread);
   }
 
   @Override
@@ -309,16 +299,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     node.shutdown();
   }
 
-  private final class Out implements LinkRpcFactory.Outbox {
-    @Override
-    public boolean linked(String peer) {
-      return peers.link(peer) != null;
-    }
-
-    @Override
-    public void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
-      loop.execute(() -> calls.send(peer, request, timeoutMillis, callback));
-    }
+  private void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
+    loop.execute(() -> calls.send(peer, request, timeoutMillis, callback));
   }
 
   private final class Arrivals implements Peers.Listener {

@@ -3,7 +3,6 @@ package dev.tern.consensus;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -70,8 +69,8 @@ public interface ReplicatedLog<R> extends AutoCloseable {
    */
   CompletableFuture<Void> changeMembers(Set<String> wanted);
 
-  /** Writes a backup that holds every command acknowledged before the call. Blocks. */
-  void backUp(OutputStream out) throws IOException;
+  /** Captures every command acknowledged before the call. The image writes a whole backup file. */
+  CompletableFuture<StateMachine.Image> backUp();
 
   /** The operator vouches that this member's disk is good, so it may vote without proof. */
   CompletableFuture<Void> trustDisk();

@@ -9,8 +9,6 @@ import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,6 +27,13 @@ import org.apache.commons.io.file.PathUtils;
 final class Members implements AutoCloseable {
   record Running(NettyHost host, ReplicatedLog<Integer> log, ListMachine machine) {}
 
+  /** A loopback address of its own keeps a member's port free while it is stopped. */
+  private final String host =
+      ThreadLocalRandom.current()
+          .ints(3, 1, 255)
+          .mapToObj(part -> "." + part)
+          .reduce("127", String::concat);
+
   private final Path root;
   private final Tuning tuning;
   private final Map<String, Member> addresses = new TreeMap<>();
@@ -45,7 +50,9 @@ final class Members implements AutoCloseable {
   void describe(String... names) {
     List<Member> inputs = new ArrayList<>();
     for (String name : names) {
-      inputs.add(addresses.computeIfAbsent(name, _ -> new Member(name, "127.0.0.1", freePort())));
+      inputs.add(
+          addresses.computeIfAbsent(
+              name, _ -> new Member(name, host, 1100 + 10 * addresses.size())));
     }
     cluster =
         new ClusterFile(
@@ -57,19 +64,6 @@ final class Members implements AutoCloseable {
             List.of(new Member("logical", "127.0.0.1", 100)),
             List.of(new Member("chassis", "127.0.0.1", 200)),
             tuning);
-  }
-
-  private int freePort() {
-    while (true) {
-      int port = 2000 + 10 * ThreadLocalRandom.current().nextInt(700);
-      try (var _ = new ServerSocket(port + 3, 1, InetAddress.getLoopbackAddress())) {
-        if (addresses.values().stream().noneMatch(member -> member.port() == port)) {
-          return port;
-        }
-      } catch (IOException taken) {
-        // Try another.
-      }
-    }
   }
 
   Members found() {
@@ -85,13 +79,13 @@ final class Members implements AutoCloseable {
   }
 
   void start(String name, boolean found) {
-    var host = new NettyHost(cluster, name);
+    var process = new NettyHost(cluster, name);
     var machine = new ListMachine();
     try {
-      var log = ReplicatedLog.start(host, cluster, name, data(name), found, machine);
-      running.put(name, new Running(host, log, machine));
+      var log = ReplicatedLog.start(process, cluster, name, data(name), found, machine);
+      running.put(name, new Running(process, log, machine));
     } catch (RuntimeException e) {
-      host.close();
+      process.close();
       throw e;
     }
   }

@@ -241,7 +241,7 @@ class ReplicatedLogTest {
     members.read("b");
     Path backup = root.resolve("backup");
     try (var out = Files.newOutputStream(backup)) {
-      members.log("b").backUp(out);
+      members.log("b").backUp().join().writeTo(out);
     }
     members.save("a", "after the backup");
     long oldId = members.running.get("a").machine().cluster();

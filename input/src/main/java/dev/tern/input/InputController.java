@@ -111,6 +111,7 @@ public final class InputController implements AutoCloseable {
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration).addTo(routes);
       new TraceRoutes(configuration, waits, workers).addTo(routes);
+      new LogRoutes(log, workers).addTo(routes);
       new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
           .addTo(routes);
 

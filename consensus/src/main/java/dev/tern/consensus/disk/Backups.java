@@ -22,11 +22,11 @@ public final class Backups {
   private Backups() {}
 
   /** Saves a download, readable by its owner only. The file appears only if it is whole. */
-  public static SnapshotFile save(InputStream download, Path file) throws IOException {
+  public static SnapshotFile save(byte[] download, Path file) throws IOException {
     Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), ".tern-backup", null);
     try {
       try (OutputStream out = Durable.create(draft)) {
-        download.transferTo(out);
+        out.write(download);
       }
       SnapshotFile checked = SnapshotFile.check(draft);
       Durable.rename(draft, file);
@@ -45,6 +45,9 @@ public final class Backups {
       throws IOException {
     if (!cluster.inputs().contains(cluster.member(name))) {
       throw new IllegalArgumentException(name + " is not an input controller");
+    }
+    if (Files.isDirectory(backup)) {
+      throw new IllegalArgumentException(backup + " is a folder, not a backup file");
     }
     SnapshotFile source = SnapshotFile.check(backup);
     try (var _ = DataFolder.lock(data.toAbsolutePath());

@@ -1,7 +1,6 @@
 package dev.tern.consensus.net;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
-import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class LinkRpcFactory implements RaftRpcFactory {
   /** Where one node's requests go. Called from any thread, often with JRaft's locks held. */
   public interface Outbox {
-    boolean linked(String peer);
 
     void send(String peer, Message request, long timeoutMillis, InvokeCallback callback);
   }
@@ -59,21 +57,21 @@ public final class LinkRpcFactory implements RaftRpcFactory {
       return true;
     }
 
+    /** Links are kept up regardless, and a request without one fails at once. */
     @Override
     public boolean checkConnection(Endpoint peer) {
-      return Objects.requireNonNull(outbox).linked(PeerNames.name(peer));
+      return true;
     }
 
     @Override
     public boolean checkConnection(Endpoint peer, boolean createIfAbsent) {
-      return checkConnection(peer);
+      return true;
     }
 
-    /** JRaft calls this only to ping a peer that has no link, holding the node's lock. */
+    /** JRaft would call this only to ping a peer that it takes to be unconnected. */
     @Override
-    public Object invokeSync(Endpoint peer, Object request, InvokeContext context, long millis)
-        throws RemotingException {
-      throw new RemotingException("there is no link to " + PeerNames.name(peer));
+    public Object invokeSync(Endpoint peer, Object request, InvokeContext context, long millis) {
+      throw new UnsupportedOperationException("no call may block");
     }
 
     @Override

@@ -10,7 +10,6 @@ import com.alipay.sofa.jraft.entity.LogId;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.node.Member;
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -195,12 +194,11 @@ class DataFolderTest {
       byte[] flipped = whole.clone();
       flipped[position] ^= 1;
       for (byte[] bad : List.of(flipped, Arrays.copyOf(whole, position))) {
-        assertThatThrownBy(() -> Backups.save(new ByteArrayInputStream(bad), file))
-            .isInstanceOf(DamagedException.class);
+        assertThatThrownBy(() -> Backups.save(bad, file)).isInstanceOf(DamagedException.class);
       }
     }
     assertThat(file).doesNotExist();
-    try (var image = Backups.save(new ByteArrayInputStream(whole), file).openImage()) {
+    try (var image = Backups.save(whole, file).openImage()) {
       assertThat(image).hasContent("state");
     }
   }
