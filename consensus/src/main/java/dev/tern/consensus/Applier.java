@@ -62,6 +62,10 @@ final class Applier<R> extends StateMachineAdapter {
           .labelNames("result")
           .register();
 
+  static {
+    List.of("written", "failed", "loaded").forEach(SNAPSHOTS::initLabelValues);
+  }
+
   /** About what an entry takes on disk beyond its content. */
   private static final int ENTRY_OVERHEAD_BYTES = 32;
 

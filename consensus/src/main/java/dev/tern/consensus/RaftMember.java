@@ -104,7 +104,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       membership = new Membership(loop, self, node, peers, () -> leader);
       if (!RaftNodes.start(
           node, settings, inputs, folder.storage(Fatal::stop), applier, this::send)) {
-        throw new IOException("Raft cannot start from " + data);
+        node.shutdown();
+        folder.close();
+        throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
       doorkeeper = new Doorkeeper(self, node, folder, peers, found);
       calls =
@@ -300,7 +302,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   private void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
-    loop.execute(() -> calls.send(peer, request, timeoutMillis, callback));
+    loop.execute(
+        () -> {
+          if (built.join()) {
+            calls.send(peer, request, timeoutMillis, callback);
+          }
+        });
   }
 
   private final class Arrivals implements Peers.Listener {

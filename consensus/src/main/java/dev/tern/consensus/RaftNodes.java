@@ -27,7 +27,7 @@ final class RaftNodes {
    *
    * @param founders the voters for as long as the log is empty
    */
-  static boolean start(
+  static synchronized boolean start(
       NodeImpl node,
       Settings settings,
       List<String> founders,
@@ -56,6 +56,9 @@ final class RaftNodes {
     raft.setMaxReplicatorInflightMsgs(8);
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    return node.init(options);
+    boolean started = node.init(options);
+    // Only JRaft's own server looks nodes up, and the entry would bar a namesake in this process.
+    NodeManager.getInstance().remove(node);
+    return started;
   }
 }
