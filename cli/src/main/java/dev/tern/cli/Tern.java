@@ -21,42 +21,6 @@ import picocli.CommandLine.ScopeType;
       "3:the cluster is unavailable; nothing was applied",
       "4:the change may or may not have been applied",
       "5:saved, but not yet installed when the wait ran out"
-    },
-    subcommands = {
-      // Trying it on one machine.
-      DemoCommand.class,
-      UpCommand.class,
-      DownCommand.class,
-      ResizeCommand.class,
-
-      // The client.
-      ApplyCommand.class,
-      GetCommand.class,
-      DeleteCommand.class,
-      DrainCommand.class,
-      RulesCommand.class,
-      TokenCommand.class,
-      QuotaCommand.class,
-      AdoptCommand.class,
-      StatusCommand.class,
-
-      // Testing.
-      ChaosCommand.class,
-      BenchCommand.class,
-      LoadCommand.class,
-      CheckCommand.class,
-
-      // Deploying.
-      InitCommand.class,
-      CertsCommand.class,
-      ControllerCommand.Input.class,
-      ControllerCommand.Logical.class,
-      ControllerCommand.Chassis.class,
-      SwitchesCommand.class,
-      MembersCommand.class,
-      BackupCommand.class,
-      RestoreCommand.class,
-      CompletionCommand.class,
     })
 public final class Tern {
   private static final List<Class<?>> COMMANDS =
@@ -92,6 +56,9 @@ public final class Tern {
           ControllerCommand.Logical.class,
           ControllerCommand.Chassis.class,
           SwitchesCommand.class,
+          MembersCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           CompletionCommand.class);
 
   @Option(
