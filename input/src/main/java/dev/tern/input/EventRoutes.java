@@ -9,7 +9,6 @@ import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 
@@ -40,17 +39,14 @@ record EventRoutes(
     return configuration
         .caughtUp()
         .thenComposeAsync(
-            _ -> {
-              var latest = new AtomicReference<>(new Page(List.of(), start(call)));
-              return LongPoll.until(
-                  call,
-                  wait,
-                  workers.bulk(),
-                  () ->
-                      feed.look(latest.get().cursor(), limit, System.nanoTime())
-                          .thenApply(page -> latest.updateAndGet(_ -> page)),
-                  page -> !page.events().isEmpty());
-            },
+            _ ->
+                LongPoll.until(
+                    call,
+                    wait,
+                    workers.bulk(),
+                    new Page(List.of(), start(call)),
+                    last -> feed.look(last.cursor(), limit, System.nanoTime()),
+                    page -> !page.events().isEmpty()),
             workers.bulk())
         .thenApplyAsync(
             page -> print(page, Api.authenticate(configuration, call.caller())), workers.bulk());

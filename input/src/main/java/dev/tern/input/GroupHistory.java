@@ -18,7 +18,7 @@ final class GroupHistory {
   private static final int OVERHEAD_BYTES = 72;
 
   /** A change costs the lower layers about as much as this many further records. */
-  private static final int RECORDS_PER_UNIT = 8;
+  private static final long RECORDS_PER_UNIT = 8;
 
   /**
    * One group.

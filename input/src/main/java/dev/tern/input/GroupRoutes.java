@@ -67,7 +67,8 @@ record GroupRoutes(
                     call,
                     wait,
                     workers.bulk(),
-                    () -> completedFuture(history.from(from, limit, PAGE_BYTES)),
+                    List.<Entry>of(),
+                    _ -> completedFuture(history.from(from, limit, PAGE_BYTES)),
                     entries -> !entries.isEmpty()))
         .thenApplyAsync(GroupRoutes::print, workers.bulk());
   }

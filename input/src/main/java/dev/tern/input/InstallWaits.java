@@ -71,7 +71,8 @@ record InstallWaits(Installs installs, Configuration configuration) {
     return configuration.peek(
         machine -> {
           for (int key : carriers(machine, reach)) {
-            if (pending.undecided(key) && machine.find(Kind.SWITCH, key) instanceof Resource node) {
+            Resource node = machine.find(Kind.SWITCH, key);
+            if (node != null && pending.undecided(key)) {
               names.add(node.name());
             }
           }
@@ -84,8 +85,8 @@ record InstallWaits(Installs installs, Configuration configuration) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
       for (Resource resource : machine.resourcesOf(tenant)) {
-        if (resource instanceof Port port && port.binding() instanceof Port.Binding binding) {
-          keys.add(binding.switchKey());
+        if (resource instanceof Port port && port.binding() != null) {
+          keys.add(port.binding().switchKey());
         }
       }
     }

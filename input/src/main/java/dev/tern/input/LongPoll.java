@@ -4,50 +4,67 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Holds a follower's request until there is something to tell. It looks again after a pause, rather
- * than being woken, so followers cost the path of a change nothing.
+ * than being woken, so followers add nothing to the path of a change.
  */
-final class LongPoll {
+final class LongPoll<T> {
   private static final long OPERATOR_PAUSE_MILLIS = 10;
 
   /** Longer, since thousands of tenants may follow at once. */
   private static final long TENANT_PAUSE_MILLIS = 50;
 
-  private LongPoll() {}
+  private final CompletableFuture<T> result = new CompletableFuture<>();
+  private final long deadlineNanos;
+  private final Executor later;
+  private final Function<T, CompletableFuture<T>> look;
+  private final Predicate<T> enough;
 
-  /** Gives the first result that is enough, or the last one once the wait is over. */
+  private LongPoll(
+      long deadlineNanos,
+      Executor later,
+      Function<T, CompletableFuture<T>> look,
+      Predicate<T> enough) {
+    this.deadlineNanos = deadlineNanos;
+    this.later = later;
+    this.look = look;
+    this.enough = enough;
+  }
+
+  /**
+   * Gives the first result that is enough, or the last one once the wait is over.
+   *
+   * @param look runs on {@code where}, and gets what the look before found
+   */
   static <T> CompletableFuture<T> until(
       Call call,
       Duration wait,
       Executor where,
-      Supplier<CompletableFuture<T>> look,
+      T initial,
+      Function<T, CompletableFuture<T>> look,
       Predicate<T> enough) {
-    long deadlineNanos = call.request().arrivedNanos() + wait.toNanos();
     long pause = call.access().isOperator() ? OPERATOR_PAUSE_MILLIS : TENANT_PAUSE_MILLIS;
-    var result = new CompletableFuture<T>();
     Executor later = CompletableFuture.delayedExecutor(pause, TimeUnit.MILLISECONDS, where);
-    where.execute(
-        new Runnable() {
-          @Override
-          public void run() {
-            CompletableFuture.completedFuture(look)
-                .thenCompose(Supplier::get)
-                .whenComplete(
-                    (found, cause) -> {
-                      if (cause != null) {
-                        result.completeExceptionally(cause);
-                      } else if (enough.test(found) || System.nanoTime() - deadlineNanos >= 0) {
-                        result.complete(found);
-                      } else {
-                        later.execute(this);
-                      }
-                    });
-          }
-        });
-    return result;
+    var poll = new LongPoll<>(call.request().arrivedNanos() + wait.toNanos(), later, look, enough);
+    poll.lookAfter(initial, where);
+    return poll.result;
+  }
+
+  private void lookAfter(T last, Executor when) {
+    CompletableFuture.completedFuture(last)
+        .thenComposeAsync(look, when)
+        .whenComplete(
+            (found, cause) -> {
+              if (cause != null) {
+                result.completeExceptionally(cause);
+              } else if (enough.test(found) || System.nanoTime() - deadlineNanos >= 0) {
+                result.complete(found);
+              } else {
+                lookAfter(found, later);
+              }
+            });
   }
 }

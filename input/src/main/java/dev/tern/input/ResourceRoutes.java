@@ -61,8 +61,8 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
     return Responses.object(
         json -> {
           Responses.writeList(json, "items", page.items());
-          if (page.next() instanceof String next) {
-            json.writeStringProperty("next", next);
+          if (page.next() != null) {
+            json.writeStringProperty("next", page.next());
           }
         });
   }

@@ -41,8 +41,8 @@ final class Responses {
   static Response failure(Throwable cause) {
     Response response =
         switch (cause) {
-          case CompletionException wrapper when wrapper.getCause() instanceof Throwable inner ->
-              failure(inner);
+          case CompletionException wrapper when wrapper.getCause() != null ->
+              failure(wrapper.getCause());
           case ApiException refused -> refused.response();
           case Refusal refused -> problem(refused.problem());
           case RefusedException refused ->
