@@ -58,7 +58,7 @@ final class Driver {
   }
 
   private static ObjectNode op(String[] words) {
-    String[] path = words[2].split("/");
+    String[] path = words[2].split("/", -1);
     ObjectNode op = (ObjectNode) RELAXED.readTree(words.length > 3 ? words[3] : "{}");
     op.put("op", words[0]).put("kind", words[1]).put("name", path[path.length - 1]);
     return path.length > 1 ? op.put("tenant", path[0]) : op;
