@@ -106,11 +106,7 @@ final class LoadedCluster implements AutoCloseable {
 
   /** The sum of a metric, over its labels and the nodes. */
   long metric(List<Node> nodes, String name) {
-    return nodes.stream()
-        .flatMap(node -> cluster.local().page(node, "/metrics").orElseThrow().text().lines())
-        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
-        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
-        .sum();
+    return cluster.metric(nodes, name);
   }
 
   /** The length of each switch's log, which grows with every bundle. */

@@ -77,6 +77,15 @@ public final class TestCluster implements AutoCloseable {
     return new Targets(cluster, new Random(1)).select(targets);
   }
 
+  /** The sum of a metric, over the nodes and over its labels unless the name has them. */
+  public long metric(List<Node> nodes, String name) {
+    return nodes.stream()
+        .flatMap(node -> cluster.page(node, "/metrics").orElseThrow().text().lines())
+        .filter(line -> line.startsWith(name + " ") || line.startsWith(name + "{"))
+        .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+
   /** The first of 200 ports that are free for the test's own use. */
   public int sparePort() {
     return ports.base() + cluster.spec().ports();
