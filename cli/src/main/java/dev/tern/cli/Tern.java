@@ -82,6 +82,7 @@ public final class Tern {
     return tern.registerConverter(Duration.class, Durations::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setOverwrittenOptionsAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(Failures::reportUsage)
         .setExecutionExceptionHandler(Failures::report);

@@ -42,11 +42,7 @@ public final class TestCluster implements AutoCloseable {
     Ports ports = Ports.reserve(640 + switches);
     var up = new ArrayList<>(List.of("up", "--dir", dir.toString(), "--small"));
     up.addAll(List.of("--switches=" + switches, "--base-port=" + ports.base()));
-    for (String layer : List.of("--logical", "--chassis")) {
-      if (List.of(options).stream().noneMatch(option -> option.startsWith(layer))) {
-        up.add(layer + "=2");
-      }
-    }
+    up.addAll(List.of("--logical=2", "--chassis=2"));
     up.addAll(List.of(options));
     Cli.Result result = Cli.run(up.toArray(String[]::new));
     if (result.exitCode() != 0) {
