@@ -17,6 +17,8 @@ final class Allowance {
   /** While small bundles take longer than this, resyncs get a quarter of their room. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
+
   private final Pace pace;
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
   private int resyncs;
@@ -26,6 +28,9 @@ final class Allowance {
   private int slowBundles;
   private int promptBundles;
   private boolean yielding;
+
+  /** A moving average over the last few hundred small bundles. */
+  private long usualNanos;
 
   Allowance(Pace pace) {
     this.pace = pace;
@@ -41,7 +46,16 @@ final class Allowance {
     promptBundles = 0;
   }
 
+  /**
+   * How long a switch may take over a small job before the twin is asked to step in. When all
+   * answers are slow the cause is load, and a second driver would only add to it.
+   */
+  int patienceTicks() {
+    return pace.takeoverTicks() + 1 + (int) (8 * usualNanos / Pace.TICK_NANOS);
+  }
+
   void liveBundleTook(long nanos) {
+    usualNanos += (Math.min(nanos, SLOWEST_COUNTED_NANOS) - usualNanos) / 256;
     if (nanos > SLOW_NANOS) {
       slowBundles++;
     } else {

@@ -16,6 +16,7 @@ final class Duty {
 
   private final boolean first;
   private boolean driving;
+  private boolean twinServes;
   private int wellTicks;
 
   Duty(boolean first) {
@@ -24,6 +25,11 @@ final class Duty {
 
   boolean driving() {
     return driving;
+  }
+
+  /** Whether nothing here will change until the twin does. */
+  boolean standsBy() {
+    return !first && twinServes;
   }
 
   /**
@@ -35,7 +41,8 @@ final class Duty {
   void review(int switchKey, boolean able, Twin twin, BooleanSupplier handBack) {
     boolean well = able && (!first || twin.findsUsFit());
     wellTicks = well ? Math.min(wellTicks + 1, HAND_BACK_TICKS) : 0;
-    if (!twin.serves(switchKey)) {
+    twinServes = twin.serves(switchKey);
+    if (!twinServes) {
       driving = first || !twin.fit() || driving || wellTicks >= HEAD_START_TICKS;
     } else if (!first || !well) {
       driving = false;

@@ -15,7 +15,9 @@ import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,12 @@ final class Fleet implements RuleStore.Listener {
   private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectLinkedOpenHashMap<>();
   private final List<SwitchControl> toDecide = new ArrayList<>();
   private final List<SwitchControl> toReport = new ArrayList<>();
+  private final Restless restless = new Restless();
+
+  /** Every switch, starting with the one whose audit is due first. */
+  private final SequencedSet<SwitchControl> auditOrder = new LinkedHashSet<>();
+
+  private int connected;
   private long head;
   private long now;
   private boolean progressed = true;
@@ -74,10 +82,11 @@ final class Fleet implements RuleStore.Listener {
 
   @Override
   public void put(SwitchPut record, DesiredTable table) {
-    switches
-        .computeIfAbsent(
-            record.key(), _ -> new SwitchControl(this, record, table, context.replica.first()))
-        .put(record);
+    SwitchControl control =
+        switches.computeIfAbsent(
+            record.key(), _ -> new SwitchControl(this, record, table, context.replica.first()));
+    control.put(record);
+    auditOrder.add(control);
   }
 
   @Override
@@ -85,6 +94,7 @@ final class Fleet implements RuleStore.Listener {
     SwitchControl control = switches.remove(switchKey);
     if (control != null) {
       control.drop();
+      auditOrder.remove(control);
     }
   }
 
@@ -119,22 +129,24 @@ final class Fleet implements RuleStore.Listener {
     now = context.loop.nanoTime();
     allowance.tick();
     context.twin.judge(cluster, head);
+    context.twin.takeChanges(switches.keySet(), this::stir);
     long servedThrough = head;
-    SwitchControl toAudit = null;
-    long longest = allowance.mayAudit() ? context.pace.auditPeriodNanos() : Long.MAX_VALUE;
-    for (SwitchControl control : switches.values()) {
+    for (SwitchControl control : restless.snapshot()) {
       control.tick();
       servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
-      if (longest != Long.MAX_VALUE && control.unauditedNanos() > longest) {
-        longest = control.unauditedNanos();
-        toAudit = control;
-      }
     }
-    if (toAudit != null) {
-      toAudit.audit();
+    if (allowance.mayAudit() && !auditOrder.isEmpty() && auditOrder.getFirst().offerAudit()) {
+      auditOrder.addLast(auditOrder.getFirst());
     }
     decide();
     context.twin.report(progress(), servedThrough);
+  }
+
+  private void stir(int switchKey) {
+    SwitchControl control = switches.get(switchKey);
+    if (control != null) {
+      restless.add(control);
+    }
   }
 
   /** Takes over at once, without waiting for a tick. */
@@ -178,23 +190,16 @@ final class Fleet implements RuleStore.Listener {
   }
 
   ChassisController.ShardStatus status() {
-    int live = 0;
-    int connected = 0;
-    int serving = 0;
-    for (SwitchControl control : switches.values()) {
-      live += control.deleted() ? 0 : 1;
-      connected += control.isConnected() ? 1 : 0;
-      serving += control.serving() ? 1 : 0;
-    }
+
     return new ChassisController.ShardStatus(
         context.replica.shard().index(),
         context.replica.first(),
         true,
         head,
         context.twin.fit(),
-        live,
+        switches.size(),
         connected,
-        serving,
+        context.twin.ownServed(),
         context.lagging.size());
   }
 
@@ -212,6 +217,14 @@ final class Fleet implements RuleStore.Listener {
       control.queuedToReport = true;
       toReport.add(control);
     }
+  }
+
+  void countConnected(int change) {
+    connected += change;
+  }
+
+  Restless restless() {
+    return restless;
   }
 
   void progressed() {

@@ -1,6 +1,5 @@
 package dev.tern.chassis;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.chassis.session.Job;
@@ -30,13 +29,6 @@ import org.jspecify.annotations.Nullable;
  * Every write is conditional on that version, so a wrong belief costs only a refused bundle.
  */
 final class SwitchControl implements Session.Listener {
-  private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
-  private static final long LAST_BACKOFF_NANOS = SECONDS.toNanos(5);
-
-  /** A job may take one more tick for this many rules before it counts as stuck. */
-  private static final int RULES_PER_TICK = 400;
-
-  private static final int SMALL_BUNDLE = 100;
   private static final Job READ = new Job.Read();
 
   final int key;
@@ -44,6 +36,7 @@ final class SwitchControl implements Session.Listener {
   private final DesiredTable table;
   private final Backlog backlog = new Backlog();
   private final Duty duty;
+  private final Attempts attempts;
   private final FillFloor floor;
   private SwitchPut record;
 
@@ -57,24 +50,18 @@ final class SwitchControl implements Session.Listener {
   /** The backlog's last confirmed group when the version was last asked for. */
   private long confirmedAtRead;
 
-  private @Nullable Job job;
-  private long jobStartedAt;
-  private int jobRules;
-  private int jobTicksLeft;
-  private boolean holdsResyncRoom;
-
-  private @Nullable String refusal;
-  private long backoffNanos;
-  private long retryAt;
   private long auditedAt;
   private boolean serving;
   private boolean dropped;
-  private @Nullable Trouble reportedTrouble;
+  private Trouble reportedTrouble = Trouble.NONE;
 
   /** Whether the fleet has this in its list to decide for, and in its list to report. */
   boolean queuedToDecide;
 
   boolean queuedToReport;
+
+  /** Its place in {@link Restless}, or -1. */
+  int restlessIndex = -1;
 
   SwitchControl(Fleet fleet, SwitchPut record, DesiredTable table, boolean first) {
     this.key = record.key();
@@ -84,7 +71,7 @@ final class SwitchControl implements Session.Listener {
     this.floor = new FillFloor(fleet.inputs());
     this.duty = new Duty(first);
     this.auditedAt = fleet.now();
-    this.retryAt = fleet.now();
+    this.attempts = new Attempts(fleet.allowance());
   }
 
   DesiredTable table() {
@@ -93,14 +80,6 @@ final class SwitchControl implements Session.Listener {
 
   boolean deleted() {
     return record.deleted();
-  }
-
-  boolean isConnected() {
-    return connected;
-  }
-
-  boolean serving() {
-    return serving;
   }
 
   /** The first group that is in flight from this replica, or {@link Long#MAX_VALUE}. */
@@ -122,6 +101,7 @@ final class SwitchControl implements Session.Listener {
 
   void add(Update update) {
     backlog.add(update, fleet.inFlight(), fleet.now());
+    fleet.restless().add(this);
     if (backlog.lacksChanged()) {
       fleet.toReport(this);
     }
@@ -148,56 +128,33 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void connected() {
     connected = true;
+    fleet.countConnected(1);
     changed();
     review();
   }
 
   @Override
   public void disconnected(String reason) {
+    fleet.countConnected(connected ? -1 : 0);
     connected = false;
     disconnection = reason;
     versionKnown = false;
     version = null;
     floor.forget();
-    refusal = null;
-    endJob();
+    attempts.abandon();
     setServing(false);
     fleet.toReport(this);
   }
 
   @Override
   public void done(Job.Outcome outcome) {
-    if (job instanceof Job.Advance && jobRules <= SMALL_BUNDLE) {
-      fleet.allowance().liveBundleTook(fleet.now() - jobStartedAt);
-    }
-    boolean wrote = !(job instanceof Job.Read);
-    endJob();
+    attempts.finish(outcome.refusal(), fleet.now());
     versionKnown = true;
     version = outcome.held();
     if (ours() != null) {
       floor.forget();
     }
-    if (outcome.refusal() != null) {
-      refusal = outcome.refusal();
-      backoffNanos = Math.clamp(2 * backoffNanos, FIRST_BACKOFF_NANOS, LAST_BACKOFF_NANOS);
-      retryAt = fleet.now() + backoffNanos;
-    } else if (wrote) {
-      refusal = null;
-      backoffNanos = 0;
-    }
     fleet.toDecide(this);
-  }
-
-  private void endJob() {
-    job = null;
-    releaseResyncRoom();
-  }
-
-  private void releaseResyncRoom() {
-    if (holdsResyncRoom) {
-      holdsResyncRoom = false;
-      fleet.allowance().resyncEnded();
-    }
   }
 
   private void changed() {
@@ -210,19 +167,13 @@ final class SwitchControl implements Session.Listener {
     return dropped || (record.deleted() && backlog.isEmpty());
   }
 
-  private boolean stuck() {
-    return job != null && jobTicksLeft <= 0;
-  }
-
   /** The version, if it is known and this cluster wrote it. */
   private @Nullable Version ours() {
     return version != null && version.cluster() == fleet.cluster() ? version : null;
   }
 
   void tick() {
-    if (job != null && jobTicksLeft > 0 && --jobTicksLeft == 0) {
-      releaseResyncRoom();
-    }
+    attempts.tick();
     if (!backlog.isEmpty()) {
       backlog.confirm(Math.min(fleet.twin().confirmedThrough(fleet.cluster(), key), fleet.head()));
       long age = backlog.age(fleet.now());
@@ -230,7 +181,7 @@ final class SwitchControl implements Session.Listener {
       boolean late = age > (duty.driving() ? 1 : 4) * Pace.LAGGING_NANOS;
       if (age > Pace.HISTORY_NANOS) {
         backlog.dropUpdates();
-      } else if (!backlog.isEmpty() && (late || trouble() != null)) {
+      } else if (!backlog.isEmpty() && (late || trouble() != Trouble.NONE)) {
         backlog.lag();
       }
     }
@@ -239,13 +190,13 @@ final class SwitchControl implements Session.Listener {
   }
 
   void review() {
-    boolean able = connected && !stuck();
+    boolean able = connected && !attempts.stuck();
     boolean before = duty.driving();
     duty.review(key, able, fleet.twin(), this::mayHandBack);
     if (duty.driving() != before) {
       // The twin has written since, or will.
       versionKnown = false;
-      refusal = null;
+      attempts.forgetRefusal();
       fleet.toDecide(this);
     }
     setServing(able && duty.driving());
@@ -258,7 +209,7 @@ final class SwitchControl implements Session.Listener {
   private void setServing(boolean now) {
     if (serving != now) {
       serving = now;
-      if (reportedTrouble != null || backlog.lagging()) {
+      if (reportedTrouble != Trouble.NONE || backlog.lagging()) {
         fleet.toReport(this);
       }
       fleet.twin().serving(key, now);
@@ -280,12 +231,30 @@ final class SwitchControl implements Session.Listener {
       }
     } else if (session == null) {
       session = fleet.open(record, this);
-    } else if (connected && duty.driving() && job == null && fleet.now() - retryAt >= 0) {
+    } else if (connected && duty.driving() && attempts.mayStart(fleet.now())) {
       act(held);
     }
-    if (backlog.lacksChanged() || !Objects.equals(trouble(), reportedTrouble)) {
+    if (backlog.lacksChanged() || trouble() != reportedTrouble) {
       fleet.toReport(this);
     }
+    if (backlog.isEmpty() && (!connected || (duty.standsBy() && !attempts.running()) || level())) {
+      fleet.restless().remove(this);
+    } else {
+      fleet.restless().add(this);
+    }
+  }
+
+  /** Whether this replica serves the switch, and knows it to hold just what it should. */
+  private boolean level() {
+    Version held = ours();
+    return serving
+        && versionKnown
+        && !attempts.running()
+        && !attempts.refused()
+        && backlog.isEmpty()
+        && held != null
+        && held.group() <= fleet.head()
+        && held.digest() == table.digest();
   }
 
   private void act(@Nullable Version held) {
@@ -296,7 +265,7 @@ final class SwitchControl implements Session.Listener {
     } else if (held == null) {
       if (foreignCluster() == 0 && floor.reached(fleet.cluster(), fleet.head(), fleet.now())) {
         resync();
-      } else if (foreignCluster() != 0 && fleet.now() - jobStartedAt > SECONDS.toNanos(1)) {
+      } else if (foreignCluster() != 0 && fleet.now() - attempts.startedAt() > SECONDS.toNanos(1)) {
         read();
       }
     } else if (held.group() > fleet.head()) {
@@ -308,19 +277,22 @@ final class SwitchControl implements Session.Listener {
       resync();
     } else if (backlog.hasUpdates() || (!backlog.isEmpty() && fleet.allowance().takeChore())) {
       start(new Job.Advance(held, target(), backlog.edits()), backlog.rules());
-    } else if (backlog.isEmpty() && refusal != null) {
+    } else if (backlog.isEmpty() && attempts.refused()) {
       audit();
     }
   }
 
-  /** For how long the switch has gone without an audit, or -1 if it cannot have one now. */
-  long unauditedNanos() {
-    Version held = ours();
-    boolean idle = serving && versionKnown && job == null && refusal == null && backlog.isEmpty();
-    return idle && held != null && held.group() <= fleet.head() ? fleet.now() - auditedAt : -1;
+  /** Starts an audit if one is due. Returns false to keep the turn, as the switch is only busy. */
+  boolean offerAudit() {
+    boolean due = fleet.now() - auditedAt >= fleet.pace().auditPeriodNanos();
+    if (due && level()) {
+      audit();
+      return true;
+    }
+    return !due || !serving || attempts.refused() || backlog.lagging() || ours() == null;
   }
 
-  void audit() {
+  private void audit() {
     auditedAt = fleet.now();
     int rules = table.size();
     fleet.allowance().audited(rules);
@@ -338,17 +310,14 @@ final class SwitchControl implements Session.Listener {
 
   private void resync() {
     if (fleet.allowance().takeResync(this)) {
-      holdsResyncRoom = true;
       auditedAt = fleet.now();
       start(new Job.Resync(version, target(), table.fill(), false), 2 * table.size());
     }
   }
 
   private void start(Job next, int rules) {
-    job = next;
-    jobRules = rules;
-    jobStartedAt = fleet.now();
-    jobTicksLeft = fleet.pace().takeoverTicks() + 1 + rules / RULES_PER_TICK;
+    attempts.start(next, rules, fleet.now());
+    fleet.restless().add(this);
     Objects.requireNonNull(session).run(next);
   }
 
@@ -360,42 +329,31 @@ final class SwitchControl implements Session.Listener {
         : 0;
   }
 
-  private @Nullable Trouble trouble() {
+  private Trouble trouble() {
     if (!connected) {
-      return settled() ? null : Trouble.DISCONNECTED;
-    } else if (stuck()) {
+      return settled() ? Trouble.NONE : Trouble.DISCONNECTED;
+    } else if (attempts.stuck()) {
       return Trouble.SILENT;
     } else if (!duty.driving()) {
-      return null;
-    } else if (refusal != null) {
+      return Trouble.NONE;
+    } else if (attempts.refused()) {
       return Trouble.REFUSING;
     } else if (versionKnown && ours() == null) {
       return foreignCluster() != 0
           ? Trouble.FOREIGN
           : floor.known() ? Trouble.EMPTY : Trouble.EMPTY_WITHOUT_LEADER;
     }
-    return null;
+    return Trouble.NONE;
   }
 
   /** What input controllers and the twin should now hear of this switch, if anything. */
   @Nullable LaggingSwitch report() {
     reportedTrouble = trouble();
     var lacks = backlog.takeLacks();
-    if (reportedTrouble == null && lacks.isEmpty()) {
+    if (reportedTrouble == Trouble.NONE && lacks.isEmpty()) {
       return null;
     }
-    String reason =
-        switch (reportedTrouble) {
-          case null -> "catching up";
-          case DISCONNECTED -> "not connected: " + disconnection;
-          case SILENT -> "not answering";
-          case REFUSING -> "refused a bundle: " + refusal;
-          case FOREIGN ->
-              "holds the rules of cluster %016x; adopt it to replace them"
-                  .formatted(foreignCluster());
-          case EMPTY -> "being filled";
-          case EMPTY_WITHOUT_LEADER -> "empty; waiting for the leader's commit point";
-        };
+    String reason = reportedTrouble.describe(disconnection, attempts.refusal(), foreignCluster());
     return new LaggingSwitch(
         key,
         record.name(),
@@ -404,14 +362,5 @@ final class SwitchControl implements Session.Listener {
         foreignCluster(),
         record.deleted(),
         serving);
-  }
-
-  private enum Trouble {
-    DISCONNECTED,
-    SILENT,
-    REFUSING,
-    FOREIGN,
-    EMPTY,
-    EMPTY_WITHOUT_LEADER
   }
 }

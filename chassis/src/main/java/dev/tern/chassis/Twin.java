@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,10 @@ final class Twin {
   private int oldestHead;
   private @Nullable Connection connection;
   private boolean fit;
+
+  // What has changed since it was last taken.
+  private IntSet changedClaims = new IntOpenHashSet();
+  private boolean allChanged;
 
   Twin(Shard shard, Pace pace, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterClose) {
     this.shard = shard;
@@ -98,16 +103,31 @@ final class Twin {
     }
   }
 
+  int ownServed() {
+    return served.size();
+  }
+
+  /** Names each switch about which the twin's word may have changed since the last call. */
+  void takeChanges(IntSet allSwitches, IntConsumer each) {
+    if (allChanged || !changedClaims.isEmpty()) {
+      (allChanged ? allSwitches : changedClaims).forEach(each);
+      allChanged = false;
+      changedClaims = new IntOpenHashSet();
+    }
+  }
+
   /** Starts a tick. */
   void judge(long cluster, long head) {
     long headBefore = Math.min(head, ownHeads[oldestHead]);
     ownHeads[oldestHead] = head;
     oldestHead = (oldestHead + 1) % ownHeads.length;
+    boolean wasFit = fit;
     fit =
         connection != null
             && ++connection.silentTicks <= ownHeads.length
             && connection.view.cluster() == cluster
             && connection.view.head() >= headBefore;
+    allChanged |= fit != wasFit;
   }
 
   /**
@@ -134,7 +154,7 @@ final class Twin {
     long servedThrough;
 
     /** Takes effect with the verdict that follows it, which has the matching group. */
-    private IntSet nextServing = IntSet.of();
+    private @Nullable IntSet nextServing;
 
     boolean servingSent;
     boolean findsUsFit;
@@ -173,12 +193,21 @@ final class Twin {
       switch (type) {
         case HELLO -> hello(frame);
         case SERVING -> nextServing = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
-        case VERDICT -> {
-          findsUsFit = frame.readBoolean();
-          servedThrough = frame.readLong();
-          serving = nextServing;
-        }
+        case VERDICT -> verdict(frame.readBoolean(), frame.readLong());
         default -> view.read(type, frame);
+      }
+    }
+
+    private void verdict(boolean usFit, long through) {
+      allChanged |= usFit != findsUsFit;
+      findsUsFit = usFit;
+      servedThrough = through;
+      IntSet next = nextServing;
+      if (next != null) {
+        serving.intStream().filter(key -> !next.contains(key)).forEach(changedClaims::add);
+        next.intStream().filter(key -> !serving.contains(key)).forEach(changedClaims::add);
+        serving = next;
+        nextServing = null;
       }
     }
 
@@ -191,6 +220,7 @@ final class Twin {
       }
       writer = new ReportWriter(lagging);
       connection = this;
+      allChanged = true;
     }
 
     @Override
@@ -198,6 +228,7 @@ final class Twin {
       if (equals(connection)) {
         connection = null;
         fit = false;
+        allChanged = true;
         afterClose.run();
       }
     }

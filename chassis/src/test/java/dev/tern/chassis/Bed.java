@@ -147,7 +147,7 @@ final class Bed {
   }
 
   long group() {
-    return plans.size() - 1;
+    return plans.size() - 1L;
   }
 
   Plan plan() {

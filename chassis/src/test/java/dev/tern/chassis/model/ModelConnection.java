@@ -79,8 +79,8 @@ final class ModelConnection implements LinkHandler {
     } else if (staged == null) {
       fail(xid, ErrorCode.UNKNOWN_BUNDLE);
       return;
-    } else if (request == COMMIT && model.commit(staged) instanceof ErrorCode error) {
-      fail(xid, error);
+    } else if (request == COMMIT && !model.commit(staged)) {
+      fail(xid, ErrorCode.OVERLAP);
       fail(xid, ErrorCode.BUNDLE_MESSAGE_FAILED);
       return;
     }

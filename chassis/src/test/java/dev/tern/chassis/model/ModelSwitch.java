@@ -7,7 +7,6 @@ import dev.tern.node.Loop;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
 import java.time.Duration;
@@ -131,8 +130,8 @@ public final class ModelSwitch {
     return all;
   }
 
-  /** Applies all or nothing. Only the version's table knows the overlap check. */
-  @Nullable ErrorCode commit(List<FlowMod> bundle) {
+  /** Applies all, or on an overlap nothing. Only the version's table knows that check. */
+  boolean commit(List<FlowMod> bundle) {
     var versions = new LinkedHashMap<>(versionTable);
     var others = new ArrayList<FlowMod>();
     for (FlowMod mod : bundle) {
@@ -141,7 +140,7 @@ public final class ModelSwitch {
       } else if (mod.checkOverlap
           && !versions.containsKey(mod.rule.key())
           && versions.values().stream().anyMatch(held -> overlap(held, mod.rule))) {
-        return ErrorCode.OVERLAP;
+        return false;
       } else {
         apply(mod, versions);
       }
@@ -150,7 +149,7 @@ public final class ModelSwitch {
     versionTable = versions;
     others.forEach(mod -> apply(mod, rules));
     afterCommit.accept(new Commit(from, version(), others.size()));
-    return null;
+    return true;
   }
 
   private static void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
