@@ -14,11 +14,14 @@ folder = tempfile.mkdtemp(prefix="raft-probe")
 samples, role, index, procs = [], {}, {}, {}
 
 
+subprocess.run([os.environ["JAVA"] + "c", "-d", folder, os.path.dirname(__file__) + "/Probe.java"], check=True)
+
+
 def start(i):
     procs[i] = p = subprocess.Popen(
         [os.environ["JAVA"], "-XX:+UseZGC", "-Xmx1g", "--enable-native-access=ALL-UNNAMED",
          "--sun-misc-unsafe-memory-access=allow", f"-Dtern.notes={folder}-notes".replace("/tmp", "/dev/shm"),
-         "-Dimage=" + os.environ.get("IMAGE_MB", "0"), os.path.dirname(__file__) + "/Probe.java",
+         "-Dimage=" + os.environ.get("IMAGE_MB", "0"), "-cp", os.environ["CLASSPATH"] + ":" + folder, "Probe",
          str(i), folder, os.environ.get("PORT", "13000"), str(rate / 3), *tuning],
         stdout=subprocess.PIPE, stderr=open(f"{folder}/{i}.log", "a"), text=True)
 

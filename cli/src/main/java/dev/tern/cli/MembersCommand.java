@@ -19,33 +19,42 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "members",
     description = "Show or change which input controllers hold the log.",
-    subcommands = {MembersCommand.Change.class, MembersCommand.TrustDisk.class})
-final class MembersCommand implements Runnable {
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      MembersCommand.Show.class,
+      MembersCommand.Change.class,
+      MembersCommand.TrustDisk.class
+    })
+final class MembersCommand {
   private static final String PATH = "/v1/members";
   private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
 
-  @Mixin ClientOptions client = new ClientOptions();
-  @Mixin OutputOptions output = new OutputOptions();
+  @Command(name = "list", description = "Show what each input controller knows, and waits for.")
+  static final class Show implements Runnable {
+    @Mixin ClientOptions client = new ClientOptions();
+    @Mixin OutputOptions output = new OutputOptions();
 
-  @Override
-  public void run() {
-    List<JsonNode> views = views(client.access());
-    output.print(
-        Map.of("items", views),
-        out -> {
-          var table = new Table("ADDRESS", "NODE", "ROLE", "TERM", "ENTRIES", "MEMBERS", "PROBLEM");
-          for (JsonNode view : views) {
-            table.row(
-                view.path("address").asString(),
-                view.path("name").asString("?"),
-                view.path("role").asString(),
-                view.path("term").asString(""),
-                view.path("last_index").asString(""),
-                names(view),
-                view.path("waiting_for").asString(""));
-          }
-          table.print(out);
-        });
+    @Override
+    public void run() {
+      List<JsonNode> views = views(client.access());
+      output.print(
+          Map.of("items", views),
+          out -> {
+            var table =
+                new Table("ADDRESS", "NODE", "ROLE", "TERM", "ENTRIES", "MEMBERS", "PROBLEM");
+            for (JsonNode view : views) {
+              table.row(
+                  view.path("address").asString(),
+                  view.path("name").asString("?"),
+                  view.path("role").asString(),
+                  view.path("term").asString(""),
+                  view.path("last_index").asString(""),
+                  names(view),
+                  view.path("waiting_for").asString(""));
+            }
+            table.print(out);
+          });
+    }
   }
 
   /** Each input controller's own view, in the order of their addresses. */

@@ -245,7 +245,7 @@ class InputFaultsTest {
     reboot(follower);
     start(follower);
     awaitWaiting(follower, "until it hears from " + third.name());
-    assertThat(cluster.cli("members").ok().out()).contains("unreachable", "cannot tell");
+    assertThat(cluster.cli("members", "list").ok().out()).contains("unreachable", "cannot tell");
     assertThat(cluster.cli("members", "trust-disk", follower.name()).exitCode()).isEqualTo(2);
     assertRefused();
     cluster.cli("members", "trust-disk", follower.name(), "--force").ok();
