@@ -12,7 +12,9 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.util.List;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.DeserializationFeature;
@@ -64,9 +66,15 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
     return new ApiAccess(List.of(api.get(index)), token, ca);
   }
 
-  /** A TLS context that trusts {@link #ca}. */
+  /** A TLS context that trusts {@link #ca}, or nobody if no address needs TLS. */
   public SSLContext sslContext() {
     try {
+      var context = SSLContext.getInstance("TLS");
+      if (api.stream().noneMatch(address -> address.getScheme().equals("https"))) {
+        // Reading the JDK's authorities would be a fifth of a command's time.
+        context.init(new KeyManager[0], new TrustManager[0], null);
+        return context;
+      }
       if (ca == null) {
         return SSLContext.getDefault();
       }
@@ -79,7 +87,6 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
       }
       var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       trust.init(trusted);
-      var context = SSLContext.getInstance("TLS");
       context.init(null, trust.getTrustManagers(), null);
       return context;
     } catch (IOException e) {
