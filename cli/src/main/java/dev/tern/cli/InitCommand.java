@@ -56,7 +56,7 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "Each host's first port; a node takes five (default: 8400).")
+      description = "Each host's first port; a node takes " + Member.PORTS + " (default: 8400).")
   int basePort = 8400;
 
   @Option(names = "--plaintext", description = "Use no TLS. Only for a network that you trust.")
