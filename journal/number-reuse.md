@@ -42,3 +42,7 @@ random, partial settling.
 - **One accepted operation does differ from what was sent.** A tenant cannot name a port's switch, so
   its `put` must not unbind the port as an operator's would. The group shows that `put` with the
   switch filled in, so that a replay needs no notion of callers.
+- **A mistake: releases were first filed under the switch's key.** Deleting a switch and registering
+  it again gives a new key, with the old rules still on the hardware, so its first port got number 1
+  whoever had had it. This was found on rereading, after the property tests had passed: they check
+  replay, not isolation. Releases are now filed under the datapath id.

@@ -75,7 +75,7 @@ public final class ConfigMachine {
    * kept up. From group 1 on, this gives that machine's resources; only tombstones may go sooner.
    */
   public Applied replay(List<Change> changes) {
-    settle(position().group(), IntSet.of());
+    state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
     List<Result> results =
         changes.stream().map(change -> group.submit(Access.OPERATOR, change)).toList();
@@ -208,18 +208,12 @@ public final class ConfigMachine {
             : state.answers.answer(access, key, change.ops(), () -> group.submit(access, change));
       }
       case Command.Settle(long through, List<Integer> lagging) ->
-          settle(through, new IntOpenHashSet(lagging));
+          state.settle(through, new IntOpenHashSet(lagging));
       case Command.IssueToken(String name, Token token) ->
           state.tokens.issue(new Access(tenant(name).key(), name), token);
       case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
     }
     return new Result.Done();
-  }
-
-  private void settle(long through, IntSet lagging) {
-    long group = Math.min(through, position().group());
-    state.numbers.settle(group, lagging);
-    state.tombstones.settle(group, lagging);
   }
 
   private Resource tenant(String name) {

@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
+import dev.tern.model.Switch;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -43,7 +44,7 @@ public final class Image {
   private final Position position;
   private final long revision;
   private final List<Collection<Resource>> live;
-  private final List<Resource> deletedSwitches;
+  private final List<Switch> deletedSwitches;
   private final byte[] tombstones;
   private final Numbers numbers;
   private final Consumer<ByteBuf> tokens;

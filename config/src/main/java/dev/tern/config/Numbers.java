@@ -1,17 +1,14 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What allocation remembers beyond the resources: where it stopped, and what may not be reused yet.
@@ -59,30 +56,18 @@ final class Numbers {
         });
   }
 
-  /** Notes what a resource gives up, in becoming {@code after} or in being deleted. */
-  void release(Resource before, @Nullable Resource after, long group, long revision) {
-    if (before instanceof Port port
-        && port.binding() != null
-        && !(after instanceof Port now && port.binding().equals(now.binding()))) {
-      ofports.release(
-          port.binding().switchKey(), port.binding().ofport(), port.tenant(), group, revision);
-    }
-    if (after == null) {
-      keys(before.kind()).release(before.key(), group);
-      if (before instanceof Subnet) {
-        lastOffsets.remove(before.key());
-      } else if (before instanceof Switch) {
-        lastOfports.remove(before.key());
-      }
+  /** Notes that a resource is gone. */
+  void release(Resource deleted, long group) {
+    keys(deleted.kind()).release(deleted.key(), group);
+    if (deleted instanceof Subnet) {
+      lastOffsets.remove(deleted.key());
+    } else if (deleted instanceof Switch) {
+      lastOfports.remove(deleted.key());
     }
   }
 
-  /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
-  void settle(long group, IntSet lagging) {
-    ofports.settle(group, lagging);
-    if (lagging.isEmpty()) {
-      spaces.forEach(space -> space.settle(group));
-    }
+  void settleKeys(long group) {
+    spaces.forEach(space -> space.settle(group));
   }
 
   boolean awaitsSettling() {

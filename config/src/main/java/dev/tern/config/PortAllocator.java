@@ -2,15 +2,16 @@ package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -32,7 +33,7 @@ final class PortAllocator {
   private final Set<Claim> claimed = new HashSet<>();
 
   /** The ofports that the change's ports had before it, with their tenants. */
-  private final Map<Claim, Integer> vacated = new HashMap<>();
+  private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(2);
 
   private final Int2IntOpenHashMap lastOffsets = new Int2IntOpenHashMap(0);
   private final Int2IntOpenHashMap lastOfports = new Int2IntOpenHashMap(0);
@@ -42,13 +43,18 @@ final class PortAllocator {
     this.numbers = numbers;
   }
 
+  /** Notes a port's ofport, while the store is still as it was before the change. */
+  void vacate(Draft draft) {
+    if (draft.before instanceof Port old && old.binding() != null) {
+      vacated.put(slot(old.binding().switchKey(), old.binding().ofport()), old.tenant());
+    }
+  }
+
   /** Fills in the drafts' fields. None of these ports may be in the store. */
   void allocate(List<Draft> drafts, Resolver resolver) {
     List<Placed> ports = new ArrayList<>(drafts.size());
     for (Draft draft : drafts) {
-      if (draft.before instanceof Port old && old.binding() != null) {
-        vacated.put(Claim.ofport(old.binding().switchKey(), old.binding().ofport()), old.tenant());
-      }
+
       try {
         if (draft.live) {
           ports.add(
@@ -67,8 +73,19 @@ final class PortAllocator {
     pass(ports, this::claimNew);
   }
 
-  /** Makes the next change carry on where this one stopped. */
-  void commit() {
+  /** Releases the ofports that no port has now, and makes the next change carry on from here. */
+  void commit(List<Draft> drafts, long group, long revision) {
+    for (Draft draft : drafts) {
+      if (draft.after instanceof Port port && port.binding() != null) {
+        vacated.remove(slot(port.binding().switchKey(), port.binding().ofport()));
+      }
+    }
+    vacated
+        .long2IntEntrySet()
+        .forEach(
+            left ->
+                numbers.ofports.release(left.getLongKey(), left.getIntValue(), group, revision));
+    numbers.ofports.age(revision);
     numbers.lastOffsets.putAll(lastOffsets);
     numbers.lastOfports.putAll(lastOfports);
   }
@@ -106,14 +123,15 @@ final class PortAllocator {
     }
     if (ofport != null && !draft.isLoose(Field.OFPORT)) {
       Claim claim = Claim.ofport(port.switchKey, ofport);
-      if (vacatedByAnother(claim, port)) {
+      long slot = slot(port.switchKey, ofport);
+      if (vacatedByAnother(slot, port)) {
         throw new Refusal(
                 Code.CONFLICT,
                 ofport + " passes from one tenant to another; release it in an earlier change")
             .in(Field.OFPORT);
       }
       if (store.owner(claim) == null) {
-        numbers.ofports.checkSettled(port.switchKey, ofport, port.tenant);
+        numbers.ofports.checkSettled(slot, port.tenant);
       }
       claimed.add(claim);
     }
@@ -204,17 +222,21 @@ final class PortAllocator {
   }
 
   private boolean takeOfport(Placed port, int ofport) {
-    Claim claim = Claim.ofport(port.switchKey, ofport);
-    if (vacatedByAnother(claim, port)
-        || numbers.ofports.resting(port.switchKey, ofport, port.tenant)
-        || !take(claim)) {
+    long slot = slot(port.switchKey, ofport);
+    if (vacatedByAnother(slot, port)
+        || numbers.ofports.resting(slot, port.tenant)
+        || !take(Claim.ofport(port.switchKey, ofport))) {
       return false;
     }
-    numbers.ofports.checkSettled(port.switchKey, ofport, port.tenant);
+    numbers.ofports.checkSettled(slot, port.tenant);
     return true;
   }
 
-  private boolean vacatedByAnother(Claim claim, Placed port) {
-    return vacated.getOrDefault(claim, port.tenant) != port.tenant;
+  private boolean vacatedByAnother(long slot, Placed port) {
+    return vacated.getOrDefault(slot, port.tenant) != port.tenant;
+  }
+
+  private long slot(int switchKey, int ofport) {
+    return ReleasedOfports.slot(((Switch) store.get(Kind.SWITCH, switchKey)).datapathId(), ofport);
   }
 }

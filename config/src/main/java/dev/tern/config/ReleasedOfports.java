@@ -1,11 +1,14 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
+import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Keeps an ofport from passing to another tenant while its switch may still hold the old tenant's
@@ -18,6 +21,7 @@ import java.util.List;
  */
 final class ReleasedOfports {
   static final int RESTING_CHANGES = 20_000;
+  private static final long OFPORT_BITS = 0xffff;
 
   private record Release(int tenant, long group, long revision) {}
 
@@ -35,10 +39,10 @@ final class ReleasedOfports {
     this.unsettled = unsettled;
   }
 
-  void release(int switchKey, int ofport, int tenant, long group, long revision) {
+  void release(long slot, int tenant, long group, long revision) {
     Release release = new Release(tenant, group, revision);
-    resting.putAndMoveToLast(id(switchKey, ofport), release);
-    unsettled.putAndMoveToLast(id(switchKey, ofport), release);
+    resting.putAndMoveToLast(slot, release);
+    unsettled.putAndMoveToLast(slot, release);
   }
 
   /** Called after every accepted change. */
@@ -49,18 +53,18 @@ final class ReleasedOfports {
     }
   }
 
-  boolean resting(int switchKey, int ofport, int taker) {
-    Release release = resting.get(id(switchKey, ofport));
+  boolean resting(long slot, int taker) {
+    Release release = resting.get(slot);
     return release != null && release.tenant != taker;
   }
 
-  void checkSettled(int switchKey, int ofport, int taker) {
-    Release release = unsettled.get(id(switchKey, ofport));
+  void checkSettled(long slot, int taker) {
+    Release release = unsettled.get(slot);
     if (release != null && release.tenant != taker) {
       throw new Refusal(
               Code.UNSETTLED,
               "another tenant had "
-                  + ofport
+                  + (slot & OFPORT_BITS)
                   + " until group "
                   + release.group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
@@ -68,13 +72,14 @@ final class ReleasedOfports {
     }
   }
 
-  void settle(long group, IntSet lagging) {
+  void settle(long group, LongStream laggingDatapaths) {
+    LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths.map(datapath -> slot(datapath, 0)));
     unsettled
         .long2ObjectEntrySet()
         .removeIf(
             entry ->
                 entry.getValue().group <= group
-                    && !lagging.contains((int) (entry.getLongKey() >>> Integer.SIZE)));
+                    && !lagging.contains(entry.getLongKey() & ~OFPORT_BITS));
   }
 
   boolean awaitsSettling() {
@@ -106,7 +111,11 @@ final class ReleasedOfports {
     }
   }
 
-  private static long id(int switchKey, int ofport) {
-    return (long) switchKey << Integer.SIZE | ofport;
+  /**
+   * Names a port number on a datapath. It is the datapath that holds the old rules, also when it is
+   * registered again under a new key; 48 bits of a hash stand for its id.
+   */
+  static long slot(long datapathId, int ofport) {
+    return Digests.HASH.hashLongToLong(datapathId) << Short.SIZE | ofport;
   }
 }

@@ -1,6 +1,12 @@
 package dev.tern.config;
 
+import dev.tern.model.Kind;
+import dev.tern.model.Switch;
 import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Everything that the log determines. A restore replaces it whole. */
 final class State {
@@ -13,6 +19,27 @@ final class State {
 
   /** The count of accepted changes. */
   long revision;
+
+  /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
+  void settle(long through, IntSet lagging) {
+    long group = Math.min(through, position.group());
+    List<Switch> behind =
+        Stream.concat(
+                lagging
+                    .intStream()
+                    .mapToObj(key -> (Switch) store.find(Kind.SWITCH, key))
+                    .filter(Objects::nonNull),
+                tombstones.switches().stream().filter(node -> lagging.contains(node.key())))
+            .toList();
+    // A key that is gone has passed its datapath on, and only a later report can speak for that.
+    if (behind.size() == lagging.size()) {
+      numbers.ofports.settle(group, behind.stream().mapToLong(Switch::datapathId));
+    }
+    if (lagging.isEmpty()) {
+      numbers.settleKeys(group);
+    }
+    tombstones.settle(group, lagging);
+  }
 
   Transaction begin(Access access) {
     return new Transaction(store, numbers, access, position.group() + 1, revision + 1);

@@ -1,12 +1,10 @@
 package dev.tern.config;
 
-import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,8 +53,8 @@ final class Tombstones {
     return byDatapath.values().stream().anyMatch(tombstone -> !tombstone.settled);
   }
 
-  List<Resource> switches() {
-    return new ArrayList<>(byDatapath.values().stream().map(Tombstone::node).toList());
+  List<Switch> switches() {
+    return byDatapath.values().stream().map(Tombstone::node).toList();
   }
 
   void write(ByteBuf out) {

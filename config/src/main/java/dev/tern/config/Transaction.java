@@ -50,6 +50,7 @@ final class Transaction {
       List<Operation> taken = drafts.take(ops);
       drafts.all().forEach(this::assignKey);
       SizeCheck sizes = new SizeCheck(store, drafts.all());
+      drafts.of(Kind.PORT).forEach(ports::vacate);
       Operation.KINDS.reversed().forEach(this::takeOut);
       Resolver resolver = new Resolver(store, drafts, group, revision);
       Operation.KINDS.forEach(kind -> putIn(kind, resolver));
@@ -70,13 +71,12 @@ final class Transaction {
   /** Records the allocations and releases, and passes on each resource that changed. */
   void commit(Effects effects) {
     lastKeys.forEach(KeySpace::advanceTo);
-    ports.commit();
+    ports.commit(drafts.of(Kind.PORT), group, revision);
     for (Draft draft : drafts.all()) {
-      if (draft.before != null) {
-        numbers.release(draft.before, draft.replaced ? null : draft.after, group, revision);
+      if (draft.replaced && draft.before != null) {
+        numbers.release(draft.before, group);
       }
     }
-    numbers.ofports.age(revision);
     report(effects);
   }
 

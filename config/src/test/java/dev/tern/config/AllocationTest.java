@@ -82,6 +82,24 @@ class AllocationTest {
   }
 
   @Test
+  void registeringASwitchAgainDoesNotFreeItsOfports() {
+    driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
+    driver.accept("delete switch hv-1 {cascade: true}");
+    driver.accept(
+        "put switch again {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}",
+        "put port bolt/b {subnet: 'web', switch: 'again'}");
+    assertThat(driver.field("port bolt/b", "ofport")).isEqualTo("2");
+    for (int laggingKey : new int[] {1, 3}) {
+      driver.settle(laggingKey);
+      assertThat(driver.refuse("patch port bolt/b {ofport: 1}"))
+          .startsWith("503")
+          .contains("another tenant had 1 ");
+    }
+    driver.settle();
+    driver.accept("patch port bolt/b {ofport: 1}");
+  }
+
+  @Test
   void aKeyReturnsOnlyAfterAWrapAndASettle() {
     KeySpace keys = new KeySpace(8);
     keys.advanceTo(3);
