@@ -7,6 +7,7 @@ import dev.tern.node.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One chassis controller: the first replica of one shard and the second of another. Each has a
@@ -20,8 +21,10 @@ public final class ChassisController {
    * What {@code /status} shows.
    *
    * @param group the lowest among the loaded replicas, or 0
+   * @param detail why it is not ready, if it cannot hear a logical shard
    */
-  public record Status(String name, boolean ready, long group, List<ShardStatus> shards) {}
+  public record Status(
+      String name, boolean ready, long group, @Nullable String detail, List<ShardStatus> shards) {}
 
   /**
    * One replica on this node.
@@ -71,7 +74,7 @@ public final class ChassisController {
     return new ChassisController(name, replicas);
   }
 
-  /** Whether both replicas are loaded. Any thread may call this. */
+  /** Whether both replicas are loaded and hear every logical shard. Any thread may call this. */
   public boolean ready() {
     return status().ready();
   }
@@ -81,6 +84,13 @@ public final class ChassisController {
     List<ShardStatus> shards = replicas.stream().map(ChassisReplica::status).toList();
     long group =
         shards.stream().filter(ShardStatus::loaded).mapToLong(ShardStatus::group).min().orElse(0);
-    return new Status(name, shards.stream().allMatch(ShardStatus::loaded), group, shards);
+    String detail =
+        replicas.stream()
+            .flatMapToInt(replica -> replica.unheardStream().stream())
+            .mapToObj(stream -> "hears no replica of logical shard " + stream)
+            .findFirst()
+            .orElse(null);
+    boolean ready = detail == null && shards.stream().allMatch(ShardStatus::loaded);
+    return new Status(name, ready, group, detail, shards);
   }
 }

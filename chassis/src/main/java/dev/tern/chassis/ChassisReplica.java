@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
   private final InputLinks inputs;
   private final Reports reports;
   private final Fleet.Context context;
+  private final StreamReceiver receiver;
   private RuleStore store;
   private @Nullable Fleet fleet;
   private long ticks;
@@ -80,14 +82,15 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
             loop, replica, pace, drivers, twin, inputs, lagging, this::laggingChanged);
     store = new RuleStore(replica.shard());
     status = ShardStatus.cold(replica);
-  }
-
-  void start(ClusterFile cluster) {
     List<List<Endpoint>> senders =
         IntStream.range(0, cluster.logical().size())
             .mapToObj(shard -> cluster.replicas(cluster.logical(), shard))
             .map(replicas -> replicas.stream().map(Replica::endpoint).toList())
             .toList();
+    receiver = new StreamReceiver(loop, replica.shard(), senders, this, cluster.tuning());
+  }
+
+  void start(ClusterFile cluster) {
     Endpoint first =
         cluster.replicas(cluster.chassis(), replica.shard().index()).getFirst().endpoint();
     loop.execute(
@@ -103,7 +106,13 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
                   .toList());
           loop.every(Pace.TICK_NANOS, this::tick);
         });
-    new StreamReceiver(loop, replica.shard(), senders, this, cluster.tuning()).start();
+    receiver.start();
+  }
+
+  /** A logical shard to neither of whose replicas there is a link. Any thread may call this. */
+  OptionalInt unheardStream() {
+    List<Integer> links = receiver.status().sendersConnected();
+    return IntStream.range(0, links.size()).filter(stream -> links.get(stream) == 0).findFirst();
   }
 
   /** Any thread may call this. */
