@@ -1,6 +1,8 @@
-# The simulated switch: C99 and POSIX, with no dependencies.
+# The simulated switch: C11 and POSIX, with no dependencies.
 CFLAGS ?= -O2
-WARNINGS = -std=c99 -D_POSIX_C_SOURCE=200809L -Wall -Wextra -Wpedantic
+# Static, a switch touches fewer pages each time it wakes. With no static libc, set LDFLAGS to "".
+LDFLAGS ?= -static
+WARNINGS = -std=c11 -D_POSIX_C_SOURCE=200809L -Wall -Wextra -Wpedantic
 TARGET ?= target/tern-switch
 
 # Linked under another name and then renamed, so that running switches are not disturbed.

@@ -15,7 +15,7 @@ struct buffer {
 };
 
 /* Prints the message and exits with status 1. */
-void fatal(const char *format, ...);
+_Noreturn void fatal(const char *format, ...);
 
 /* Like realloc(), but never returns null. */
 void *reallocate(void *memory, size_t size);

@@ -24,7 +24,8 @@ struct bundles {
     struct bundle slots[MAX_BUNDLES];
 };
 
-enum error bundle_control(struct bundles *, const uint8_t *message, int64_t now_ms, struct buffer *out);
+enum error bundle_control(struct bundles *, const uint8_t *message, int64_t now_ms,
+                          struct buffer *out);
 enum error bundle_add(struct bundles *, const uint8_t *message, int64_t now_ms);
 
 /* Discards the bundles last used at or before the limit, each with an error. Returns when the

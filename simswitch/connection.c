@@ -14,7 +14,9 @@
 struct connection *connection_open(int socket, uint64_t datapath_id, int64_t now_ms)
 {
     struct connection *connection = reallocate(NULL, sizeof *connection);
-    *connection = (struct connection) {.socket = socket, .datapath_id = datapath_id, .heard_ms = now_ms};
+    *connection = (struct connection) {
+        .socket = socket, .datapath_id = datapath_id, .heard_ms = now_ms
+    };
     size_t start = reply_begin(&connection->out, HELLO, 0);
     put_number(&connection->out, 4, VERSION_BITMAP << 16 | 8);
     put_number(&connection->out, 4, 1 << OPENFLOW_VERSION);
@@ -34,7 +36,8 @@ void connection_close(struct connection *connection)
 static enum error greet(struct connection *connection, const uint8_t *message)
 {
     bool has_bitmap = get16(message + 2) >= 16 && get16(message + 8) == VERSION_BITMAP;
-    bool offered = has_bitmap ? get32(message + 12) >> OPENFLOW_VERSION & 1 : message[0] >= OPENFLOW_VERSION;
+    bool offered =
+        has_bitmap ? get32(message + 12) >> OPENFLOW_VERSION & 1 : message[0] >= OPENFLOW_VERSION;
     connection->greeted = message[1] == HELLO && offered;
     connection->broken = !connection->greeted;
     return connection->greeted ? OK : HELLO_INCOMPATIBLE;
@@ -123,7 +126,8 @@ static bool handle_messages(struct connection *connection, int64_t now_ms)
 {
     struct buffer *in = &connection->in;
     size_t done = 0;
-    while (in->size - done >= HEADER_BYTES && !connection->broken && connection_wants_input(connection)) {
+    while (in->size - done >= HEADER_BYTES && !connection->broken
+           && connection_wants_input(connection)) {
         const uint8_t *message = in->data + done;
         size_t length = get16(message + 2);
         connection->broken = length < HEADER_BYTES;

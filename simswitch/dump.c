@@ -52,7 +52,9 @@ static enum error dump_rules(const uint8_t *request, struct buffer *out)
     if (get32(request + 20) != ANY || get32(request + 24) != ANY) {
         return REQUEST_BAD_PORT;
     }
-    struct filter filter = {request[16], get_number(request + 32, 8), get_number(request + 40, 8), {0}};
+    struct filter filter = {
+        request[16], get_number(request + 32, 8), get_number(request + 40, 8), {0}
+    };
     TRY(match_read(request + FLOW_REQUEST_BYTES, length - FLOW_REQUEST_BYTES, &filter.match));
 
     size_t start = begin_part(out, request);

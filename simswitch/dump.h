@@ -1,4 +1,4 @@
-/* Answers multipart requests: the rules, and the little that ovs-ofctl needs about ports and tables. */
+/* Answers multipart requests: the rules, and what ovs-ofctl needs to know of ports and tables. */
 #ifndef DUMP_H
 #define DUMP_H
 

@@ -108,7 +108,8 @@ enum error term_read(const uint8_t *at, size_t available, struct term *term)
         return MATCH_BAD_MASK;
     }
     term->value = get_number(at + 4, bytes);
-    term->mask = full_mask(field) & (header & HAS_MASK ? get_number(at + 4 + bytes, bytes) : UINT64_MAX);
+    term->mask = header & HAS_MASK ? get_number(at + 4 + bytes, bytes) : UINT64_MAX;
+    term->mask &= full_mask(field);
     if (term->value & ~term->mask) {
         return header & HAS_MASK ? MATCH_BAD_WILDCARDS : MATCH_BAD_VALUE;
     }

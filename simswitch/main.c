@@ -9,7 +9,7 @@
 #include "transaction.h"
 
 static const char usage[] =
-    "usage: tern-switch --listen HOST:PORT --datapath-id HEX --log FILE [--bundle-idle-ms 10000]\n"
+    "usage: tern-switch --listen IP:PORT --datapath-id HEX --log FILE [--bundle-idle-ms 10000]\n"
     "SIGUSR1 makes it refuse rules, and SIGUSR2 makes it accept them again.";
 
 static uint64_t parse_number(const char *option, const char *text, int base, size_t max_digits)
@@ -65,5 +65,4 @@ int main(int argc, char **argv)
     int listener = server_listen(address);
     log_open(log_path);
     server_run(listener, datapath_id, bundle_idle_ms);
-    return 0;
 }

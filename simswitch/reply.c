@@ -20,7 +20,8 @@ void reply_error(struct buffer *out, enum error error, uint32_t xid, const uint8
     size_t start = reply_begin(out, ERROR, xid);
     put_number(out, 4, (uint32_t) error);
     if (request) {
-        put_bytes(out, request, get16(request + 2) < QUOTED_BYTES ? get16(request + 2) : QUOTED_BYTES);
+        size_t length = get16(request + 2);
+        put_bytes(out, request, length < QUOTED_BYTES ? length : QUOTED_BYTES);
     }
     reply_end(out, start);
 }

@@ -1,11 +1,12 @@
 #include "server.h"
 
+#include <arpa/inet.h>
 #include <errno.h>
 #include <fcntl.h>
-#include <netdb.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <stdio.h>
 #include <sys/socket.h>
 #include <time.h>
 #include <unistd.h>
@@ -29,34 +30,29 @@ static int enable(int socket, int level, int option)
     return setsockopt(socket, level, option, &(int) {1}, sizeof(int));
 }
 
-static struct addrinfo *resolve(const char *address)
+/* Host names are not taken, because a statically linked program cannot look them up. */
+static struct sockaddr_in parse_address(const char *text)
 {
-    char host[256] = {0};
-    const char *colon = strrchr(address, ':');
-    if (!colon || colon == address || (size_t) (colon - address) >= sizeof host) {
-        fatal("%s is not HOST:PORT", address);
+    struct sockaddr_in address = {.sin_family = AF_INET};
+    char host[INET_ADDRSTRLEN], rest;
+    unsigned port;
+    if (sscanf(text, "%15[0-9.]:%5u%c", host, &port, &rest) != 2 || port < 1 || port > 65535
+        || inet_pton(AF_INET, host, &address.sin_addr) != 1) {
+        fatal("%s is not an IPv4 address and a port, such as 127.0.0.1:6653", text);
     }
-    size_t bracket = address[0] == '[' && colon[-1] == ']';
-    memcpy(host, address + bracket, (size_t) (colon - address) - 2 * bracket);
-
-    struct addrinfo hints = {.ai_socktype = SOCK_STREAM, .ai_flags = AI_NUMERICSERV}, *found;
-    int error = getaddrinfo(host, colon + 1, &hints, &found);
-    if (error) {
-        fatal("cannot listen on %s: %s", address, gai_strerror(error));
-    }
-    return found;
+    address.sin_port = htons((uint16_t) port);
+    return address;
 }
 
-int server_listen(const char *address)
+int server_listen(const char *text)
 {
-    struct addrinfo *found = resolve(address);
-    int listener = socket(found->ai_family, SOCK_STREAM, 0);
+    struct sockaddr_in address = parse_address(text);
+    int listener = socket(AF_INET, SOCK_STREAM, 0);
     if (listener < 0 || enable(listener, SOL_SOCKET, SO_REUSEADDR) < 0
-        || bind(listener, found->ai_addr, found->ai_addrlen) < 0
+        || bind(listener, (struct sockaddr *) &address, sizeof address) < 0
         || listen(listener, MAX_CONNECTIONS) < 0 || fcntl(listener, F_SETFL, O_NONBLOCK) < 0) {
-        fatal("cannot listen on %s: %s", address, strerror(errno));
+        fatal("cannot listen on %s: %s", text, strerror(errno));
     }
-    freeaddrinfo(found);
     return listener;
 }
 
@@ -99,7 +95,8 @@ static void await(struct pollfd *polled, int listener, int timeout_ms)
 {
     for (size_t i = 0; i < connection_count; i++) {
         const struct connection *connection = connections[i];
-        short events = (connection_wants_input(connection) ? POLLIN : 0) | (connection->out.size ? POLLOUT : 0);
+        short events = (connection_wants_input(connection) ? POLLIN : 0)
+            | (connection->out.size ? POLLOUT : 0);
         polled[i] = (struct pollfd) {.fd = connection->socket, .events = events};
     }
     polled[connection_count] = (struct pollfd) {.fd = listener, .events = POLLIN};
@@ -123,7 +120,8 @@ void server_run(int listener, uint64_t datapath_id, int64_t bundle_idle_ms)
             if (polled[i].revents) {
                 connection_answer(connection, now_ms);
             }
-            int64_t used_ms = bundles_expire(&connection->bundles, now_ms - bundle_idle_ms, &connection->out);
+            int64_t used_ms =
+                bundles_expire(&connection->bundles, now_ms - bundle_idle_ms, &connection->out);
             stalest_ms = used_ms < stalest_ms ? used_ms : stalest_ms;
             if (connection->broken) {
                 drop(i);

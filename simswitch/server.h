@@ -4,10 +4,9 @@
 
 #include <stdint.h>
 
-/* Returns a socket that listens on HOST:PORT or [HOST]:PORT, or stops the process. */
+/* Returns a socket that listens on IP:PORT, or stops the process. */
 int server_listen(const char *address);
 
-/* Never returns. */
-void server_run(int listener, uint64_t datapath_id, int64_t bundle_idle_ms);
+_Noreturn void server_run(int listener, uint64_t datapath_id, int64_t bundle_idle_ms);
 
 #endif
