@@ -54,7 +54,27 @@ final class Api implements RequestHandler {
 
   @Override
   public CompletableFuture<Optional<Response>> screen(Request head) {
-    return identify(head).handle((_, cause) -> Optional.ofNullable(cause).map(Responses::failure));
+    return identify(head)
+        .thenApply(who -> reserveBody(head, who.access))
+        .exceptionally(cause -> Optional.of(Responses.failure(cause)));
+  }
+
+  /** Long bodies share the server's memory, so a tenant gets only a part of it. */
+  private Optional<Response> reserveBody(Request head, Access sender) {
+    if (sender.isOperator()) {
+      return Optional.empty();
+    }
+    String declared = head.header("Content-Length");
+    long bytes = declared == null ? Long.MAX_VALUE : Long.parseLong(declared);
+    return limits.holdBody(sender.key(), bytes, head.over())
+        ? Optional.empty()
+        : Optional.of(overLimit(sender, 1));
+  }
+
+  private static Response overLimit(Access tenant, long retrySeconds) {
+    InputMetrics.RATE_LIMITED.inc();
+    return Response.problem(429, "tenant " + tenant.tenant() + " is over its request limit")
+        .withHeader("Retry-After", Long.toString(retrySeconds));
   }
 
   @Override
@@ -117,10 +137,7 @@ final class Api implements RequestHandler {
     int cost = call.flag("dry_run") ? TenantLimits.COMPILING_COST : route.cost();
     long retrySeconds = limits.enter(tenant, cost + request.body().length / BYTES_PER_UNIT);
     if (retrySeconds > 0) {
-      InputMetrics.RATE_LIMITED.inc();
-      return completedFuture(
-          Response.problem(429, "tenant " + who.access.tenant() + " is over its request limit")
-              .withHeader("Retry-After", Long.toString(retrySeconds)));
+      return completedFuture(overLimit(who.access, retrySeconds));
     }
     return completedFuture(call)
         .thenCompose(route.handler()::answer)

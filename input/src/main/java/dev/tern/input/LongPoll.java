@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -18,24 +19,25 @@ final class LongPoll<T> {
   private static final long TENANT_PAUSE_MILLIS = 50;
 
   private final CompletableFuture<T> result = new CompletableFuture<>();
-  private final long deadlineNanos;
+  private final BooleanSupplier over;
   private final Executor later;
   private final Function<T, CompletableFuture<T>> look;
   private final Predicate<T> enough;
 
   private LongPoll(
-      long deadlineNanos,
+      BooleanSupplier over,
       Executor later,
       Function<T, CompletableFuture<T>> look,
       Predicate<T> enough) {
-    this.deadlineNanos = deadlineNanos;
+    this.over = over;
     this.later = later;
     this.look = look;
     this.enough = enough;
   }
 
   /**
-   * Gives the first result that is enough, or the last one once the wait is over.
+   * Gives the first result that is enough, or the last one once the wait is over or the client has
+   * left.
    *
    * @param look runs on {@code where}, and gets what the look before found
    */
@@ -48,7 +50,10 @@ final class LongPoll<T> {
       Predicate<T> enough) {
     long pause = call.access().isOperator() ? OPERATOR_PAUSE_MILLIS : TENANT_PAUSE_MILLIS;
     Executor later = CompletableFuture.delayedExecutor(pause, TimeUnit.MILLISECONDS, where);
-    var poll = new LongPoll<>(call.request().arrivedNanos() + wait.toNanos(), later, look, enough);
+    long deadline = call.request().arrivedNanos() + wait.toNanos();
+    BooleanSupplier over =
+        () -> call.request().over().isDone() || System.nanoTime() - deadline >= 0;
+    var poll = new LongPoll<>(over, later, look, enough);
     poll.lookAfter(initial, where);
     return poll.result;
   }
@@ -60,7 +65,7 @@ final class LongPoll<T> {
             (found, cause) -> {
               if (cause != null) {
                 result.completeExceptionally(cause);
-              } else if (enough.test(found) || System.nanoTime() - deadlineNanos >= 0) {
+              } else if (enough.test(found) || over.getAsBoolean()) {
                 result.complete(found);
               } else {
                 lookAfter(found, later);

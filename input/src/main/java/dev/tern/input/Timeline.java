@@ -9,9 +9,9 @@ import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 import org.jspecify.annotations.Nullable;
 
-/** The rate and times of each of the last 120 seconds, for the status page. Thread-safe. */
+/** The rate and times of each of the last 60 seconds, for the status page. Thread-safe. */
 final class Timeline {
-  private static final int SECONDS = 120;
+  private static final int SECONDS = 60;
 
   /** One second. A time is null if nothing was measured in it. */
   record Second(

@@ -10,8 +10,8 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
- * Threads for work that would stall other changes. Their queues are bounded from outside: a
- * connection has one request at a time, and a logical controller one snapshot.
+ * Threads for work that would stall other changes. Their queues are bounded from outside: by the
+ * limits on connections, bodies and reads, and by one snapshot for each logical replica.
  */
 final class Workers implements AutoCloseable {
   /** Up to this many resources are quicker to print than to hand to another thread. */

@@ -1,6 +1,6 @@
 // The two drawings of the status page. Colours come from the style sheet.
 
-const SECONDS = 120;
+const SECONDS = 60;
 const FAR_GROUPS = 1000;
 
 const colour = name => getComputedStyle(document.body).getPropertyValue(`--${name}`);
@@ -32,7 +32,7 @@ export function drawChart(canvas, seconds) {
     pen.fillStyle = colour('line');
     pen.fillRect(left, Math.round(y(ms)), right - left, 1);
   }
-  for (let ago = 0; ago < SECONDS; ago += 30) {
+  for (let ago = 0; ago < SECONDS; ago += 15) {
     label(ago ? `${ago} s ago` : 'now', right - ago * step, base + 12, ago ? 'center' : 'right');
   }
 

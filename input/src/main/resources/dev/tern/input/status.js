@@ -100,9 +100,11 @@ async function showGroup(status) {
     `${count(group.changes.length, 'change')}, ${count(operations.length, 'operation')}`;
   const stage = (name, role) => {
     const nodes = status.nodes.filter(node => node.role === role);
-    const past = nodes.filter(node => node.group >= group.group).length;
-    const done = role === 'input' || group.installed || past === nodes.length;
-    return row(done ? 'good' : 'warn', name, '', past || !done ? `reported by ${past} of ${nodes.length}` : '');
+    const has = index => nodes[index % nodes.length].group >= group.group;
+    const past = nodes.filter((_, index) => has(index)).length;
+    // Shard i lives on node i and the next, and either replica will do.
+    const done = role === 'input' || group.installed || nodes.every((_, shard) => has(shard) || has(shard + 1));
+    return row(done ? 'good' : 'warn', name, '', past || !done ? `on ${past} of ${nodes.length} nodes` : '');
   };
   const pending = group.pending_switches ?? [];
   $('stages').replaceChildren(

@@ -46,7 +46,7 @@ class ObservationTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) {
-    cluster = TestCluster.start(dir, 3, "--logical=2", "--chassis=1");
+    cluster = TestCluster.start(dir, 3, "--logical=2", "--chassis=1", "--set=backlog_floor=50");
     api = api(0);
   }
 
@@ -158,6 +158,23 @@ class ObservationTest {
     api.get("/v1/events?cursor=yesterday").expect(400);
   }
 
+  @Test
+  @Order(3)
+  void changesAreRefusedUnappliedWhileNoLogicalControllerComputes() {
+    api.addTenant("flood");
+    List<Node> paused = cluster.select("logical:all");
+    cluster.chaos().inflict(Fault.PAUSE, paused);
+    int saved = 0;
+    CheckedApi.Reply reply;
+    while ((reply = api.change("", port("flood/p" + saved, "hv-0"))).status() == 200) {
+      assertThat(++saved).isLessThan(1000);
+    }
+    assertThat(reply.expect(429).get("detail").asString()).contains("behind");
+    assertThat(api.get("/v1/tenants/flood/ports").ok().get("items")).hasSize(saved);
+    cluster.chaos().mend(paused);
+    await(() -> api.change(WAIT, port("flood/last", "hv-0")).text().contains("\"installed\":true"));
+  }
+
   private static String cursor(JsonNode page) {
     return page.get("cursor").asString();
   }
@@ -167,7 +184,7 @@ class ObservationTest {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void promtoolAcceptsTheMetricsAndAlertsAndTheManualNamesThem() throws Exception {
     assumeTrue(Browser.installed("promtool"), "needs promtool, from Debian's prometheus");
     var served = new StringBuilder();
@@ -205,7 +222,7 @@ class ObservationTest {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void theStatusPageFollowsFailuresAndFourThousandSwitches() {
     assumeTrue(
         Browser.installed("chromium") && Browser.installed("chromedriver"),

@@ -1,6 +1,5 @@
 package dev.tern.node.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -24,6 +23,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -63,14 +63,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> idleTimer;
   private long activeNanos = System.nanoTime();
 
-  /** The request whose body is being read; null while the body of a refused one is dropped. */
-  private @Nullable Request head;
+  /** The request that has no answer yet. While null, what is left of a refused body is dropped. */
+  private @Nullable Request current;
 
   private byte[] body = EMPTY;
   private int bodyLength;
   private int reservedBytes;
   private boolean keepAlive;
-  private @Nullable Request unanswered;
+  private boolean screened;
+
+  /** The handler has the current request, to screen it or to answer it. */
+  private boolean paused;
+
   private boolean closing;
   private boolean draining;
 
@@ -100,7 +104,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void closeIfIdle(long idleNanos) {
-    if (unanswered == null && System.nanoTime() - activeNanos >= idleNanos) {
+    if (!paused && System.nanoTime() - activeNanos >= idleNanos) {
       channel.close();
     }
   }
@@ -117,9 +121,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     held.forEach(ReferenceCountUtil::release);
     held.clear();
-    if (unanswered == null) {
-      dropBody();
-    }
+    forgetRequest(false);
   }
 
   @Override
@@ -149,7 +151,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     draining = true;
     try {
-      while (!held.isEmpty() && unanswered == null && !closing && channel.isWritable()) {
+      while (!held.isEmpty() && !paused && !closing && channel.isWritable()) {
         HttpObject next = held.remove();
         try {
           take(next);
@@ -176,17 +178,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (message instanceof HttpRequest request) {
       begin(request);
     }
-    if (message instanceof HttpContent content && head != null) {
-      append(content.content());
-    }
-    if (message instanceof LastHttpContent && head != null) {
-      dispatch(head.withBody(body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength)));
+    if (message instanceof HttpContent piece && current != null) {
+      append(current, piece);
     }
   }
 
   private void begin(HttpRequest request) {
     activeNanos = System.nanoTime();
-    keepAlive = HttpUtil.isKeepAlive(request);
+    keepAlive = request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
     if (!admitted) {
       refuseAndClose(
           Response.problem(503, "this node has its limit of " + limits.connections() + " clients"));
@@ -204,56 +203,64 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               request.headers(),
               EMPTY,
               activeNanos,
-              channel.eventLoop());
+              channel.eventLoop(),
+              new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
       refuseAndClose(Response.problem(400, "the URL has a bad percent escape"));
       return;
     }
     long length = HttpUtil.getContentLength(request, 0L);
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
-    if (length <= SHORT_BODY_BYTES && !HttpUtil.isTransferEncodingChunked(request)) {
-      admit(parsed, makeRoom(length), awaitsContinue);
-      return;
+    current = parsed;
+    screened = false;
+    if (length <= SHORT_BODY_BYTES) {
+      admit(null, length, awaitsContinue);
+    } else {
+      screen(parsed, length, awaitsContinue);
     }
-    unanswered = parsed;
+  }
+
+  private void screen(Request request, long length, boolean awaitsContinue) {
+    screened = true;
+    paused = true;
     handler
-        .screen(parsed)
+        .screen(request)
         .exceptionally(failure -> Optional.of(failed(failure)))
         .thenAcceptAsync(
             refusal -> {
-              unanswered = null;
+              paused = false;
               if (!closing) {
-                admit(
-                    parsed, refusal.isPresent() ? refusal.get() : makeRoom(length), awaitsContinue);
+                admit(refusal.orElse(null), length, awaitsContinue);
                 drain();
               }
             },
             channel.eventLoop());
   }
 
-  private void admit(Request request, @Nullable Response refusal, boolean awaitsContinue) {
-    if (refusal == null) {
-      head = request;
-      if (awaitsContinue) {
-        channel.writeAndFlush(
-            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
-      }
+  /** Makes room for a body of this length, unless it is refused. Returns whether it did. */
+  private boolean admit(@Nullable Response screening, long length, boolean awaitsContinue) {
+    Response refusal = screening != null ? screening : makeRoom(length);
+    if (refusal != null) {
+      keepAlive &= !awaitsContinue;
+      finish(refusal);
     } else if (awaitsContinue) {
-      refuseAndClose(refusal);
-    } else {
-      write(refusal);
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
+    return refusal == null;
   }
 
-  private void append(ByteBuf piece) {
-    int length = piece.readableBytes();
-    Response refusal = makeRoom((long) bodyLength + length);
-    if (refusal == null) {
-      piece.readBytes(body, bodyLength, length);
-      bodyLength += length;
-    } else {
-      dropBody();
-      write(refusal);
+  private void append(Request request, HttpContent piece) {
+    int length = piece.content().readableBytes();
+    if (!admit(null, (long) bodyLength + length, false)) {
+      return;
+    }
+    piece.content().readBytes(body, bodyLength, length);
+    bodyLength += length;
+    if (piece instanceof LastHttpContent) {
+      dispatch(request);
+    } else if (bodyLength > SHORT_BODY_BYTES && !screened) {
+      screen(request, bodyLength, false);
     }
   }
 
@@ -276,21 +283,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return null;
   }
 
-  private void dropBody() {
+  private void forgetRequest(boolean answered) {
     if (reservedBytes > 0) {
       bufferedBytes.release(reservedBytes);
+    }
+    if (current != null) {
+      current.over().complete(answered);
     }
     reservedBytes = 0;
     bodyLength = 0;
     body = EMPTY;
-    head = null;
+    current = null;
+    paused = false;
   }
 
   private void dispatch(Request request) {
-    head = null;
-    unanswered = request;
+    paused = true;
+    byte[] whole = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
     try {
-      handler.handle(request, response -> answer(request, response));
+      handler.handle(request.withBody(whole), response -> answer(request, response));
     } catch (RuntimeException e) {
       answer(request, failed(e));
     }
@@ -309,21 +320,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       } catch (RejectedExecutionException e) {
         LOG.debug("an answer came after the server had closed");
       }
-    } else if (unanswered == request) {
-      unanswered = null;
-      dropBody();
-      write(response);
+    } else if (current == request) {
+      finish(response);
       drain();
     }
   }
 
   private void refuseAndClose(Response refusal) {
     keepAlive = false;
-    dropBody();
-    write(refusal);
+    finish(refusal);
   }
 
-  private void write(Response response) {
+  private void finish(Response response) {
+    forgetRequest(true);
     var message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

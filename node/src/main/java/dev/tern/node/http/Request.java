@@ -3,6 +3,7 @@ package dev.tern.node.http;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param path the decoded path, without the query
  * @param arrivedNanos when its first line arrived, on {@link System#nanoTime}
  * @param thread its connection's thread, where an answer is sent without a further hop
+ * @param over completes with true once it is answered, or with false if its client leaves first
  */
 public record Request(
     String method,
@@ -20,7 +22,8 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     long arrivedNanos,
-    Executor thread) {
+    Executor thread,
+    CompletableFuture<Boolean> over) {
 
   public @Nullable String header(CharSequence name) {
     return headers.get(name);
@@ -33,6 +36,6 @@ public record Request(
   }
 
   Request withBody(byte[] whole) {
-    return new Request(method, path, query, headers, whole, arrivedNanos, thread);
+    return new Request(method, path, query, headers, whole, arrivedNanos, thread, over);
   }
 }

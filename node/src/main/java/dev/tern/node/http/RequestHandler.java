@@ -14,7 +14,7 @@ public interface RequestHandler {
 
   /**
    * May refuse a request with a long body from its head alone, so that the body is never held in
-   * memory. The body is not read until this completes.
+   * memory. Reading pauses until this completes.
    */
   default CompletableFuture<Optional<Response>> screen(Request head) {
     return CompletableFuture.completedFuture(Optional.empty());

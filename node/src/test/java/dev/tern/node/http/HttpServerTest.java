@@ -23,10 +23,12 @@ class HttpServerTest {
   private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   private final BlockingQueue<Consumer<Response>> parked = new LinkedBlockingQueue<>();
+  private volatile Request latest;
   private final RequestHandler handler =
       new RequestHandler() {
         @Override
         public void handle(Request request, Consumer<Response> respond) {
+          latest = request;
           switch (request.path()) {
             case "/park" -> parked.add(respond);
             case "/throw" -> throw new IllegalStateException("a secret");
@@ -142,6 +144,22 @@ class HttpServerTest {
     assertThat(answers(send("GET /unfinished"))).isEmpty();
     respond.accept(Response.text(200, "late"));
     assertThat(answers(waiting)).contains("late");
+  }
+
+  @Test
+  void screensAChunkedBodyOnlyOnceItIsLong() throws Exception {
+    String both = (chunked(8) + chunked(20)).replace("/c", "/screened");
+    assertThat(answers(send(both + LAST)))
+        .containsSubsequence("/screened=8000", "1.1 401", "/last=0");
+  }
+
+  @Test
+  void tellsTheHandlerWhenItsClientLeaves() throws Exception {
+    Socket socket = send(post("/park", 0));
+    parked.take();
+    assertThat(latest.over()).isNotDone();
+    socket.close();
+    assertThat(latest.over().get()).isFalse();
   }
 
   @Test
