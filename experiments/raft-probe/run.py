@@ -23,7 +23,8 @@ def start(i):
          "--sun-misc-unsafe-memory-access=allow", f"-Dtern.notes={folder}-notes".replace("/tmp", "/dev/shm"),
          "-Dimage=" + os.environ.get("IMAGE_MB", "0"), "-cp", os.environ["CLASSPATH"] + ":" + folder, "Probe",
          str(i), folder, os.environ.get("PORT", "13000"), str(rate / 3), *tuning],
-        stdout=subprocess.PIPE, stderr=open(f"{folder}/{i}.log", "a"), text=True)
+        stdout=subprocess.PIPE, stderr=open(f"{folder}/{i}.log", "a"), text=True,
+        start_new_session=True)
 
     def read():
         for line in p.stdout:

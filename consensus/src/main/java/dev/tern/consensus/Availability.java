@@ -112,7 +112,7 @@ final class Availability {
   }
 
   private boolean caughtUp() {
-    if (!joined) {
+    if (!joined && folder.promises().cluster() != 0) {
       if (catchingUp == null || catchingUp.isCompletedExceptionally()) {
         catchingUp = barriers.add();
       }

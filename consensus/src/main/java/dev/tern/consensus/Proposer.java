@@ -1,7 +1,6 @@
 package dev.tern.consensus;
 
 import dev.tern.consensus.Refusal.Kind;
-import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,10 +8,12 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,8 @@ final class Proposer<R> {
     }
   }
 
-  private final Loop loop;
+  private final Executor loop;
+  private final LongSupplier clockNanos;
   private final long process;
   private final int maxPending;
   private final Route route;
@@ -64,8 +66,9 @@ final class Proposer<R> {
   private long lastNumber;
   private long lastSent;
 
-  Proposer(Loop loop, long process, int maxPending, Route route) {
+  Proposer(Executor loop, LongSupplier clockNanos, long process, int maxPending, Route route) {
     this.loop = loop;
+    this.clockNanos = clockNanos;
     this.process = process;
     this.maxPending = maxPending;
     this.route = route;
@@ -73,7 +76,7 @@ final class Proposer<R> {
 
   /** May be called from any thread. */
   void propose(byte[] bytes, Consumer<Outcome<R>> done) {
-    var proposal = new Proposal<>(bytes, done, loop.nanoTime() + Settings.DEADLINE_NANOS);
+    var proposal = new Proposal<>(bytes, done, clockNanos.getAsLong() + Settings.DEADLINE_NANOS);
     int count = pendingCount.incrementAndGet();
     if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES || count > maxPending) {
       var refusal = new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");

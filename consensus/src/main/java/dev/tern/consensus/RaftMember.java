@@ -7,8 +7,6 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
-import dev.tern.consensus.gate.LogEnd;
-import dev.tern.consensus.gate.Note;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
@@ -87,9 +85,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       throw new IllegalArgumentException(self + " is not an input controller");
     }
     folder = new DataFolder(data, member, inputs.size() == 1, settings.segmentBytes());
-    if (inputs.size() == 1) {
-      checkAlone(folder, found);
-    }
+    folder.checkSoleMember(inputs, found);
     long process = UniqueIds.next();
     loop = host.newLoop("raft");
     loop.execute(built::join);
@@ -99,7 +95,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
-      proposer = new Proposer<>(loop, process, settings.maxPendingCommands(), this::forward);
+      proposer =
+          new Proposer<>(
+              loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
       barriers = new ReadBarriers(loop, node, applyThread);
       membership = new Membership(loop, self, node, peers, () -> leader);
       if (!RaftNodes.start(
@@ -123,23 +121,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.start(cluster);
           loop.every(settings.tickNanos(), this::tick);
         });
-  }
-
-  /** A sole member has no peer to ask, and JRaft elects it at once. */
-  private static void checkAlone(DataFolder folder, boolean found) throws IOException {
-    Note note = folder.noteAtStart();
-    String problem = null;
-    if (folder.promises().log().equals(LogEnd.EMPTY)) {
-      problem = found ? null : "is empty; to found a new cluster, start with --found";
-    } else if (note != null
-        && note.promises().cluster() == folder.promises().cluster()
-        && !folder.promises().keep(note.promises())) {
-      problem = "is older than the one last used; to use it anyway, delete " + folder.notePath();
-    }
-    if (problem != null) {
-      folder.close();
-      throw new IOException("the data folder " + folder.path() + " " + problem);
-    }
   }
 
   private void onLoop(Runnable task) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +198,49 @@ class ReplicatedLogTest {
     members.stop("a");
     members.start("a");
     assertThat(members.read("a")).containsExactly("first");
+  }
+
+  @Test
+  void aSoleMemberWithAnOldDiskDoesNotLead() throws IOException {
+    found("a");
+    members.stop("a");
+    Path old = root.resolve("old");
+    PathUtils.copyDirectory(members.data("a"), old);
+    members.start("a");
+    members.save("a", "newer");
+    members.stop("a");
+    members.wipe("a");
+    PathUtils.copyDirectory(old, members.data("a"));
+    assertThatThrownBy(() -> members.start("a")).hasMessageContaining("is older than");
+    members.loseNote("a");
+    members.describe("a", "b", "c");
+    assertThatThrownBy(() -> members.start("a")).hasMessageContaining("as the only member");
+  }
+
+  @Test
+  void overloadIsRefusedAtOnceAndWhatWasAdmittedIsApplied() {
+    members = new Members(root, Map.of("max_pending_changes", 3L), "a").found();
+    List<CompletableFuture<Outcome<Integer>>> outcomes = new ArrayList<>();
+    // Nothing is applied while this task has the turn.
+    CompletableFuture.runAsync(
+            () -> List.of("1", "2", "3", "4").forEach(n -> outcomes.add(members.propose("a", n))),
+            members.log("a").applyThread())
+        .join();
+    assertThat(outcomes.removeLast().getNow(null))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OVERLOADED));
+    outcomes.forEach(CompletableFuture::join);
+    assertThat(members.read("a")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void theLargestCommandCrossesTheLinks() {
+    members = new Members(root, Map.of("snapshot_after_bytes", 1L << 30), "a", "b", "c").found();
+    String largest = "x".repeat(ReplicatedLog.MAX_COMMAND_BYTES);
+    assertThat(members.propose("a", largest + "x").join()).isInstanceOf(Outcome.Refused.class);
+    members.save(members.followers().getFirst(), largest);
+    assertThat(members.read("c").getFirst().length()).isEqualTo(largest.length());
   }
 
   @Test

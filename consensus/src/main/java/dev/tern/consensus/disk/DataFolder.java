@@ -28,6 +28,7 @@ public final class DataFolder implements Closeable {
   private final NoteFile noteFile;
   private final @Nullable Note noteAtStart;
   private final List<LogEntry> configurations;
+  private final List<String> membersAtStart;
   private final SegmentLog log;
 
   private volatile Vote vote;
@@ -47,6 +48,7 @@ public final class DataFolder implements Closeable {
       vote = found.vote();
       snapshotEnd = endOf(found.snapshot());
       configurations = found.log().configurations;
+      membersAtStart = found.members();
       noteFile = new NoteFile(member);
       noteAtStart = noteFile.read();
       log =
@@ -81,8 +83,32 @@ public final class DataFolder implements Closeable {
     return path.resolve(Recovery.SNAPSHOT_FOLDER);
   }
 
-  public Path notePath() {
-    return noteFile.path;
+  /**
+   * Refuses a folder from which this member would lead alone on no better ground than its own disk.
+   * It has no peer to ask, and JRaft elects it before the restart gate can object.
+   *
+   * @param inputs the input controllers in the cluster file
+   */
+  public void checkSoleMember(List<String> inputs, boolean mayFound) throws IOException {
+    List<String> self = List.of(vote.member());
+    boolean vouched = noteAtStart != null && noteAtStart.vouchesFor(promises());
+    String problem = null;
+    if (membersAtStart.isEmpty() && inputs.equals(self) && !mayFound) {
+      problem = "is empty; to found a new cluster, start with --found";
+    } else if (membersAtStart.equals(self) && !vouched && !inputs.equals(self)) {
+      problem =
+          "has %s as the only member, and the cluster file has more; if it is old, move it away"
+              .formatted(vote.member());
+    } else if (membersAtStart.equals(self)
+        && noteAtStart != null
+        && !vouched
+        && (vote.cluster() == 0 || noteAtStart.promises().cluster() == vote.cluster())) {
+      problem = "is older than the one last used; to use it anyway, delete " + noteFile.path;
+    }
+    if (problem != null) {
+      close();
+      throw new IOException("the data folder " + path + " " + problem);
+    }
   }
 
   public @Nullable Note noteAtStart() {

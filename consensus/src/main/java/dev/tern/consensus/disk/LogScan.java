@@ -70,6 +70,10 @@ final class LogScan {
     }
   }
 
+  boolean endsBefore(long index) {
+    return segments.isEmpty() || segments.getLast().nextIndex() <= index;
+  }
+
   /** Removes all but the good run. Damaged files must have been copied elsewhere. */
   void repair() throws IOException {
     for (Path file : damaged.reversed()) {

@@ -1,9 +1,12 @@
 package dev.tern.consensus.disk;
 
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +55,15 @@ record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
     }
     found.log.repair();
     return found;
+  }
+
+  /** The voters as the folder has them; none if it is empty. */
+  List<String> members() {
+    List<PeerId> peers =
+        log.configurations.isEmpty() || log.endsBefore(snapshot.getLastIncludedIndex())
+            ? snapshot.getPeersList().stream().map(PeerId::parsePeer).toList()
+            : log.configurations.getLast().getPeers();
+    return PeerNames.names(new Configuration(peers));
   }
 
   private static Path aside(Path folder, String damage, boolean alone) throws IOException {

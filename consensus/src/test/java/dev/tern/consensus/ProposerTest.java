@@ -1,0 +1,79 @@
+package dev.tern.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A proposal is sent again, or called refused, only when it surely is not in the log. */
+class ProposerTest {
+  private static final long PROCESS = 7;
+
+  private final List<String> sent = new ArrayList<>();
+  private final List<Outcome<String>> outcomes = new ArrayList<>();
+  private boolean linked = true;
+  private final Proposer<String> proposer =
+      new Proposer<>(Runnable::run, () -> 0, PROCESS, 10, this::send);
+
+  private boolean send(Leader leader, List<Command> commands) {
+    if (linked) {
+      commands.forEach(command -> sent.add(command.number() + " in term " + leader.term()));
+    }
+    return linked;
+  }
+
+  @BeforeEach
+  void proposeInTermOne() {
+    proposer.follow(new Leader("a", 1));
+    proposer.reached(1);
+    proposer.propose(new byte[1], outcomes::add);
+  }
+
+  @Test
+  void aNewLeaderGetsItOnlyOnceTheOldTermIsKnownToLackIt() {
+    proposer.follow(new Leader("b", 2));
+    assertThat(sent).containsExactly("1 in term 1");
+    proposer.reached(2);
+    assertThat(sent).containsExactly("1 in term 1", "1 in term 2");
+  }
+
+  @Test
+  void oneThatTheOldTermHadIsNotSentAgain() {
+    proposer.follow(new Leader("b", 2));
+    proposer.applied(new Command(PROCESS + 1, 1, new byte[1]), "another member's");
+    proposer.applied(new Command(PROCESS, 1, new byte[1]), "saved");
+    proposer.reached(2);
+    assertThat(sent).containsExactly("1 in term 1");
+    assertThat(outcomes).containsExactly(new Outcome.Applied<>("saved"));
+  }
+
+  @Test
+  void aNewLinkGetsAllThatIsPendingInOrder() {
+    linked = false;
+    proposer.propose(new byte[1], outcomes::add);
+    linked = true;
+    proposer.follow(new Leader("a", 1));
+    assertThat(sent).containsExactly("1 in term 1", "1 in term 1", "2 in term 1");
+  }
+
+  @Test
+  void atTheDeadlineWhatWasSentIsUnknownAndTheRestRefused() {
+    proposer.follow(null);
+    proposer.propose(new byte[1], outcomes::add);
+    proposer.expire(Settings.DEADLINE_NANOS);
+    assertThat(outcomes).isEmpty();
+    proposer.expire(Settings.DEADLINE_NANOS + 1);
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Unknown.class, Outcome.Refused.class);
+  }
+
+  @Test
+  void aSnapshotMayHideItSoItIsNeverSentAgain() {
+    proposer.follow(new Leader("b", 2));
+    proposer.skippedEntries();
+    proposer.reached(2);
+    assertThat(sent).containsExactly("1 in term 1");
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Unknown.class);
+  }
+}
