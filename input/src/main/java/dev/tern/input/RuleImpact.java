@@ -5,11 +5,9 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.TenantRules;
-import dev.tern.universal.UniversalRule;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -81,28 +79,21 @@ final class RuleImpact {
       }
     }
     TenantRules after = PlainCompiler.compile(resources.values());
-    TenantRules going = without(before, after);
-    TenantRules coming = without(after, before);
+    var change = new RuleTally().add(before, -1).add(after, 1);
+    var held = new RuleTally().add(before, 1);
+    var wanted = new RuleTally().add(after, 1);
     for (int key : before.span()) {
       if (after.span().contains(key)) {
-        Set<EncodedRule> old = new HashSet<>(going.on(key));
-        long fresh = coming.on(key).stream().filter(rule -> !old.remove(rule)).count();
-        count(key, fresh, old.size());
+        count(key, change.total(key, 1), change.total(key, -1));
       } else {
-        count(key, 0, before.on(key).size());
+        count(key, 0, held.total(key, 1));
       }
     }
     for (int key : after.span()) {
       if (!before.span().contains(key)) {
-        count(key, after.on(key).size(), 0);
+        count(key, wanted.total(key, 1), 0);
       }
     }
-  }
-
-  private static TenantRules without(TenantRules all, TenantRules others) {
-    Set<UniversalRule> shared = new HashSet<>(others.rules());
-    return new TenantRules(
-        all.span(), all.rules().stream().filter(rule -> !shared.contains(rule)).toList());
   }
 
   private void count(int switchKey, long adds, long removals) {
