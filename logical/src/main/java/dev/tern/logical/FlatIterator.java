@@ -2,6 +2,7 @@ package dev.tern.logical;
 
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.NoSuchElementException;
 import java.util.function.Function;
 
 /** A lazy flat map. The iterator of {@code Stream.flatMap} would buffer each inner stream whole. */
@@ -25,7 +26,9 @@ final class FlatIterator<S, T> implements Iterator<T> {
 
   @Override
   public T next() {
-    hasNext();
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
     return current.next();
   }
 }

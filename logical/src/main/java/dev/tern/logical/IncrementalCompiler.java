@@ -4,6 +4,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.node.Shard;
 import dev.tern.stream.GroupOutput;
+import dev.tern.universal.ChassisRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
@@ -74,10 +75,14 @@ public final class IncrementalCompiler {
     for (TenantState state : tenants.values()) {
       if (state.reaches(destination.index())) {
         TenantImage image = state.image();
-        parts.add(() -> image.recordsFor(destination));
+        parts.add(() -> encoded(image.records(destination::owns)));
       }
     }
     return new FlatIterator<>(parts.iterator(), Supplier::get);
+  }
+
+  private static Iterator<byte[]> encoded(Iterator<ChassisRecord> records) {
+    return new FlatIterator<>(records, record -> List.of(record.encode()).iterator());
   }
 
   public int tenants() {

@@ -108,6 +108,7 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   }
 
   /** Output is divided for the chassis layer in this node's cluster file, and fits no other. */
+  @Override
   public boolean serves(Shard destination) {
     return destination.count() == chassisShards;
   }

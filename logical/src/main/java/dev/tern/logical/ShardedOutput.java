@@ -23,12 +23,8 @@ final class ShardedOutput implements GroupOutput {
 
   /** Adds a record for the shard of one switch. */
   void toSwitch(int switchKey, byte[] record) {
-    toShard(Shard.of(switchKey, byShard.size()), record);
-  }
-
-  void toShard(int shard, byte[] record) {
     bytes += ARRAY_OVERHEAD_BYTES + record.length;
-    append(shard, record);
+    append(Shard.of(switchKey, byShard.size()), record);
   }
 
   void toShards(int[] shards, byte[] record) {

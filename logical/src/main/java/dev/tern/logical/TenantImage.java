@@ -5,7 +5,6 @@ import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * A tenant's resources at one moment, and the records that take a chassis shard from knowing
@@ -39,26 +39,26 @@ final class TenantImage {
     this.resources = resources;
   }
 
-  Iterator<byte[]> recordsFor(Shard destination) {
+  /** The rules of the whole span, and the joins and local rules of the chosen switches. */
+  Iterator<ChassisRecord> records(IntPredicate chosen) {
     Arrays.sort(resources, REFERRED_TO_FIRST);
-    var reading = new Reading(destination);
+    var reading = new Reading(chosen);
     return new FlatIterator<>(
-        Arrays.asList(resources).iterator(),
-        resource -> reading.recordsOf(resource).stream().map(ChassisRecord::encode).iterator());
+        Arrays.asList(resources).iterator(), resource -> reading.recordsOf(resource).iterator());
   }
 
   /** What one pass over the resources has seen so far. */
   private final class Reading {
     private record Hosted(int group, int switchKey) {}
 
-    private final Shard destination;
+    private final IntPredicate chosen;
     private final Map<Integer, Integer> networkOfSubnet = new HashMap<>();
     private final Map<Integer, Set<EncodedRule>> rulesOfGroup = new HashMap<>();
     private final Set<Integer> joined = new HashSet<>();
     private final Set<Hosted> hosted = new HashSet<>();
 
-    Reading(Shard destination) {
-      this.destination = destination;
+    Reading(IntPredicate chosen) {
+      this.chosen = chosen;
     }
 
     List<ChassisRecord> recordsOf(Resource resource) {
@@ -81,7 +81,7 @@ final class TenantImage {
       int network = Objects.requireNonNull(networkOfSubnet.get(port.subnet()));
       add(Pipeline.spanRules(port, network), records);
       Port.Binding binding = port.binding();
-      if (binding == null || !destination.owns(binding.switchKey())) {
+      if (binding == null || !chosen.test(binding.switchKey())) {
         return;
       }
       int home = binding.switchKey();

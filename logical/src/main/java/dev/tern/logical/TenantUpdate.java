@@ -11,6 +11,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,57 +20,68 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one group's records to one tenant, and works out the net change in its rules: the rules
- * of the touched resources are built before and after, and compared. Everything is visited in key
- * order, so the result does not depend on how the state came to be.
+ * One group's records, applied to one tenant. The net change in its rules comes from building the
+ * rules of the touched resources as they were and as they are, and comparing. Everything is visited
+ * in key order, so the result does not depend on how the state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
+  record Difference(List<UniversalRule> removed, List<UniversalRule> added) {}
+
   private final TenantState state;
+  private final SortedSet<Long> touched = new TreeSet<>();
+  private final List<Supplier<List<UniversalRule>>> rulesBefore;
+
+  /** The groups that were written, as they were. */
+  private final Map<Integer, @Nullable Resource> groupsBefore = new HashMap<>();
+
   private final SortedSet<Integer> spanFlips = new TreeSet<>();
   private final SortedMap<Integer, SortedSet<Integer>> hostFlips = new TreeMap<>();
 
-  /** The groups that were written, with their earlier rules. */
-  private final Map<Integer, Set<EncodedRule>> editedGroups = new TreeMap<>();
-
-  private final List<UniversalRule> removed = new ArrayList<>();
-  private final List<UniversalRule> added = new ArrayList<>();
-
-  private TenantUpdate(TenantState state) {
+  /** Stores the records. No rule is built yet. */
+  TenantUpdate(TenantState state, List<ConfigRecord> records) {
     this.state = state;
-  }
-
-  static TenantDelta apply(TenantState state, List<ConfigRecord> records) {
-    return new TenantUpdate(state).apply(records);
-  }
-
-  private TenantDelta apply(List<ConfigRecord> records) {
-    SortedSet<Long> touched = new TreeSet<>();
-    records.forEach(record -> note(record, touched));
-    Set<UniversalRule> before = rulesOf(touched);
+    records.forEach(this::note);
+    this.rulesBefore = touched.stream().map(this::rulesOf).toList();
     records.forEach(record -> state.store(record, this));
-    for (UniversalRule rule : rulesOf(touched)) {
-      if (!before.remove(rule)) {
-        added.add(rule);
+  }
+
+  /** The switches that came into the span. */
+  List<Integer> joined() {
+    return spanFlips.stream().filter(state::spans).toList();
+  }
+
+  /** The switches that went out of the span. */
+  List<Integer> left() {
+    return spanFlips.stream().filter(switchKey -> !state.spans(switchKey)).toList();
+  }
+
+  Difference difference() {
+    Set<UniversalRule> gone = new LinkedHashSet<>();
+    rulesBefore.forEach(rules -> gone.addAll(rules.get()));
+    List<UniversalRule> added = new ArrayList<>();
+    for (long id : touched) {
+      for (UniversalRule rule : rulesOf(id).get()) {
+        if (!gone.remove(rule)) {
+          added.add(rule);
+        }
       }
     }
-    removed.addAll(before);
-    hostFlips.forEach(this::updateGroup);
-
-    List<Integer> joined = new ArrayList<>();
-    List<Integer> left = new ArrayList<>();
-    spanFlips.forEach(switchKey -> (state.spans(switchKey) ? joined : left).add(switchKey));
-    return new TenantDelta(removed, added, joined, left);
+    var difference = new Difference(new ArrayList<>(gone), added);
+    hostFlips.forEach((group, flipped) -> compareGroup(group, flipped, difference));
+    return difference;
   }
 
   /** Notes what a record will affect, before any is stored. */
-  private void note(ConfigRecord record, Set<Long> touched) {
+  private void note(ConfigRecord record) {
     long id = TenantState.id(record.kind(), record.key());
     touched.add(id);
     if (record.kind() == Kind.SECURITY_GROUP) {
-      editedGroups.put(record.key(), allowRules(record.key()));
+      groupsBefore.put(record.key(), state.get(id));
       hostFlips.put(record.key(), new TreeSet<>());
     } else if (record instanceof ConfigRecord.Put(Subnet now)
         && state.get(id) instanceof Subnet before
@@ -78,52 +90,51 @@ final class TenantUpdate implements TenantState.Flips {
     }
   }
 
-  private Set<UniversalRule> rulesOf(SortedSet<Long> ids) {
-    Set<UniversalRule> rules = new LinkedHashSet<>();
-    for (long id : ids) {
-      switch (state.get(id)) {
-        case Port port -> {
-          int network = state.networkOf(port);
-          rules.addAll(Pipeline.spanRules(port, network));
-          rules.addAll(Pipeline.localRules(port, network));
-        }
-        case Subnet subnet -> rules.addAll(Pipeline.spanRules(subnet));
-        case Router router -> rules.addAll(Pipeline.spanRules(router));
-        case null, default -> {}
+  /** The rules of a resource as it is stored now, to be built later if they are needed. */
+  private Supplier<List<UniversalRule>> rulesOf(long id) {
+    return switch (state.get(id)) {
+      case Port port -> {
+        int network = state.networkOf(port);
+        yield () ->
+            Stream.concat(
+                    Pipeline.spanRules(port, network).stream(),
+                    Pipeline.localRules(port, network).stream())
+                .toList();
       }
-    }
-    return rules;
+      case Subnet subnet -> () -> Pipeline.spanRules(subnet);
+      case Router router -> () -> Pipeline.spanRules(router);
+      case null, default -> List::of;
+    };
   }
 
-  private void updateGroup(int group, SortedSet<Integer> flipped) {
-    Set<EncodedRule> edited = editedGroups.get(group);
-    if (edited == null && flipped.isEmpty()) {
+  private void compareGroup(int group, SortedSet<Integer> flipped, Difference into) {
+    boolean edited = groupsBefore.containsKey(group);
+    if (!edited && flipped.isEmpty()) {
       return;
     }
-    Set<EncodedRule> now = allowRules(group);
-    Set<EncodedRule> before = edited == null ? now : edited;
+    Set<EncodedRule> now = allowRules(state.get(TenantState.id(Kind.SECURITY_GROUP, group)));
+    Set<EncodedRule> before = edited ? allowRules(groupsBefore.get(group)) : now;
     Tally hosts = state.hostsOf(group);
     for (int host : flipped) {
       if (hosts.has(host)) {
-        place(now, host, added);
+        place(now, host, into.added);
       } else {
-        place(before, host, removed);
+        place(before, host, into.removed);
       }
     }
-    if (edited != null) {
+    if (edited) {
       List<EncodedRule> revoked = before.stream().filter(rule -> !now.contains(rule)).toList();
       List<EncodedRule> granted = now.stream().filter(rule -> !before.contains(rule)).toList();
       for (int host : hosts.switches()) {
         if (!flipped.contains(host)) {
-          place(revoked, host, removed);
-          place(granted, host, added);
+          place(revoked, host, into.removed);
+          place(granted, host, into.added);
         }
       }
     }
   }
 
-  private Set<EncodedRule> allowRules(int key) {
-    @Nullable Resource stored = state.get(TenantState.id(Kind.SECURITY_GROUP, key));
+  private static Set<EncodedRule> allowRules(@Nullable Resource stored) {
     return stored instanceof SecurityGroup group ? Pipeline.allowRules(group).keySet() : Set.of();
   }
 

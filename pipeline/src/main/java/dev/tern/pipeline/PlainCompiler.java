@@ -42,10 +42,11 @@ public final class PlainCompiler {
     for (Resource resource : resources) {
       if (resource instanceof Subnet subnet) {
         networkOfSubnet.put(subnet.key(), subnet.network());
-      } else if (resource instanceof Port port && port.binding() instanceof Port.Binding at) {
-        span.add(at.switchKey());
+      } else if (resource instanceof Port port && port.binding() != null) {
+        int home = port.binding().switchKey();
+        span.add(home);
         for (int group : Pipeline.enforcedGroups(port)) {
-          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(at.switchKey());
+          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(home);
         }
       }
     }

@@ -24,7 +24,9 @@ public enum Register {
   INGRESS(Field.REG7.slice(24, 1), "The connection's first packet went to the port"),
   OWNER(Field.REG8.all(), "The port's key, with which its connections are marked");
 
+  @SuppressWarnings("ImmutableEnumChecker") // A slice is a record of an enum and two numbers.
   private final Slice slice;
+
   private final String meaning;
 
   Register(Slice slice, String meaning) {

@@ -33,9 +33,9 @@ record Names(Collection<? extends Resource> resources) {
   Port portAt(int switchKey, int ofport) {
     for (Resource resource : resources) {
       if (resource instanceof Port port
-          && port.binding() instanceof Port.Binding at
-          && at.switchKey() == switchKey
-          && at.ofport() == ofport) {
+          && port.binding() != null
+          && port.binding().switchKey() == switchKey
+          && port.binding().ofport() == ofport) {
         return port;
       }
     }
