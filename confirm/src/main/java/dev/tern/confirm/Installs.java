@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -21,13 +23,16 @@ import java.util.function.LongSupplier;
  */
 public final class Installs {
   /** Past this many open waits, a wait is answered at once with what is known. */
-  private static final int MAX_WAITS = 500_000;
+  private static final int MAX_WAITS = 100_000;
 
   private static final int MAX_RULE_QUESTIONS = 256;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  /** A wait older than this is held up by a lagging switch, and is checked only on each tick. */
+  /** A wait older than this is held up by a lagging switch, and is checked only now and then. */
   private static final long YOUNG_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Old waits take turns, so that many of them answer a little late and stall nobody else. */
+  private static final int OLD_WAITS_PER_TICK = 1000;
 
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
@@ -38,9 +43,10 @@ public final class Installs {
   private final Loop loop;
   private final Tiers tiers;
   private final List<Wait> young = new ArrayList<>();
-  private final List<Wait> old = new ArrayList<>();
+  private final Queue<Wait> old = new ArrayDeque<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
   private boolean sweepDue;
+
   private long installedOnLive;
   private volatile long installedThrough;
 
@@ -129,14 +135,20 @@ public final class Installs {
   private void tick() {
     raiseFrontier();
     long now = loop.nanoTime();
-    old.removeIf(wait -> settle(wait, now));
+    for (int open = Math.min(old.size(), OLD_WAITS_PER_TICK); open > 0 && !old.isEmpty(); ) {
+      Wait wait = old.remove();
+      if (!settle(wait, now)) {
+        old.add(wait);
+        open--;
+      }
+    }
     young.removeIf(wait -> settle(wait, now) || (now - wait.since > YOUNG_NANOS && old.add(wait)));
     questions.removeIf(RulesQuestion::pursue);
   }
 
   private void raiseFrontier() {
-    installedThrough = Math.max(installedThrough, tiers.frontier(_ -> true));
-    installedOnLive = Math.max(installedOnLive, tiers.frontier(entry -> !entry.deleted()));
+    installedThrough = Math.max(installedThrough, tiers.frontier(ReplicaView::frontier));
+    installedOnLive = Math.max(installedOnLive, tiers.frontier(ReplicaView::liveFrontier));
   }
 
   /** Answers the wait and returns true, if it is over. */

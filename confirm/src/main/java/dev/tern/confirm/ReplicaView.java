@@ -10,8 +10,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaView {
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>();
+
+  // How many lagging switches first lack each group.
+  private final NavigableMap<Long, Integer> liveLacking = new TreeMap<>();
+  private final NavigableMap<Long, Integer> deletedLacking = new TreeMap<>();
+
   private Progress progress = Progress.COLD;
   private long promptFrontier;
 
@@ -43,6 +49,7 @@ public final class ReplicaView {
   private void put(LaggingSwitch entry) {
     remove(entry.key());
     lagging.put(entry.key(), entry);
+    count(entry, 1);
     for (Lack lack : entry.lacks()) {
       laggingByTenant.computeIfAbsent(lack.tenant(), _ -> new IntOpenHashSet()).add(entry.key());
     }
@@ -50,12 +57,21 @@ public final class ReplicaView {
 
   private void remove(int switchKey) {
     LaggingSwitch old = lagging.remove(switchKey);
-    for (Lack lack : old == null ? List.<Lack>of() : old.lacks()) {
+    if (old == null) {
+      return;
+    }
+    count(old, -1);
+    for (Lack lack : old.lacks()) {
       IntSet keys = laggingByTenant.get(lack.tenant());
       if (keys != null && keys.remove(switchKey) && keys.isEmpty()) {
         laggingByTenant.remove(lack.tenant());
       }
     }
+  }
+
+  private void count(LaggingSwitch entry, int change) {
+    (entry.deleted() ? deletedLacking : liveLacking)
+        .merge(entry.firstLacking(), change, (was, by) -> was + by == 0 ? null : was + by);
   }
 
   /** The cluster whose groups the replica has loaded, or 0. */
@@ -85,15 +101,18 @@ public final class ReplicaView {
     return promptFrontier;
   }
 
-  /** The group through which the prompt switches, and these lagging ones, have confirmed all. */
-  long frontier(Predicate<LaggingSwitch> counted) {
-    long frontier = promptFrontier;
-    for (LaggingSwitch entry : lagging.values()) {
-      if (counted.test(entry)) {
-        frontier = Math.min(frontier, entry.firstLacking() - 1);
-      }
-    }
-    return frontier;
+  /** The group through which every switch has confirmed every update. */
+  long frontier() {
+    return before(deletedLacking, liveFrontier());
+  }
+
+  /** The same, leaving out deleted switches that lag. */
+  long liveFrontier() {
+    return before(liveLacking, promptFrontier);
+  }
+
+  private static long before(NavigableMap<Long, Integer> lacking, long limit) {
+    return lacking.isEmpty() ? limit : Math.min(limit, lacking.firstKey() - 1);
   }
 
   boolean installed(Change change) {

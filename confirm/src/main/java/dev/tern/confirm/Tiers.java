@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,16 +122,13 @@ final class Tiers {
     return new Pending(switches, undecided);
   }
 
-  /** The group through which the counted switches have confirmed; 0 if no tier is heard whole. */
-  long frontier(Predicate<LaggingSwitch> counted) {
+  /** The group through which all shards have come by this measure; 0 if no tier is whole. */
+  long frontier(ToLongFunction<ReplicaView> measure) {
     long best = 0;
     for (List<Replicas> tier : byShardCount.values()) {
       long slowest = Long.MAX_VALUE;
       for (Replicas replicas : tier) {
-        slowest =
-            Math.min(
-                slowest,
-                replicas.views().mapToLong(view -> view.frontier(counted)).max().orElse(0));
+        slowest = Math.min(slowest, replicas.views().mapToLong(measure).max().orElse(0));
       }
       best = Math.max(best, slowest);
     }
@@ -196,7 +193,7 @@ final class Tiers {
         shard.count(),
         ours(view),
         view.head(),
-        Math.max(0, view.frontier(_ -> true)));
+        Math.max(0, view.frontier()));
   }
 
   /** An idle link to the switch's most advanced replica, if that has computed the group. */
