@@ -75,7 +75,7 @@ final class SwitchAudit {
       findings.add(
           Promise.DELIVERED,
           name + " ends at group " + version + " without group " + due.element().effect().group);
-    } else if (version < highestVersion && table.isEmpty()) {
+    } else if (table.isEmpty() && expectedSize > 0) {
       findings.add(Promise.DELIVERED, name + " restarted and was never filled again");
     }
     return new CheckReport.Totals(1, bundles, rulesWritten, table.size(), Math.max(0, boots - 1));

@@ -110,8 +110,11 @@ final class TenantScript {
 
   Edit editGroup() {
     groupEdits++;
-    return edit(
-        ChangeKind.GROUP_EDIT, "security-groups", group(groupEdits % 2 == 0 ? "web" : "app"));
+    Edit edit =
+        edit(ChangeKind.GROUP_EDIT, "security-groups", group(groupEdits % 2 == 0 ? "web" : "app"));
+    // These are valid in any order. Sent in turn, a busy tenant's would queue in the generator.
+    return new Edit(
+        edit.kind(), edit.tenant(), edit.subject() + "#" + groupEdits, edit.ops(), edit.readPath());
   }
 
   Edit moveSubnet() {

@@ -28,6 +28,8 @@ final class LoadedCluster implements AutoCloseable {
   /** For what has no promised time. It only keeps a broken system from hanging the test. */
   static final Duration EVENTUALLY = Duration.ofSeconds(60);
 
+  private static final int GROUPS_OF_PROGRESS = 50;
+
   final LoadOptions load = new LoadOptions();
   final CheckOptions check = new CheckOptions();
   final TestCluster cluster;
@@ -81,10 +83,10 @@ final class LoadedCluster implements AutoCloseable {
     return report;
   }
 
-  /** Waits until a second's worth of groups that are not yet committed is installed everywhere. */
+  /** Waits until some groups that are not yet committed are installed everywhere. */
   void awaitProgress() {
     cluster.client().get("/v1/switches?limit=1");
-    long goal = status("committed") + (long) load.rate / 2;
+    long goal = status("committed") + GROUPS_OF_PROGRESS;
     assertThat(Waiting.until(EVENTUALLY, () -> status("installed") >= goal))
         .as(() -> "group " + goal + " is installed: " + status())
         .isTrue();

@@ -43,6 +43,33 @@ class SwitchFaultTest {
     }
   }
 
+  /** Controllers that start cold cannot know what a dead switch holds, or which tenants it had. */
+  @OnRequest
+  @Test
+  void aDeadSwitchDelaysNoOtherTenantAfterAllControllersRestart() throws IOException {
+    try (var run = new LoadedCluster(dir)) {
+      run.check.maxDelay = LoadedCluster.EVENTUALLY;
+      run.survive(
+          () -> {
+            create(run, tenant("leaves", "hv-0", "hv-2"), "10s");
+            create(run, tenant("unrelated", "hv-2", "hv-3"), "10s");
+            run.cluster.chaos().inflict(Fault.KILL, run.cluster.select("hv-0"));
+            long left = create(run, deletePort("leaves", "hv-0"), "100ms").path("group").asLong();
+            run.cluster.chaos().restart(run.cluster.select("logical:all", "chassis:all"));
+
+            assertThat(
+                    create(run, deletePort("unrelated", "hv-3"), "10s")
+                        .path("installed")
+                        .asBoolean())
+                .isTrue();
+            JsonNode owed =
+                run.cluster.client().get("/v1/groups/" + left + "?wait=installed&timeout=1s");
+            assertThat(owed.path("installed").asBoolean()).isFalse();
+            run.mend(run.cluster.select("hv-0"));
+          });
+    }
+  }
+
   /** It outlasts the chassis controllers' history and their patience with a silent connection. */
   @OnRequest
   @Test
@@ -136,6 +163,10 @@ class SwitchFaultTest {
       Waiting.sleep(Duration.ofSeconds(3));
       assertThat(run.logSizes()).isEqualTo(logs);
     }
+  }
+
+  private static List<Map<String, String>> deletePort(String tenant, String name) {
+    return List.of(Map.of("op", "delete", "kind", "port", "tenant", tenant, "name", name));
   }
 
   private static long foreign(TestCluster cluster) {

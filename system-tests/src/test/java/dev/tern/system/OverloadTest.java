@@ -1,0 +1,60 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Fault;
+import dev.tern.load.Exchange;
+import dev.tern.load.RecordFolder;
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Far more load than the cluster can take. Heaps are capped, and a full heap ends a controller. */
+@OnRequest
+class OverloadTest {
+  private static final Duration OVERLOAD = Duration.ofSeconds(12);
+
+  @TempDir Path dir;
+
+  @Test
+  void theExcessIsRefusedQuicklyAndWhatIsSavedIsInstalledInTime() throws IOException {
+    try (var run = new LoadedCluster(dir, "--jvm=-Xmx1g")) {
+      run.load.rate = Integer.getInteger("tern.faults.rate", 20_000);
+      run.load.retryFor = Duration.ZERO;
+      run.load.sample = 0.001;
+      run.judge(
+          () ->
+              run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select("logical:all"), OVERLOAD));
+      long[] refusalsUs = refusalTimes();
+      System.out.printf(
+          "%d refusals, p50 %d us, p99 %d us%n",
+          refusalsUs.length,
+          refusalsUs[refusalsUs.length / 2],
+          refusalsUs[refusalsUs.length * 99 / 100]);
+      assertThat(refusalsUs).isNotEmpty();
+      assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
+      var after =
+          List.of(
+              Map.of("op", "patch", "kind", "switch", "name", "hv-0", "tunnel_ip", "100.127.0.1"));
+      assertThat(run.cluster.client().changeAndWait(after).path("installed").asBoolean()).isTrue();
+    }
+  }
+
+  private long[] refusalTimes() throws IOException {
+    try (Stream<String> lines =
+        RecordFolder.lines(new RecordFolder(dir.resolve("record")).client(0))) {
+      return lines
+          .flatMap(line -> Json.MAPPER.readValue(line, Exchange.class).attempts().stream())
+          .filter(attempt -> attempt.status() == 429)
+          .mapToLong(attempt -> attempt.answeredUs() - attempt.sentUs())
+          .sorted()
+          .toArray();
+    }
+  }
+}
