@@ -82,9 +82,10 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
     List<Resource> resources = machine.resourcesOf(probe.from().tenant());
     Map<Integer, String> switchNames = new HashMap<>();
     for (Resource resource : resources) {
-      if (resource instanceof Port port && port.binding() instanceof Port.Binding at) {
+      if (resource instanceof Port port && port.binding() != null) {
         switchNames.computeIfAbsent(
-            at.switchKey(), key -> Objects.requireNonNull(machine.find(Kind.SWITCH, key)).name());
+            port.binding().switchKey(),
+            key -> Objects.requireNonNull(machine.find(Kind.SWITCH, key)).name());
       }
     }
     return new Scene(machine.position().group(), probe, resources, switchNames);

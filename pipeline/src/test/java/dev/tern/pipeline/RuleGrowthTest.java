@@ -54,7 +54,7 @@ class RuleGrowthTest {
     TenantRules rules = PlainCompiler.compile(saved.resourcesOf("t"));
     assertThat(rules.on(rules.span().first()))
         .isNotEmpty()
-        .allSatisfy(rule -> assertThat(rule.bytes().length).isLessThan(2_000));
+        .allSatisfy(rule -> assertThat(rule.bytes().length).isLessThan(1_000));
     // Open vSwitch gives up on a packet after 4,096 resubmits.
     assertThat(groups * (groups + 3) + Table.values().length).isLessThan(4_096);
   }
