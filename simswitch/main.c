@@ -36,7 +36,7 @@ static void handle_signal(int signal, void (*handler)(int))
 
 int main(int argc, char **argv)
 {
-    const char *address = NULL, *datapath = NULL, *log_path = NULL, *idle = "10000";
+    const char *address = "", *datapath = "", *log_path = "", *idle = "10000";
     for (int i = 1; i < argc; i += 2) {
         if (!strcmp(argv[i], "--help")) {
             puts(usage);
@@ -46,12 +46,13 @@ int main(int argc, char **argv)
             : !strcmp(argv[i], "--datapath-id") ? &datapath
             : !strcmp(argv[i], "--log") ? &log_path
             : !strcmp(argv[i], "--bundle-idle-ms") ? &idle : NULL;
-        if (!value || i + 1 == argc) {
+        if (value && i + 1 < argc) {
+            *value = argv[i + 1];
+        } else {
             fatal("%s %s\n%s", argv[i], value ? "needs a value" : "is not an option", usage);
         }
-        *value = argv[i + 1];
     }
-    if (!address || !datapath || !log_path) {
+    if (!*address || !*datapath || !*log_path) {
         fatal("--listen, --datapath-id and --log are required\n%s", usage);
     }
     uint64_t datapath_id = parse_number("--datapath-id", datapath, 16, 16);
