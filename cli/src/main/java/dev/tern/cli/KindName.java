@@ -4,9 +4,11 @@ import dev.tern.client.TernClient;
 import dev.tern.config.Suggestions;
 import dev.tern.model.Kind;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 
 /** Kinds as people type them: singular or plural, in any case, with '-', '_' or neither. */
@@ -14,11 +16,17 @@ final class KindName implements Iterable<String> {
   private static final List<String> PLURALS =
       Arrays.stream(Kind.values()).map(Kind::collection).toList();
 
+  private static final Map<String, Kind> BY_WORD = new HashMap<>();
+
+  static {
+    for (Kind kind : Kind.values()) {
+      BY_WORD.put(bare(kind.toString()), kind);
+      BY_WORD.put(bare(kind.collection()), kind);
+    }
+  }
+
   static Optional<Kind> find(String typed) {
-    String word = bare(typed);
-    return Arrays.stream(Kind.values())
-        .filter(kind -> word.equals(bare(kind.toString())) || word.equals(bare(kind.collection())))
-        .findFirst();
+    return Optional.ofNullable(BY_WORD.get(bare(typed)));
   }
 
   static Kind parse(String typed) {
@@ -48,6 +56,6 @@ final class KindName implements Iterable<String> {
   }
 
   private static String bare(String word) {
-    return word.toLowerCase(Locale.ROOT).replaceAll("[-_ ]", "");
+    return word.toLowerCase(Locale.ROOT).replace("-", "").replace("_", "").replace(" ", "");
   }
 }
