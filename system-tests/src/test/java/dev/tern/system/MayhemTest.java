@@ -48,6 +48,8 @@ class MayhemTest {
         new LoadedCluster(
             dir,
             "--partitionable",
+            seed % 3 == 0 ? "--inputs=5" : "--inputs=3",
+            "--tls=" + (seed % 4 == 0),
             "--logical=3",
             "--chassis=3",
             "--set=stream_history_kb=32",
@@ -74,6 +76,10 @@ class MayhemTest {
     // The committed order is kept in memory, so one node must stay up for the record to be whole.
     Node spared = run.cluster.select("leader").getFirst();
     var harmed = new ArrayList<Node>();
+    if (random.nextInt(3) == 0) {
+      harmed.addAll(run.cluster.select("follower"));
+      run.cluster.chaos().inflict(Fault.WIPE, harmed);
+    }
     for (int step = 0; step < STEPS_PER_STORM; step++) {
       if (random.nextInt(6) < harmed.size()) {
         run.cluster.chaos().mend(List.of(harmed.remove(random.nextInt(harmed.size()))));

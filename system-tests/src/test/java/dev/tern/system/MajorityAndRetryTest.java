@@ -24,7 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** What clients get when the input controllers lose a reply, or their majority. */
-class InputFaultTest {
+class MajorityAndRetryTest {
   private static final Duration PROMISED = Duration.ofSeconds(10);
 
   @TempDir Path dir;
