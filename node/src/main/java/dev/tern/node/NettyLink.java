@@ -147,6 +147,8 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     Throwable inner = cause.getCause();
     Throwable shown = cause instanceof DecoderException && inner != null ? inner : cause;
     String message = shown.getMessage();
-    return message == null ? shown.getClass().getSimpleName() : message;
+    return message == null
+        ? shown.getClass().getSimpleName()
+        : message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
   }
 }
