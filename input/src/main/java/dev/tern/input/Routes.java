@@ -108,8 +108,7 @@ final class Routes {
   }
 
   private static List<String> segments(String path) {
-    List<String> segments = new ArrayList<>(List.of(path.split("/", -1)));
-    segments.removeIf(String::isEmpty);
-    return segments;
+    int end = path.length() - (path.endsWith("/") ? 1 : 0);
+    return List.of(path.substring(1, end).split("/", -1));
   }
 }

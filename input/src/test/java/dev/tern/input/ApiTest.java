@@ -181,6 +181,14 @@ class ApiTest {
   }
 
   @Test
+  void anEmptyNameOrOneWithASlashReachesNoOtherResource() {
+    api.addTenant("ports");
+    api.send("DELETE", "/v1/tenants//ports/", "").expect(405);
+    api.send("DELETE", "/v1/tenants/ports%2Fsubnets%2Fweb", "").expect(400);
+    api.get("/v1/tenants/ports/subnets/web").ok();
+  }
+
+  @Test
   void aRefusalNamesTheOperationFieldAndCause() {
     JsonNode problem =
         api.change(

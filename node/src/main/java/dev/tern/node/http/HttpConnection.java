@@ -194,6 +194,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Request parsed;
     try {
       var uri = new QueryStringDecoder(request.uri());
+      if (uri.rawPath().contains("%2F") || uri.rawPath().contains("%2f")) {
+        // Once decoded, a name with a slash would address another resource.
+        refuseAndClose(Response.problem(400, "a name in the URL contains a slash"));
+        return;
+      }
       String method = request.method().name();
       parsed =
           new Request(
