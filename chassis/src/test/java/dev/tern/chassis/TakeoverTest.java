@@ -119,6 +119,18 @@ class TakeoverTest {
   }
 
   @Test
+  void aPausedPrimaryCannotCommitAFirstFillOverTheStandbys() {
+    ModelSwitch machine = bed.machine(2);
+    bed.world.cut("chassis-1", "machine-2");
+    machine.restart();
+    pauseOnFirstAdd(machine);
+    bed.until(primary::paused);
+    bed.world.heal();
+    bed.install(bed.unplug(2, 1), 1);
+    expectNoChangeOnWaking(machine);
+  }
+
+  @Test
   void aBundleThatExpiresHalfwayIsNotCommitted() {
     bed.hosts.get("chassis-1").kill();
     ModelSwitch machine = bed.machine(2);
