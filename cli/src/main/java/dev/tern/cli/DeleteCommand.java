@@ -75,10 +75,6 @@ final class DeleteCommand implements Callable<Integer> {
           "--cascade goes with a named tenant or switch, not with -f");
     }
     Manifest manifest = Manifest.read(files, tenant.name);
-    List<ObjectNode> ops =
-        manifest.ops().stream()
-            .map(op -> op.retain("kind", "tenant", "name").put("op", "delete"))
-            .toList();
-    return new FileChange(manifest, change, output).submit(ops, null);
+    return new FileChange(manifest, change, output).submit(manifest.deletions(), null);
   }
 }

@@ -53,6 +53,18 @@ final class Manifest {
     return ops;
   }
 
+  /** A delete for each resource that the files put. Other operations cannot be taken back. */
+  List<ObjectNode> deletions() {
+    for (int i = 0; i < ops.size(); i++) {
+      if (!ops.get(i).path("op").asString("").equalsIgnoreCase("put")) {
+        throw sources.get(i).nearest("op").error("only what a file puts can be deleted through it");
+      }
+    }
+    return ops.stream()
+        .map(op -> op.deepCopy().retain("kind", "tenant", "name").put("op", "delete"))
+        .toList();
+  }
+
   /** Where the operation and field that a problem document names were written, if it names any. */
   @Nullable YamlValue sourceOf(JsonNode problem) {
     int op = problem.path("op").asInt(-1);

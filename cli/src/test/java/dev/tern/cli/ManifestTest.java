@@ -108,6 +108,14 @@ class ManifestTest {
         .endsWith("2.yaml:5");
   }
 
+  @Test
+  void aFileThatOnlyPatchesAResourceDoesNotDeleteIt() throws IOException {
+    Manifest manifest =
+        read("- {kind: tenant, name: a}\n- {op: patch, kind: tenant, name: b}".getBytes(UTF_8));
+    assertThatThrownBy(manifest::deletions)
+        .hasMessageContaining("in.yaml:2: only what a file puts");
+  }
+
   private Manifest read(byte[] bytes) throws IOException {
     return Manifest.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
   }

@@ -21,6 +21,11 @@ public final class Limits {
 
   public static final long RULES_PER_TENANT_ON_A_SWITCH = 250_000;
 
+  /** Security groups' rules, counted once for each switch with a member. Controllers hold each. */
+  public static final long PLACED_FILTERS_PER_TENANT = 1_000_000;
+
+  public static final long PLACED_FILTERS_PER_CHANGE = 2_000_000;
+
   private Limits() {}
 
   /** How many resources of a kind a tenant may have, or the cluster if they are in no tenant. */

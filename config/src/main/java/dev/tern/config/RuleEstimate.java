@@ -53,6 +53,11 @@ public final class RuleEstimate {
     return shared * portsBySwitch.size() + local + placedFilters;
   }
 
+  /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
+  long placedFilters() {
+    return placedFilters;
+  }
+
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
   void count(Resource resource, int sign) {
     switch (resource) {

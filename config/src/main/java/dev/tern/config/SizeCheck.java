@@ -50,6 +50,15 @@ final class SizeCheck {
     }
   }
 
+  /** Takes the count so far of the security group rules that a change puts on switches. */
+  static void checkFiltersPlaced(long count) {
+    if (count > Limits.PLACED_FILTERS_PER_CHANGE) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the change would put too many security group rules on switches; split it or use fewer rules");
+    }
+  }
+
   private void checkCount(Draft draft, Resource resource, int count) {
     Kind kind = resource.kind();
     if (count > Limits.count(kind)) {
@@ -71,6 +80,14 @@ final class SizeCheck {
           estimate.perSwitch()
               + " rules on a switch, and the limit is "
               + Limits.RULES_PER_TENANT_ON_A_SWITCH);
+    }
+    if (estimate.placedFilters() > Limits.PLACED_FILTERS_PER_TENANT) {
+      throw tooManyRules(
+          access.isOperator()
+              ? estimate.placedFilters()
+                  + " security group rules on all its switches, and the limit is "
+                  + Limits.PLACED_FILTERS_PER_TENANT
+              : "too many rules");
     }
     if (estimate.inAll() > Limits.RULES_PER_TENANT) {
       throw tooManyRules(

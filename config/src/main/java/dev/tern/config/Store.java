@@ -79,6 +79,10 @@ final class Store {
     return tenant == null ? NOTHING : holdings(tenant.key());
   }
 
+  long placedFilters(int tenant) {
+    return holdings(tenant).estimate().placedFilters();
+  }
+
   int count(Kind kind) {
     return keyed(kind).size();
   }

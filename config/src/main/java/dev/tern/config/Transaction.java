@@ -28,6 +28,7 @@ final class Transaction {
   private final Map<KeySpace, Integer> lastKeys = new HashMap<>();
   private final List<Resource> removed = new ArrayList<>();
   private final List<Resource> added = new ArrayList<>();
+  private long filtersPlaced;
 
   Transaction(Store store, Numbers numbers, Access access, long group, long revision) {
     this.store = store;
@@ -175,8 +176,11 @@ final class Transaction {
         checkOverlap(subnet, Kind.NETWORK, subnet.network());
         checkOverlap(subnet, Kind.ROUTER, subnet.router());
       }
+      long filtersBefore = store.placedFilters(resource.tenant());
       store.add(resource);
       added.add(resource);
+      filtersPlaced += store.placedFilters(resource.tenant()) - filtersBefore;
+      SizeCheck.checkFiltersPlaced(filtersPlaced);
       draft.after = resource;
     } catch (Refusal refusal) {
       throw draft.blame(refusal);

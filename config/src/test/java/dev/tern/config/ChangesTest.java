@@ -10,6 +10,7 @@ import dev.tern.model.Switch;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -215,16 +216,64 @@ class ChangesTest {
 
   @Test
   void refusesATenantThatWouldNeedTooManyRules() {
-    String rules =
-        "{direction: 'ingress', protocol: 'tcp', port_min: 1, port_max: 65534},".repeat(999)
-            + "{direction: 'egress'}";
     assertThat(
             driver.refuse(
                 IntStream.range(0, 9)
-                    .mapToObj(i -> "put security_group acme/g" + i + " {rules: [" + rules + "]}")
+                    .mapToObj(i -> rangesIn("acme/g" + i, 1_000))
                     .toArray(String[]::new)))
         .startsWith("413")
         .contains("rules on a switch, and the limit is");
+  }
+
+  @Test
+  void boundsSecurityGroupRulesTimesSwitches() {
+    driver.accept(
+        IntStream.range(3, 41)
+            .mapToObj(
+                i ->
+                    "put switch hv-%d {address: 'tcp:h:1', datapath_id: '%016x', tunnel_ip: '172.16.0.%d'}"
+                        .formatted(i, i, i))
+            .toArray(String[]::new));
+    List<String> tenants = List.of("x", "y", "z");
+    for (String tenant : tenants) {
+      driver.accept(
+          "put tenant " + tenant,
+          "put network " + tenant + "/n",
+          "put subnet " + tenant + "/s {network: 'n', cidr: '10.0.0.0/24'}",
+          "put security_group " + tenant + "/g");
+      driver.accept(
+          IntStream.rangeClosed(1, 40)
+              .mapToObj(
+                  i ->
+                      "put port %s/p%d {subnet: 's', switch: 'hv-%d', security_groups: ['g']}"
+                          .formatted(tenant, i, i))
+              .toArray(String[]::new));
+    }
+    assertThat(driver.refuse(rangesIn("x/g", 1_000)))
+        .startsWith("413")
+        .contains("1280000 security group rules");
+    assertThat(
+            driver.refuse(
+                tenants.stream()
+                    .map(tenant -> rangesIn(tenant + "/g", 700))
+                    .toArray(String[]::new)))
+        .startsWith("413 ops[2]");
+    tenants.forEach(tenant -> driver.accept(rangesIn(tenant + "/g", 700)));
+    driver.accept(
+        tenants.stream()
+            .map(tenant -> "patch port " + tenant + "/p1 {switch: 'hv-2'}")
+            .toArray(String[]::new));
+  }
+
+  private static String rangesIn(String group, int count) {
+    return "put security_group "
+        + group
+        + " {rules: ["
+        + String.join(
+            ",",
+            Collections.nCopies(
+                count, "{direction: 'ingress', protocol: 'tcp', port_min: 1, port_max: 65534}"))
+        + "]}";
   }
 
   private List<String> switches() {
