@@ -48,7 +48,8 @@ void main(String[] args) throws Exception {
   Thread.ofPlatform().start(() -> {
     while (true) {
       LockSupport.parkNanos(50_000_000);
-      var text = new StringBuilder("role " + log.status().role() + " " + log.status().lastIndex());
+      var text = new StringBuilder("role " + log.status().role() + " " + log.status().lastIndex()
+          + "/" + log.status().term());
       for (String line; (line = lines.poll()) != null; ) {
         text.append('\n').append(line);
       }

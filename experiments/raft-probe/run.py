@@ -3,15 +3,16 @@
 
   run.py calm RATE [tuning=value ...]    latency from scheduled send to local apply, for 10 s
   run.py kill|pause RATE [tuning=value]  the worst latency at the survivors, over 20 leader faults
+  run.py starved RATE [tuning=value]     30 s in which each process keeps stopping for 50 to 400 ms
 
 Set CLASSPATH to the built consensus module and its libraries, and JAVA to a JDK 25 java.
 IMAGE_MB gives snapshots a size, and WARM_S the warm-up (30 s).
 """
-import os, shutil, signal, subprocess, sys, tempfile, threading, time
+import os, random, shutil, signal, subprocess, sys, tempfile, threading, time
 
 mode, rate, tuning = sys.argv[1], float(sys.argv[2]), sys.argv[3:]
 folder = tempfile.mkdtemp(prefix="raft-probe")
-samples, role, index, procs = [], {}, {}, {}
+samples, role, index, term, procs = [], {}, {}, {}, {}
 
 
 subprocess.run([os.environ["JAVA"] + "c", "-d", folder, os.path.dirname(__file__) + "/Probe.java"], check=True)
@@ -30,7 +31,7 @@ def start(i):
         for line in p.stdout:
             a, b, c = line.split()
             if a == "role":
-                role[i], index[i] = b, int(c)
+                role[i], (index[i], term[i]) = b, map(int, c.split("/"))
             else:
                 samples.append((i, int(a), int(b) / 1000, c))
     threading.Thread(target=read, daemon=True).start()
@@ -60,6 +61,22 @@ try:
             ms, failed = window(since, keep)
             print(name, *(f"p{q}={ms[int(len(ms) * q / 100)]:.2f}" for q in (50, 99, 99.9)),
                   f"max={ms[-1]:.1f} ms, {failed} not applied")
+    elif mode == "starved":
+        since, first, end = time.monotonic_ns(), max(term.values()), time.time() + 30
+
+        def stutter(i):
+            chance = random.Random(i)
+            while time.time() < end:
+                procs[i].send_signal(signal.SIGSTOP)
+                time.sleep(chance.uniform(0.05, 0.4))
+                procs[i].send_signal(signal.SIGCONT)
+                time.sleep(chance.uniform(0.02, 0.1))
+        for i in procs:
+            threading.Thread(target=stutter, args=[i]).start()
+        time.sleep(33)
+        ms, failed = window(since, lambda i: True)
+        print(f"{max(term.values()) - first} elections, {failed} of {len(ms)} not applied,",
+              f"p50={ms[len(ms) // 2]:.0f} max={ms[-1]:.0f} ms")
     else:
         worst, failures = [], 0
         for _ in range(20):

@@ -62,8 +62,11 @@ final class Availability {
   /** Returns why requests that are waiting should be given up, or null if they should not. */
   @Nullable String tick(@Nullable Leader leader) {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
+    logged = leader == null ? logged : null;
     update(leader);
-    if (leaderlessTicks > patienceTicks && !Objects.equals(refusal, logged)) {
+    if (leaderlessTicks % patienceTicks == patienceTicks - 1
+        && refusal != null
+        && !Objects.equals(refusal, logged)) {
       logged = refusal;
       LOG.warn("refusing requests: {}", refusal);
     }
@@ -92,14 +95,16 @@ final class Availability {
     if (gate != null) {
       return gate;
     }
-    if (leader != null) {
+    List<String> members = doorkeeper.members();
+    boolean alone = !peers.hearsMajority(members);
+    if (leader != null && !(alone && leader.name().equals(self))) {
       return caughtUp() ? null : self + " is catching up with the leader";
     }
-    List<String> members = doorkeeper.members();
+
     if (!members.contains(self)) {
       return self + " is not one of the cluster's members";
     }
-    if (!peers.hearsMajority(members, RaftMember.SILENT_TICKS)) {
+    if (alone) {
       return self + " cannot reach a majority of the input controllers";
     }
     if (folder.promises().log().equals(LogEnd.EMPTY)) {

@@ -32,8 +32,8 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long PATIENCE_MILLIS = 120_000;
 
-  /** How long a member that was only just started may take to show up. */
-  private static final long ARRIVAL_MILLIS = 3000;
+  /** Tries in a row, 3 s in all, for which a member that was just started may stay unheard. */
+  private static final int MOST_OBJECTIONS = 60;
 
   private static final long RETRY_NANOS = 50_000_000;
 
@@ -60,52 +60,62 @@ final class Membership {
       return;
     }
     changing = true;
-    var request =
-        ChangePeersRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setLeaderId("")
-            .addAllNewPeers(wanted)
-            .build();
-    ask(request, loop.nanoTime(), done);
+    new Change(wanted, done).ask();
   }
 
-  private void ask(ChangePeersRequest request, long startNanos, CompletableFuture<Void> done) {
-    Closure next = status -> loop.execute(() -> answered(status, request, startNanos, done));
-    Leader current = leader.get();
-    // A member that was just removed follows no one, but may still ask around.
-    PeerLink link = current != null ? peers.link(current.name()) : anyOf(request.getNewPeersList());
-    if (link == null) {
-      step(request, next);
-    } else {
-      link.call(request, PATIENCE_MILLIS, (reply, _) -> next.run(statusOf(reply)));
+  /** One request, on the member that took it. */
+  private final class Change {
+    private final ChangePeersRequest request;
+    private final CompletableFuture<Void> done;
+    private final long startNanos = loop.nanoTime();
+    private int asked;
+    private int objections;
+
+    Change(Set<String> wanted, CompletableFuture<Void> done) {
+      this.done = done;
+      request =
+          ChangePeersRequest.newBuilder()
+              .setGroupId(node.getGroupId())
+              .setLeaderId("")
+              .addAllNewPeers(wanted)
+              .build();
     }
-  }
 
-  private @Nullable PeerLink anyOf(List<String> names) {
-    return peers.link(names.get(Math.floorMod(loop.nanoTime() / RETRY_NANOS, names.size())));
+    void ask() {
+      Closure next = status -> loop.execute(() -> answered(status));
+      Leader current = leader.get();
+      // A member that was just removed follows no one, and asks the others in turn.
+      String guess = request.getNewPeers(asked++ % request.getNewPeersCount());
+      PeerLink link = peers.link(current == null ? guess : current.name());
+      if (link == null) {
+        step(request, next);
+      } else {
+        link.call(request, PATIENCE_MILLIS, (reply, _) -> next.run(statusOf(reply)));
+      }
+    }
+
+    private void answered(Status status) {
+      objections = status.getRaftError() == RaftError.EINVAL ? objections + 1 : 0;
+      if (!status.isOk()
+          && objections < MOST_OBJECTIONS
+          && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos) < PATIENCE_MILLIS) {
+        loop.schedule(RETRY_NANOS, this::ask);
+        return;
+      }
+      changing = false;
+      if (status.isOk()) {
+        done.complete(null);
+      } else {
+        Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
+        done.completeExceptionally(new RefusedException(kind, status.getErrorMsg()));
+      }
+    }
   }
 
   private static Status statusOf(@Nullable Object reply) {
     return reply instanceof ErrorResponse response
         ? new Status(response.getErrorCode(), "%s", response.getErrorMsg())
         : new Status(RaftError.EAGAIN, "the leader did not answer");
-  }
-
-  private void answered(
-      Status status, ChangePeersRequest request, long startNanos, CompletableFuture<Void> done) {
-    boolean invalid = status.getRaftError() == RaftError.EINVAL;
-    long waitedMillis = TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos);
-    if (!status.isOk() && waitedMillis < (invalid ? ARRIVAL_MILLIS : PATIENCE_MILLIS)) {
-      loop.schedule(RETRY_NANOS, () -> ask(request, startNanos, done));
-      return;
-    }
-    changing = false;
-    if (status.isOk()) {
-      done.complete(null);
-    } else {
-      done.completeExceptionally(
-          new RefusedException(invalid ? Kind.INVALID : Kind.UNAVAILABLE, status.getErrorMsg()));
-    }
   }
 
   /** On the leader: takes one step. The status is OK only if none was left to take. */
@@ -123,7 +133,7 @@ final class Membership {
         return;
       }
     }
-    if (!peers.hearsMajority(wanted, RaftMember.SILENT_TICKS)) {
+    if (!peers.hearsMajority(wanted)) {
       done.run(invalid("a majority of the new members must be running"));
       return;
     }
@@ -151,7 +161,7 @@ final class Membership {
   }
 
   private boolean running(String name) {
-    return peers.hears(name, RaftMember.SILENT_TICKS);
+    return peers.hears(name);
   }
 
   private static Status invalid(String reason) {

@@ -132,6 +132,13 @@ final class RaftCalls {
   }
 
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
+    if (node.isLeader()) {
+      // JRaft would grant it whenever its slowest follower is late.
+      return RequestVoteResponse.newBuilder()
+          .setTerm(folder.promises().term())
+          .setGranted(false)
+          .build();
+    }
     Message response = node.handlePreVoteRequest(vote);
     if (granted(response)) {
       rightOfWay.granted(from.name(), vote.getTerm(), System.nanoTime());

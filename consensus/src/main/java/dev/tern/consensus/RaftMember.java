@@ -38,9 +38,6 @@ import org.slf4j.LoggerFactory;
 final class RaftMember<R> implements ReplicatedLog<R> {
   static final int TICKS_PER_ELECTION_TIMEOUT = 6;
 
-  /** A peer that has sent nothing for this many ticks counts as away. */
-  static final int SILENT_TICKS = TICKS_PER_ELECTION_TIMEOUT;
-
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Counter LEADERS =
       Counter.builder()
@@ -62,6 +59,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Doorkeeper doorkeeper;
   private final RaftCalls calls;
   private final Availability availability;
+  private final Patience patience;
 
   /** Holds the loop back until the constructor has made every part. */
   private final CompletableFuture<Boolean> built = new CompletableFuture<>();
@@ -87,6 +85,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     folder = new DataFolder(data, member, inputs.size() == 1, settings.segmentBytes());
     folder.checkSoleMember(inputs, found);
     long process = UniqueIds.next();
+    patience = new Patience(self, settings.electionTimeoutMillis());
     loop = host.newLoop("raft");
     loop.execute(built::join);
     try {
@@ -136,7 +135,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (closed) {
       return;
     }
-    peers.tick();
+    int timeoutMillis = patience.timeoutMillis(leader, doorkeeper.members());
+    RaftNodes.setElectionTimeout(node, settings, timeoutMillis);
+    peers.tick(
+        (long) TICKS_PER_ELECTION_TIMEOUT * timeoutMillis / settings.electionTimeoutMillis());
     doorkeeper.tick();
     String reason = availability.tick(leader);
     if (reason != null) {
@@ -319,7 +321,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
 
     @Override
+    public void pinged(String peer) {
+      patience.pinged(peer, loop.nanoTime() / 1_000_000);
+    }
+
+    @Override
     public void relinked(String peer) {
+      patience.forget(peer);
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
         proposer.follow(current);

@@ -18,6 +18,16 @@ final class RaftNodes {
 
   private RaftNodes() {}
 
+  /**
+   * Heartbeats keep their pace. A candidate's time for collecting votes can only be stretched
+   * through its random part.
+   */
+  static void setElectionTimeout(NodeImpl node, Settings settings, int millis) {
+    int configured = settings.electionTimeoutMillis();
+    node.getOptions().setElectionTimeoutMs(millis);
+    node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
+  }
+
   static NodeImpl create(String name) {
     return new NodeImpl("tern", PeerNames.id(name));
   }
@@ -41,7 +51,7 @@ final class RaftNodes {
     options.setSnapshotIntervalSecs(0);
     options.setFsm(applier);
     options.setElectionTimeoutMs(settings.electionTimeoutMillis());
-    options.setRpcDefaultTimeout(Math.max(2000, 2 * settings.electionTimeoutMillis()));
+
     options.setCatchupMargin(50);
     options.setTimerPoolSize(1);
     options.setRpcProcessorThreadPoolSize(3);

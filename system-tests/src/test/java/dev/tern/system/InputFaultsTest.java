@@ -245,6 +245,7 @@ class InputFaultsTest {
     reboot(follower);
     start(follower);
     awaitWaiting(follower, "until it hears from " + third.name());
+    awaitWaiting(leader, "no leader");
     assertThat(cluster.cli("members", "list").ok().out()).contains("unreachable", "cannot tell");
     assertThat(cluster.cli("members", "trust-disk", follower.name()).exitCode()).isEqualTo(2);
     assertRefused();

@@ -33,6 +33,15 @@ public final class LinkRpcFactory implements RaftRpcFactory {
     public Options(Outbox outbox) {
       this.outbox = outbox;
     }
+
+    /**
+     * How long a leader goes on without a majority's answers. Failover does not wait for this, and
+     * no read relies on it, while a short lease deposes leaders on a busy machine.
+     */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      return 10 * getElectionTimeoutMs();
+    }
   }
 
   @Override
@@ -49,6 +58,9 @@ public final class LinkRpcFactory implements RaftRpcFactory {
   }
 
   private static final class Client implements RpcClient {
+    /** A late answer is still worth having, and a dead peer's link closes by itself. */
+    private static final long LEAST_TIMEOUT_MILLIS = 5000;
+
     private volatile @Nullable Outbox outbox;
 
     @Override
@@ -77,7 +89,12 @@ public final class LinkRpcFactory implements RaftRpcFactory {
     @Override
     public void invokeAsync(
         Endpoint peer, Object request, InvokeContext context, InvokeCallback done, long millis) {
-      Objects.requireNonNull(outbox).send(PeerNames.name(peer), (Message) request, millis, done);
+      Objects.requireNonNull(outbox)
+          .send(
+              PeerNames.name(peer),
+              (Message) request,
+              Math.max(millis, LEAST_TIMEOUT_MILLIS),
+              done);
     }
 
     @Override

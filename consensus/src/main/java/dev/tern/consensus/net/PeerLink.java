@@ -123,7 +123,11 @@ public final class PeerLink implements LinkHandler {
     heardAtTick = peers.ticks;
     switch (type) {
       case HELLO -> hello(frame);
-      case PING -> peers.sameCluster(this, frame.readLong());
+      case PING -> {
+        if (peers.sameCluster(this, frame.readLong())) {
+          peers.listener.pinged(name);
+        }
+      }
       case CALL -> {
         long number = frame.readLong();
         peers.listener.called(this, RaftMessages.read(frame), reply -> reply(number, reply));

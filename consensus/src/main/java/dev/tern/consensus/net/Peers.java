@@ -34,6 +34,9 @@ public final class Peers {
 
     void frame(PeerLink from, FrameType type, ByteBuf body);
 
+    /** Each peer pings at each of its ticks. */
+    void pinged(String peer);
+
     /** {@link #link} now gives another answer for this peer. */
     void relinked(String peer);
   }
@@ -46,6 +49,7 @@ public final class Peers {
   final LongSupplier clusterId;
   final Listener listener;
   long ticks;
+  private long silentTicks;
 
   private final List<PeerLink> open = new ArrayList<>();
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
@@ -81,7 +85,9 @@ public final class Peers {
     open.forEach(link -> link.close("shutting down"));
   }
 
-  public void tick() {
+  /** From now on, a peer that has sent nothing for this many ticks counts as away. */
+  public void tick(long silentTicks) {
+    this.silentTicks = silentTicks;
     ticks++;
     for (PeerLink link : List.copyOf(open)) {
       link.expireCalls(loop.nanoTime());
@@ -103,15 +109,15 @@ public final class Peers {
     return chosen.values();
   }
 
-  /** Whether a majority of these members, counting this one, was heard in the last ticks. */
-  public boolean hearsMajority(Collection<String> members, long withinTicks) {
-    return members.stream().filter(name -> hears(name, withinTicks)).count() > members.size() / 2;
+  /** Whether a majority of these members, counting this one, was heard lately. */
+  public boolean hearsMajority(Collection<String> members) {
+    return members.stream().filter(this::hears).count() > members.size() / 2;
   }
 
-  public boolean hears(String member, long withinTicks) {
+  public boolean hears(String member) {
     return member.equals(self.name())
         || open.stream()
-            .anyMatch(link -> link.name().equals(member) && ticks - link.heardAtTick < withinTicks);
+            .anyMatch(link -> link.name().equals(member) && ticks - link.heardAtTick < silentTicks);
   }
 
   /** The peers that were last turned away for having another cluster's id. */

@@ -1,0 +1,64 @@
+package dev.tern.consensus;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The election timeout, learned from how regularly each peer's pings arrive. On a healthy machine
+ * it is the configured one. On a starved one, or with a slow disk, a fixed timeout deposes every
+ * leader before it commits, so here it grows to twice the longest recent gap. One gap at most
+ * doubles it, so that a single pause costs little, and it halves again every few seconds.
+ */
+final class Patience {
+  private static final int MOST_TIMES_CONFIGURED = 16;
+  private static final double HALF_LIFE_MILLIS = 4000;
+
+  private record Peer(long heardAtMillis, double timeoutMillis) {}
+
+  private final String self;
+  private final int configuredMillis;
+  private final Map<String, Peer> peers = new HashMap<>();
+
+  Patience(String self, int configuredMillis) {
+    this.self = self;
+    this.configuredMillis = configuredMillis;
+  }
+
+  void pinged(String name, long nowMillis) {
+    Peer last = peers.getOrDefault(name, new Peer(nowMillis, configuredMillis));
+    double gap = nowMillis - last.heardAtMillis;
+    double faded = last.timeoutMillis * Math.pow(0.5, gap / HALF_LIFE_MILLIS);
+    double timeout = Math.max(faded, 2 * Math.min(gap, last.timeoutMillis));
+    peers.put(
+        name,
+        new Peer(
+            nowMillis,
+            Math.clamp(timeout, configuredMillis, configuredMillis * MOST_TIMES_CONFIGURED)));
+  }
+
+  /** The peer has restarted or was away, which says nothing of its pace. */
+  void forget(String name) {
+    peers.remove(name);
+  }
+
+  /**
+   * As long as the leader needs; without another's lead, as long as the steadiest majority does.
+   */
+  int timeoutMillis(@Nullable Leader leader, Collection<String> members) {
+    Peer leading = leader == null ? null : peers.get(leader.name());
+    if (leading != null) {
+      return (int) leading.timeoutMillis;
+    }
+    return (int)
+        members.stream()
+            .filter(name -> !name.equals(self) && peers.containsKey(name))
+            .map(peers::get)
+            .mapToDouble(Peer::timeoutMillis)
+            .sorted()
+            .limit(members.size() / 2)
+            .max()
+            .orElse(configuredMillis);
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tern.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PatienceTest {
+  private static final List<String> MEMBERS = List.of("a", "b", "c");
+  private static final Leader B = new Leader("b", 1);
+
+  private final Patience patience = new Patience("a", 150);
+  private long now;
+
+  private void pings(int count, long gapMillis) {
+    for (int i = 0; i < count; i++) {
+      now += gapMillis;
+      patience.pinged("b", now);
+    }
+  }
+
+  @Test
+  void growsWithRepeatedGapsAndComesBack() {
+    pings(10, 25);
+    assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(150);
+    pings(5, 400);
+    assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(800);
+    pings(400, 25);
+    assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(150);
+  }
+
+  @Test
+  void onePauseOnlyDoublesIt() {
+    pings(10, 25);
+    pings(1, 2500);
+    assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(300);
+  }
+
+  @Test
+  void aSlowMinorityDelaysNoElection() {
+    pings(5, 400);
+    patience.pinged("c", now);
+    assertThat(patience.timeoutMillis(null, MEMBERS)).isEqualTo(150);
+    assertThat(patience.timeoutMillis(new Leader("c", 2), MEMBERS)).isEqualTo(150);
+  }
+}
