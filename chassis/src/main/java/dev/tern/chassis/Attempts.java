@@ -21,6 +21,7 @@ final class Attempts {
   private long startedAt;
   private int rules;
   private int ticksLeft;
+  private boolean waitingForDriver;
   private boolean holdsResyncRoom;
   private String refusal = "";
   private long backoffNanos;
@@ -60,12 +61,17 @@ final class Attempts {
     job = next;
     rules = ruleCount;
     startedAt = now;
+    waitingForDriver = next.bulky();
     ticksLeft = allowance.patienceTicks() + ruleCount / RULES_PER_TICK;
     holdsResyncRoom = next instanceof Job.Resync resync && !resync.audit();
   }
 
+  void began() {
+    waitingForDriver = false;
+  }
+
   void tick() {
-    if (job != null && ticksLeft > 0 && --ticksLeft == 0) {
+    if (job != null && !waitingForDriver && ticksLeft > 0 && --ticksLeft == 0) {
       releaseResyncRoom();
     }
   }

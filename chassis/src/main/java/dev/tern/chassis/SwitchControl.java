@@ -134,6 +134,11 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
+  public void began() {
+    attempts.began();
+  }
+
+  @Override
   public void disconnected(String reason) {
     fleet.countConnected(connected ? -1 : 0);
     connected = false;
@@ -276,7 +281,7 @@ final class SwitchControl implements Session.Listener {
     } else if (held.digest() != backlog.startDigest(table.digest())) {
       resync();
     } else if (backlog.hasUpdates() || (!backlog.isEmpty() && fleet.allowance().takeChore())) {
-      start(new Job.Advance(held, target(), backlog.edits()), backlog.rules());
+      start(new Job.Advance(held, target(), backlog.edits(), backlog.rules()), backlog.rules());
     } else if (backlog.isEmpty() && attempts.refused()) {
       audit();
     }

@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one bundle up to its barrier: the compare-and-swap, the deletions, the additions. A small
- * bundle is one write. A large one is encoded only as fast as the switch reads it.
+ * bundle is one write. A large one goes in chunks, encoded only as fast as the switch reads them.
  */
 final class BundleWriter {
   /** A connection has one bundle at a time, so all have the same id. */
   static final int BUNDLE = 1;
+
+  static final int RULES_PER_CHUNK = 256;
 
   private static final int CHUNK_BYTES = 60 << 10;
   private static final int FIXED_BYTES = 800;
@@ -40,9 +42,9 @@ final class BundleWriter {
     this.xid = xid;
   }
 
-  /** Sends as much as the link takes. */
+  /** Sends the next chunk, if the link takes it. */
   void pump(Link link) {
-    while (!finished && link.writable()) {
+    if (!finished && link.writable()) {
       long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * (delta.size() - written);
       ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
       if (!opened) {

@@ -24,6 +24,7 @@ public final class Driver {
   private List<Runnable> work = new ArrayList<>();
 
   // The driver's.
+  private final BulkWork bulk;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private List<Runnable> news = new ArrayList<>();
 
@@ -35,6 +36,7 @@ public final class Driver {
   public Driver(Loop loop, Loop compute, Runnable afterNews) {
     this.loop = loop;
     this.compute = compute;
+    this.bulk = new BulkWork(loop);
     this.afterNews = afterNews;
     loop.execute(() -> loop.every(TICK_NANOS, () -> sessions.forEach(Session::tick)));
   }
@@ -88,6 +90,10 @@ public final class Driver {
 
   void forget(Session session) {
     sessions.remove(session);
+  }
+
+  BulkWork bulk() {
+    return bulk;
   }
 
   Loop loop() {

@@ -6,11 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with a switch. Each ends in an {@link Outcome}, or with the connection. */
 public sealed interface Job {
+  /** Whether the job waits on its driver until nothing smaller is ready. */
+  default boolean bulky() {
+    return this instanceof Advance advance && advance.rules() > BundleWriter.RULES_PER_CHUNK;
+  }
+
   /** Reads the version. */
   record Read() implements Job {}
 
-  /** Applies the edits as one bundle, if the switch still holds {@code from}. */
-  record Advance(Version from, Version to, List<Edit> edits) implements Job {}
+  /** Applies the edits, of so many rules, as one bundle if the switch still holds {@code from}. */
+  record Advance(Version from, Version to, List<Edit> edits, int rules) implements Job {}
 
   /**
    * Reads the whole table and, if the switch still holds {@code from}, makes it equal to the fill

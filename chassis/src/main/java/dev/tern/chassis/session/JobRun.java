@@ -81,8 +81,13 @@ final class JobRun {
     return size;
   }
 
-  void writable() {
-    if (writer != null && phase == Phase.STAGING) {
+  /** Whether a further chunk of the bundle could be sent now. */
+  boolean hasChunk() {
+    return writer != null && !writer.finished() && link.writable();
+  }
+
+  void sendChunk() {
+    if (writer != null) {
       writer.pump(link);
     }
   }

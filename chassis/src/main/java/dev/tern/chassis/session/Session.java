@@ -24,6 +24,9 @@ public final class Session {
   public interface Listener {
     void connected();
 
+    /** A bulky job has had its turn, and the wait is now for the switch. */
+    void began();
+
     /** Any job is over too, with an unknown outcome. Also called for each dial that fails. */
     void disconnected(String reason);
 
@@ -70,7 +73,11 @@ public final class Session {
     if (target == null) {
       throw new IllegalStateException("switch " + switchKey + " is not connected");
     }
-    driver.toDriver(() -> target.start(job));
+    if (job.bulky()) {
+      driver.toDriver(() -> driver.bulk().addLast(() -> target.start(job)));
+    } else {
+      driver.toDriver(() -> target.start(job));
+    }
   }
 
   public void close() {
@@ -111,6 +118,7 @@ public final class Session {
     private @Nullable Link link;
     private @Nullable JobRun run;
     private boolean ready;
+    private boolean chunkQueued;
     private int silentTicks;
     private int nextXid;
 
@@ -130,6 +138,26 @@ public final class Session {
         silentTicks = 0;
         run = new JobRun(driver.loop(), link, switchKey, job, nextXid);
         run.start();
+        if (job.bulky()) {
+          tell(listener::began);
+        }
+        queueChunk();
+      }
+    }
+
+    /** A bundle that has begun goes before bulk work that has not. */
+    private void queueChunk() {
+      if (!chunkQueued && run != null && run.hasChunk()) {
+        chunkQueued = true;
+        driver.bulk().addFirst(this::sendChunk);
+      }
+    }
+
+    private void sendChunk() {
+      chunkQueued = false;
+      if (run != null) {
+        run.sendChunk();
+        queueChunk();
       }
     }
 
@@ -151,6 +179,7 @@ public final class Session {
           redialNanos = FIRST_REDIAL_NANOS;
           tell(() -> listener.done(outcome));
         }
+        queueChunk();
       }
     }
 
@@ -177,9 +206,7 @@ public final class Session {
     @Override
     public void writable() {
       silentTicks = 0;
-      if (run != null) {
-        run.writable();
-      }
+      queueChunk();
     }
 
     void tick() {
