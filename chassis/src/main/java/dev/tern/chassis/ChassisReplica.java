@@ -76,7 +76,10 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
     twin = new Twin(replica.shard(), pace, lagging, this::twinLost);
     inputs = new InputLinks(loop, replica.member().name(), replica.shard(), this);
     reports = new Reports(loop, inputs, pace.reportNanos());
-    var drivers = driverLoops.stream().map(each -> new Driver(each, loop, this::idle)).toList();
+    var drivers =
+        driverLoops.stream()
+            .map(each -> new Driver(each, loop, pace.gatherNanos(), this::idle))
+            .toList();
     context =
         new Fleet.Context(
             loop, replica, pace, drivers, twin, inputs, lagging, this::laggingChanged);

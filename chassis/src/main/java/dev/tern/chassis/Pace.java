@@ -12,6 +12,7 @@ import dev.tern.node.Tuning;
  * @param takeoverTicks how long a twin or a switch may be silent before the other replica steps in
  * @param resyncs how many whole tables may be on their way at once
  * @param auditPeriodNanos the least time between two audits of one switch
+ * @param gatherNanos how long a driver may hold an outcome, to pass it on with others
  * @param reportNanos the least time between two reports to the input controllers
  */
 record Pace(
@@ -19,6 +20,7 @@ record Pace(
     int resyncs,
     long auditPeriodNanos,
     long auditRulesPerSecond,
+    long gatherNanos,
     long reportNanos) {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
@@ -35,6 +37,7 @@ record Pace(
         (int) Math.max(1, tuning.get("chassis_resyncs", 16)),
         MILLISECONDS.toNanos(tuning.get("chassis_audit_period_ms", 10_000)),
         tuning.get("chassis_audit_rules_per_second", 5_000),
+        1000 * tuning.get("chassis_gather_us", 500),
         // Each input controller then hears at most 8,000 reports a second, however many shards.
         1000 * tuning.get("chassis_report_us", Math.max(1000, 125L * shards)));
   }

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of a replica's sessions, on one loop. Work crosses between that loop and the compute loop in
@@ -18,6 +19,7 @@ public final class Driver {
 
   private final Loop loop;
   private final Loop compute;
+  private final long gatherNanos;
   private final Runnable afterNews;
 
   /** The compute loop's. */
@@ -27,13 +29,19 @@ public final class Driver {
   private final BulkWork bulk;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private List<Runnable> news = new ArrayList<>();
+  private int runningJobs;
+  private boolean sendQueued;
+  private Loop.@Nullable Handle gathering;
 
   /**
    * Starts a driver.
    *
+   * @param gatherNanos how long an outcome may wait for those of jobs still running, since waking
+   *     the compute loop costs about as much as a bundle
    * @param afterNews run on the compute loop after each batch of calls to listeners
    */
-  public Driver(Loop loop, Loop compute, Runnable afterNews) {
+  public Driver(Loop loop, Loop compute, long gatherNanos, Runnable afterNews) {
+    this.gatherNanos = gatherNanos;
     this.loop = loop;
     this.compute = compute;
     this.bulk = new BulkWork(loop);
@@ -72,13 +80,30 @@ public final class Driver {
   }
 
   void toCompute(Runnable task) {
-    if (news.isEmpty()) {
-      loop.execute(this::sendNews);
-    }
     news.add(task);
+    if (runningJobs == 0 || gatherNanos == 0) {
+      if (!sendQueued) {
+        sendQueued = true;
+        loop.execute(this::sendNews);
+      }
+    } else if (gathering == null) {
+      gathering = loop.schedule(gatherNanos, this::sendNews);
+    }
+  }
+
+  void countJobs(int change) {
+    runningJobs += change;
   }
 
   private void sendNews() {
+    sendQueued = false;
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
+    if (news.isEmpty()) {
+      return;
+    }
     List<Runnable> batch = news;
     news = new ArrayList<>();
     compute.execute(

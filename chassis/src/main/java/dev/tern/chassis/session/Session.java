@@ -137,6 +137,7 @@ public final class Session {
         nextXid = nextXid % (1 << 30) + 2;
         silentTicks = 0;
         run = new JobRun(driver.loop(), link, switchKey, job, nextXid);
+        driver.countJobs(1);
         run.start();
         if (job.bulky()) {
           tell(listener::began);
@@ -175,11 +176,18 @@ public final class Session {
       } else if (run != null) {
         Job.Outcome outcome = run.handle(reply);
         if (outcome != null) {
-          run = null;
+          endRun();
           redialNanos = FIRST_REDIAL_NANOS;
           tell(() -> listener.done(outcome));
         }
         queueChunk();
+      }
+    }
+
+    private void endRun() {
+      if (run != null) {
+        run = null;
+        driver.countJobs(-1);
       }
     }
 
@@ -229,7 +237,7 @@ public final class Session {
     @Override
     public void closed(String reason) {
       link = null;
-      run = null;
+      endRun();
       tell(
           () -> {
             announced = null;
