@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
     synopsisSubcommandLabel = "COMMAND",
     subcommands = {TokenCommand.Issue.class, TokenCommand.ListIds.class, TokenCommand.Revoke.class})
 final class TokenCommand {
-  private abstract static class OfTenant implements Runnable {
+  abstract static class OfTenant implements Runnable {
     @Parameters(index = "0", paramLabel = "TENANT", description = "The tenant.")
     String tenant = "";
 
