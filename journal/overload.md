@@ -1,0 +1,48 @@
+# When the API refuses a change
+
+## Problem
+
+The log can save changes faster than the lower layers compute them. Nothing may be refused after the
+commit, so without a check at the API that queue, and every change's delay, grows without bound.
+But a dead switch, a dead replica or a controller that is loading must refuse nothing.
+
+## Options
+
+| Refuse when | Result |
+| --- | --- |
+| `committed - installed` is large | One dead switch holds `installed` back for ever, and stops every tenant. |
+| The oldest group that no chassis replica of some shard has computed is older than T | It acts T too late. At five times capacity with T = 2 s, the 2.5 s of changes admitted by then take 12.5 s to clear. One slow change in an idle cluster also refuses everybody. |
+| The uncomputed work is more than the last second's throughput, and more than a floor | The queue is about a second long at any capacity. The floor of 8,000 changes rides out four seconds of a total stall at 2,000 a second. |
+
+Only the last was built. The first two were rejected by the arithmetic above.
+
+## Choice
+
+The last, in `Backlog`. A shard counts by its faster loaded replica, and not at all if it has none,
+since a cold replica loads a snapshot and needs no queue. The cost: work is counted in changes and
+records, not in rules, so a flood of changes to very wide tenants is refused later than it should be.
+
+## What was measured, and what failed
+
+`ObservationTest` pauses every logical controller, and sees 429s that apply nothing, then recovery.
+
+A comparison under load showed nothing. It was `tern bench --scale 0.1 --rate 8000 --duration 25s
+--warm-up 5s --scenario slow --targets logical:all --hold 15s --retry-for 0 --max-delay 120s`, once
+each way, on 32 cores with other work running:
+
+| | load average at the start | not saved | acknowledge p99 | install p99 |
+| --- | --- | --- | --- | --- |
+| default floor | 263 | 0 | 8.0 s | 8.1 s |
+| `--set backlog_floor=1000000000` | 137 | 0 | 5.2 s | 5.2 s |
+
+The guess was that logical controllers running a tenth of the time would be the bottleneck. They
+were not: nearly all the delay came before the acknowledgement, and the check refused nothing. The
+difference between the rows is the machine's load.
+
+## Where an input controller's time goes
+
+Three input controllers alone, with 192 connections putting single ports over 3,000 tenants, took
+37 µs of CPU a change on the apply thread and 22 µs on the HTTP threads, on each node (load average
+about 90). The state machine was 78% of the apply thread, mostly in hash and tree look-ups. The
+history of groups was 3%. So the single apply thread is the limit, near 27,000 changes a second,
+and answers are printed on the connection's thread instead of there.
