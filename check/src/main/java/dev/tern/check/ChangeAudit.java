@@ -133,6 +133,10 @@ final class ChangeAudit {
       if (sent.acknowledged() && !sent.waited()) {
         timings.record(Timings.ACKNOWLEDGE, sent.answeredUs() - sent.scheduledUs());
       }
+      long loggedUs = change.effect().lastInstallUs();
+      if (allLogs && sent.waited() && sent.installedUs() != SentChange.NEVER && loggedUs != 0) {
+        timings.record(Timings.CONFIRM, sent.installedUs() - loggedUs);
+      }
       long installedUs = allLogs ? installedByLogs(sent, change.effect()) : sent.installedUs();
       if (installedUs != SentChange.NEVER) {
         long tookUs = installedUs - sent.scheduledUs();

@@ -14,6 +14,7 @@ import java.util.TreeMap;
  * @param install from the scheduled send until the last affected switch logged the change. Without
  *     every switch's log, until an answer said "installed"
  * @param acknowledge from the scheduled send to the 200, for changes that did not wait
+ * @param confirm from the last switch's log to the answer "installed", for changes that waited
  * @param otherTenants install time without the tenants that surged
  * @param perSecond install time, by the second of the scheduled send
  * @param histograms what {@link Timings} needs to merge reports
@@ -29,6 +30,7 @@ public record CheckReport(
     Map<String, Size> sizeByKind,
     Latency install,
     Latency acknowledge,
+    Latency confirm,
     Latency otherTenants,
     Map<String, Latency> installByKind,
     List<Latency> perSecond,
@@ -111,6 +113,7 @@ public record CheckReport(
         sizeByKind,
         timings.latency(Timings.INSTALL),
         timings.latency(Timings.ACKNOWLEDGE),
+        timings.latency(Timings.CONFIRM),
         timings.latency(Timings.OTHER_TENANTS),
         timings.byKind(),
         timings.perSecond(),

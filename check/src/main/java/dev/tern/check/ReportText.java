@@ -45,7 +45,8 @@ final class ReportText {
     if (report.otherTenants().count() != report.install().count()) {
       out.format("%s%n", report.otherTenants().row("  other tenants"));
     }
-    out.format("%s%n%n", report.acknowledge().row("acknowledge"));
+    out.format("%s%n", report.acknowledge().row("acknowledge"));
+    out.format("%s%n%n", report.confirm().row("confirm after install"));
   }
 
   private static void sizes(CheckReport report, Formatter out) {

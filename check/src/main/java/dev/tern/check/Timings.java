@@ -17,6 +17,7 @@ import org.HdrHistogram.Histogram;
 final class Timings {
   static final String INSTALL = "install";
   static final String ACKNOWLEDGE = "acknowledge";
+  static final String CONFIRM = "confirm";
   static final String OTHER_TENANTS = "other-tenants";
 
   private final Map<String, Histogram> histograms = new TreeMap<>();

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** What clients get when the input controllers lose a reply, or their majority. */
+@OnRequest
 class MajorityAndRetryTest {
   private static final Duration PROMISED = Duration.ofSeconds(10);
 
@@ -64,7 +65,6 @@ class MajorityAndRetryTest {
     }
   }
 
-  @OnRequest
   @Test
   void aChangeWhoseReplyWasLostIsAppliedOnceWhenRetriedAtAnotherNode() throws IOException {
     String body =
