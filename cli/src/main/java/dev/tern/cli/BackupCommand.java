@@ -41,7 +41,7 @@ final class BackupCommand implements Callable<Integer> {
     if (Files.exists(file) && !force) {
       throw new IllegalArgumentException(file + " exists; choose another name, or add --force");
     }
-    if (!Files.isDirectory(file.toAbsolutePath().getParent())) {
+    if (!Files.isDirectory(file.resolveSibling("."))) {
       throw new NoSuchFileException(String.valueOf(file.getParent()));
     }
     try (TernClient api = client.connect(Duration.ofSeconds(45))) {

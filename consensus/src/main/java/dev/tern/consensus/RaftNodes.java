@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.net.LinkRpcFactory;
 import dev.tern.consensus.net.PeerNames;
+import java.lang.reflect.Method;
 import java.util.List;
 
 /** How JRaft is set up. */
@@ -14,9 +15,29 @@ final class RaftNodes {
   static {
     // JRaft sizes its pools for hundreds of groups on the whole machine; Tern has one.
     System.setProperty("jraft.available_processors", "2");
+    loadKeepingSignal();
   }
 
   private RaftNodes() {}
+
+  /**
+   * Loading JRaft's node takes over SIGUSR2, with no way to opt out. The JVM samples threads with
+   * that signal, so a flight recording would miss samples, and JRaft would write files instead. By
+   * reflection, because naming {@code sun.misc} is a warning that cannot be suppressed.
+   */
+  private static void loadKeepingSignal() {
+    try {
+      Class<?> signal = Class.forName("sun.misc.Signal");
+      Class<?> handler = Class.forName("sun.misc.SignalHandler");
+      Method handle = signal.getMethod("handle", signal, handler);
+      Object usr2 = signal.getConstructor(String.class).newInstance("USR2");
+      Object original = handle.invoke(null, usr2, handler.getField("SIG_IGN").get(null));
+      Class.forName(NodeImpl.class.getName());
+      handle.invoke(null, usr2, original);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot load JRaft", e);
+    }
+  }
 
   /**
    * Heartbeats keep their pace. A candidate's time for collecting votes can only be stretched

@@ -101,6 +101,22 @@ class GateStoriesTest {
   }
 
   @Test
+  void aFloorThatNoLogReachesAnyMoreDoesNotStopElections() {
+    play(
+        3,
+        Weakness.NONE,
+        world -> {
+          world.member("a").propose();
+          world.reboot("b", false);
+          world.reboot("c", false);
+          world.pass("ab", "ac");
+          world.ask("b", "a", "c", "a", "c");
+          world.ask("c", "a", "b", "a", "b");
+          world.reboot("a", false);
+        });
+  }
+
+  @Test
   void aForgottenVoteCompletesAMajorityAmongFive() {
     tell(
         5,

@@ -1,0 +1,69 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.consensus.disk.Backups;
+import dev.tern.consensus.disk.NoteFile;
+import dev.tern.input.InputController;
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Ports;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.Tuning;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Files written by version 0.1.0 must stay readable. The data folder is that of a sole input
+ * controller after both files in examples/ and a token: a snapshot, and log entries after it.
+ * expected.json is what the API then listed. When a format changes, add a folder and keep this one.
+ */
+class StoredFormatTest {
+  private static final Path STORED = Cli.ROOT.resolve("system-tests/src/test/resources/format-1");
+  private static final String TOKEN = "the-operator-token";
+
+  @TempDir Path data;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "backup"})
+  void stillGivesTheSameResources(String source) throws IOException {
+    try (Ports ports = Ports.reserve(3 * Member.PORTS)) {
+      var input = new Member("input-0", "127.0.0.1", ports.base());
+      var cluster =
+          new ClusterFile(
+              ClusterFile.FORMAT,
+              Deployment.sha256(TOKEN),
+              null,
+              false,
+              List.of(input),
+              List.of(new Member("logical-0", "127.0.0.1", ports.base() + Member.PORTS)),
+              List.of(new Member("chassis-0", "127.0.0.1", ports.base() + 2 * Member.PORTS)),
+              Tuning.DEFAULTS);
+      if (source.equals("backup")) {
+        Backups.restore(STORED.resolve(source), cluster, input.name(), data);
+      } else {
+        PathUtils.copyDirectory(STORED.resolve(source), data);
+      }
+      Files.deleteIfExists(NoteFile.pathOf(input));
+
+      try (var _ = InputController.start(cluster, input.name(), data, false);
+          var client = new TernClient(Deployment.access(cluster, TOKEN), Duration.ofSeconds(60))) {
+        for (var kind : Json.MAPPER.readTree(STORED.resolve("expected.json")).properties()) {
+          assertThat(client.get("/v1/tenants/shop/" + kind.getKey()).path("items"))
+              .isNotEmpty()
+              .isEqualTo(kind.getValue());
+        }
+        client.change(List.of(Ledger.create("newer")));
+      }
+    }
+  }
+}
