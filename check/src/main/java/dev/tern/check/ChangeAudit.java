@@ -6,6 +6,7 @@ import dev.tern.load.ChangeKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,7 @@ final class ChangeAudit {
   private final ClientHistory history;
   private final Findings findings;
   private final Map<String, Committed> committed = new HashMap<>();
+  private final List<Runnable> comparisons = new ArrayList<>();
   private final Set<String> surgingTenants = new HashSet<>();
 
   ChangeAudit(ClientHistory history, Findings findings) {
@@ -28,9 +30,13 @@ final class ChangeAudit {
     this.findings = findings;
   }
 
-  /** Takes a generated change from the committed order, with the resources its replay gave. */
-  void committed(
-      ChangeId id, String tenant, JsonNode ops, Effect effect, Supplier<JsonNode> resources) {
+  /** Takes a change from the committed order, with the resources that its replay gave. */
+  void committed(ListedGroup.Listed change, Effect effect, Supplier<JsonNode> resources) {
+    ChangeId id = change.id();
+    if (id == null) {
+      return;
+    }
+    String tenant = change.tenant();
     String key = id.key();
     SentChange sent = history.change(key);
     Committed earlier = committed.putIfAbsent(key, new Committed(id, tenant, effect, sent));
@@ -42,11 +48,21 @@ final class ChangeAudit {
     if (id.kind() == ChangeKind.SURGE) {
       surgingTenants.add(tenant);
     }
-    if (sent == null) {
-      return;
+    if (sent != null) {
+      comparisons.add(() -> compare(sent, change, effect, resources));
     }
-    String inGroup = key + " is in group " + effect.group;
-    if (sent.ops() != ops.hashCode()) {
+  }
+
+  /** Compares the changes taken so far with their answers, in parallel. */
+  void compareAnswers() {
+    comparisons.parallelStream().forEach(Runnable::run);
+    comparisons.clear();
+  }
+
+  private void compare(
+      SentChange sent, ListedGroup.Listed change, Effect effect, Supplier<JsonNode> resources) {
+    String inGroup = sent.key() + " is in group " + effect.group;
+    if (sent.ops() != change.ops()) {
       findings.add(Promise.ALL_OR_NOTHING, inGroup + " with other operations than were sent");
     } else if (!sent.mayBeApplied()) {
       findings.add(Promise.ALL_OR_NOTHING, inGroup + ", though it was refused");

@@ -1,7 +1,6 @@
 package dev.tern.check;
 
 import dev.tern.load.RecordFolder;
-import dev.tern.node.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,7 +10,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Judges a run against the promises. It takes the committed order a window at a time: it replays
@@ -49,8 +47,8 @@ public final class Check {
           .gather(Gatherers.windowFixed(GROUPS_PER_WINDOW))
           .forEachOrdered(
               window -> {
-                List<JsonNode> groups = window.parallelStream().map(Json.MAPPER::readTree).toList();
-                groups.forEach(replay::group);
+                window.parallelStream().map(ListedGroup::parse).toList().forEach(replay::group);
+                changes.compareAnswers();
                 expectations.complete();
                 switches.parallelStream().forEach(audit -> audit.readThrough(replay.lastGroup()));
                 progress.accept("checked " + replay.lastGroup() + " groups");

@@ -14,6 +14,10 @@ import java.util.Arrays;
 final class LogEntry {
   private static final byte[] ACTIONS = " actions=".getBytes(US_ASCII);
 
+  private interface RuleHandler {
+    void accept(int start, int stop);
+  }
+
   long timeUs;
   long from;
   long to;
@@ -54,8 +58,8 @@ final class LogEntry {
         case "time_us" -> timeUs = number();
         case "from" -> from = number();
         case "to" -> to = number();
-        case "del" -> rules(deleted);
-        case "add" -> rules(added);
+        case "del" -> rules(this::deletion);
+        case "add" -> rules(this::addition);
         case "boot" -> boot = take('t') && take('r') && take('u') && take('e');
         default -> throw new IllegalArgumentException("unknown field " + field);
       }
@@ -66,21 +70,25 @@ final class LogEntry {
     }
   }
 
-  private void rules(LongArrayList into) {
+  private void rules(RuleHandler handler) {
     expect('[');
     if (take(']')) {
       return;
     }
     do {
       int start = string();
-      int stop = at - 1;
-      int matchEnd = into == added ? actionsStart(start, stop) : stop;
-      into.add(Digests.HASH.hashBytesToLong(line, start, matchEnd - start));
-      if (into == added) {
-        into.add(Digests.HASH.hashBytesToLong(line, start, stop - start));
-      }
+      handler.accept(start, at - 1);
     } while (take(','));
     expect(']');
+  }
+
+  private void deletion(int start, int stop) {
+    deleted.add(Digests.HASH.hashBytesToLong(line, start, stop - start));
+  }
+
+  private void addition(int start, int stop) {
+    added.add(Digests.HASH.hashBytesToLong(line, start, actionsStart(start, stop) - start));
+    added.add(Digests.HASH.hashBytesToLong(line, start, stop - start));
   }
 
   private int actionsStart(int start, int stop) {

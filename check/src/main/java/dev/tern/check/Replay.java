@@ -1,15 +1,13 @@
 package dev.tern.check;
 
+import dev.tern.check.ListedGroup.Listed;
 import dev.tern.config.Caller;
-import dev.tern.config.Change;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.JsonWritable;
-import dev.tern.config.OperationParser;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
 import dev.tern.config.Result;
-import dev.tern.load.ChangeId;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Tenant;
@@ -47,43 +45,28 @@ final class Replay {
     return lastGroup;
   }
 
-  /** Takes the next group, as {@code GET /v1/groups} shows it. */
-  void group(JsonNode group) {
-    long number = group.path("group").asLong();
+  void group(ListedGroup group) {
+    long number = group.number();
     if (number != ++lastGroup) {
       throw new IllegalArgumentException(
           "the committed order has group " + number + " where " + lastGroup + " should be");
     }
-    JsonNode listed = group.path("changes");
-    ConfigMachine.Applied applied =
-        machine.replay(
-            listed
-                .valueStream()
-                .map(change -> new Change(OperationParser.operations(change.path("ops")), null))
-                .toList());
+    var applied = machine.replay(group.changes().stream().map(Listed::change).toList());
     Map<Integer, Effect> effects = applied.group() == null ? Map.of() : expect(applied.group());
     var tenantsChanged = new HashSet<String>();
-    for (int i = 0; i < listed.size(); i++) {
-      JsonNode ops = listed.get(i).path("ops");
-      String tenant = ops.path(0).path("tenant").asString(ops.path(0).path("name").asString(""));
-      tenantsChanged.add(tenant);
+    for (int i = 0; i < group.changes().size(); i++) {
+      Listed change = group.changes().get(i);
+      tenantsChanged.add(change.tenant());
       Result result = applied.results().get(i);
       if (result instanceof Result.Refused refused) {
         findings.add(
             Promise.EVIDENCE,
             "group " + number + " does not replay: " + refused.problem().detail());
       }
-      // A generated change concerns one tenant. Which, is not taken from the state machine's word.
-      Effect effect = effects.get(tenantKeys.getOrDefault(tenant, -1));
-      ChangeId.parse(listed.get(i).path("idempotency_key").asString(""))
-          .ifPresent(
-              id ->
-                  changes.committed(
-                      id,
-                      tenant,
-                      ops,
-                      effect == null ? new Effect(number) : effect,
-                      () -> resources(result)));
+      // Which tenant the change touched is not taken from the state machine's word.
+      Effect effect = effects.get(tenantKeys.getOrDefault(change.tenant(), -1));
+      changes.committed(
+          change, effect == null ? new Effect(number) : effect, () -> resources(result));
     }
     reads.afterGroup(number, tenantsChanged);
   }

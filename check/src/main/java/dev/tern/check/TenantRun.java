@@ -38,6 +38,7 @@ final class TenantRun implements Runnable {
     this.audits = audits;
   }
 
+  @SuppressWarnings("EnumOrdinal") // The number never leaves this map.
   static void apply(List<ConfigRecord> records, Long2ObjectMap<Resource> resources) {
     for (ConfigRecord record : records) {
       long id = (long) record.kind().ordinal() << 32 | record.key();

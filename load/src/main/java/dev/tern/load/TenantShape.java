@@ -66,7 +66,10 @@ record TenantShape(String name, int ports, int homes, double activity, boolean m
             .mapToDouble(rank -> (rank + 1) * Math.pow(2, random.nextDouble(-1, 1)))
             .toArray();
     List<Integer> busiestFirst =
-        IntStream.range(0, tenants).boxed().sorted(Comparator.comparing(i -> blurred[i])).toList();
+        IntStream.range(0, tenants)
+            .boxed()
+            .sorted(Comparator.comparingDouble(i -> blurred[i]))
+            .toList();
     double[] shares = zipf(tenants, ACTIVITY_EXPONENT);
     double[] activity = new double[tenants];
     for (int i = 0; i < tenants; i++) {
