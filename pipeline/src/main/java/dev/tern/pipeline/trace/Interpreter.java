@@ -156,7 +156,8 @@ final class Interpreter {
     }
     boolean reply = marks.containsKey(own.reversed());
     Connection first = reply ? own.reversed() : own;
-    int state = reply ? CtState.ESTABLISHED | CtState.REPLY : CtState.NEW;
+    int unknown = packet.needsConnection() ? CtState.INVALID : CtState.NEW;
+    int state = reply ? CtState.ESTABLISHED | CtState.REPLY : unknown;
     packet
         .set(Field.CT_STATE, CtState.TRACKED | state)
         .set(Field.CT_MARK, marks.getOrDefault(first, 0L))

@@ -30,8 +30,7 @@ record Narrator(Names names, Port sender) {
     Packet packet = visit.packet();
     Entry entry = visit.entry();
     if (entry != null) {
-      boolean expired = visit.table() == Table.HOP && entry.rule().actions().isEmpty();
-      return expired ? "its TTL runs out at " + router(packet) : null;
+      return entry.rule().actions().isEmpty() ? dropRule(visit) : null;
     }
     return switch (visit.table()) {
       case ADMIT ->
@@ -46,6 +45,15 @@ record Narrator(Names names, Port sender) {
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
       case LOCATE -> NOBODY + mac(packet.get(Field.ETH_DST)) + on(packet);
       case VERDICT -> refusal(visit);
+      default -> null;
+    };
+  }
+
+  private @Nullable String dropRule(Visit visit) {
+    return switch (visit.table()) {
+      case HOP -> "its TTL runs out at " + router(visit.packet());
+      case CONNECTION ->
+          "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
       default -> null;
     };
   }

@@ -31,6 +31,7 @@ final class Packet {
           DESTINATION_PORT);
 
   private final Map<Field, Long> values = new EnumMap<>(Field.class);
+  private boolean needsConnection;
 
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
@@ -63,7 +64,9 @@ final class Packet {
 
   /** What the receiver of this IP packet sends back. */
   Packet reply(int ttl) {
-    return headers()
+    Packet reply = headers();
+    reply.needsConnection = get(Field.IP_PROTO) != Packets.UDP;
+    return reply
         .swap(Field.ETH_SRC, Field.ETH_DST)
         .swap(Field.IP_SRC, Field.IP_DST)
         .swap(SOURCE_PORT, DESTINATION_PORT)
@@ -71,16 +74,22 @@ final class Packet {
         .set(Field.NW_TTL, ttl);
   }
 
+  /** Whether it is an echo reply or a SYN-ACK, neither of which can begin a connection. */
+  boolean needsConnection() {
+    return needsConnection;
+  }
+
   /** What of this IP packet goes over a wire. */
   Packet headers() {
-    Packet copy = new Packet();
-    IP_HEADERS.forEach(field -> copy.set(field, get(field)));
+    Packet copy = copy();
+    copy.values.keySet().retainAll(IP_HEADERS);
     return copy;
   }
 
   Packet copy() {
     Packet copy = new Packet();
     copy.values.putAll(values);
+    copy.needsConnection = needsConnection;
     return copy;
   }
 

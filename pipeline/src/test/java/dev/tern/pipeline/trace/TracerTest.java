@@ -1,0 +1,96 @@
+package dev.tern.pipeline.trace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Literals;
+import dev.tern.config.ResourceName;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.pipeline.Saved;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The reasons that a trace gives. Its verdicts are checked against Open vSwitch elsewhere. */
+class TracerTest {
+  private final Saved saved = new Saved();
+
+  @BeforeEach
+  void tenant() {
+    saved.accept(Saved.putSwitches(1));
+    saved.accept(
+        """
+        [{'op':'put','kind':'tenant','name':'t'},
+         {'op':'put','kind':'network','tenant':'t','name':'n'},
+         {'op':'put','kind':'router','tenant':'t','name':'r','routes':[
+            {'destination':'10.0.1.2/32','nexthop':'10.0.1.3'},
+            {'destination':'172.16.0.0/16','nexthop':'10.0.1.99'},
+            {'destination':'172.17.0.0/16','nexthop':'192.168.0.1'}]},
+         {'op':'put','kind':'security_group','tenant':'t','name':'open','rules':[
+            {'direction':'ingress'},{'direction':'egress'}]}]
+        """);
+    String subnet = "[{'op':'put','kind':'subnet','tenant':'t','network':'n','name':%s}]";
+    saved.accept(subnet.formatted("'one','cidr':'10.0.1.0/24','router':'r'"));
+    saved.accept(subnet.formatted("'two','cidr':'10.0.2.0/24','router':'r'"));
+    saved.accept(subnet.formatted("'island','cidr':'10.0.3.0/24'"));
+    String port = "[{'op':'put','kind':'port','tenant':'t','name':%s}]";
+    String open = ",'switch':'hv-0','security_groups':['open']";
+    saved.accept(port.formatted("'a','subnet':'one','ip':'10.0.1.2'" + open));
+    saved.accept(port.formatted("'detour','subnet':'one','ip':'10.0.1.3'" + open));
+    saved.accept(port.formatted("'b','subnet':'two','ip':'10.0.2.2'" + open));
+    saved.accept(port.formatted("'alone','subnet':'island'" + open));
+    saved.accept(port.formatted("'off','subnet':'one','enabled':false" + open));
+    saved.accept(port.formatted("'unbound','subnet':'one'"));
+    saved.accept(port.formatted("'closed','subnet':'one','switch':'hv-0'"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          unbound | 10.0.1.2   | 64 | port unbound is not plugged in
+          off     | 10.0.1.2   | 64 | port off is disabled
+          closed  | 10.0.1.2   | 64 | port closed is filtered and has no security group
+          alone   | 10.0.1.2   | 64 | subnet island has no router
+          a       | 10.0.1.2   | 64 | it would go back to port a, which sent it
+          a       | 10.0.2.2   | 1  | its TTL runs out at router r
+          a       | 10.0.2.1   | 64 | router r answers only pings
+          a       | 8.8.8.8    | 64 | router r has no route to 8.8.8.8
+          a       | 172.16.0.1 | 64 | no enabled, plugged-in port has 10.0.1.99 on network n
+          a       | 172.17.0.1 | 64 | the next hop 192.168.0.1 is on no subnet of router r
+          """)
+  void saysWhyAPacketIsDropped(String from, String to, int ttl, String reason) {
+    Trace trace = trace(from, Probe.Protocol.TCP, to, ttl);
+    assertThat(trace.verdict()).isEqualTo(Trace.DROPPED);
+    assertThat(trace.reason()).isEqualTo(reason);
+  }
+
+  @Test
+  void aReplyRoutedToAThirdPortGetsInOnlyIfItCouldBeAFirstPacket() {
+    assertThat(trace("a", Probe.Protocol.UDP, "10.0.2.2", 64).reply().port()).isEqualTo("detour");
+    assertThat(trace("a", Probe.Protocol.TCP, "10.0.2.2", 64).reply().reason())
+        .isEqualTo("it answers no connection that port detour knows");
+  }
+
+  private Trace trace(String from, Probe.Protocol protocol, String to, int ttl) {
+    var port =
+        (Port) saved.machine.resource(Caller.OPERATOR, new ResourceName(Kind.PORT, "t", from));
+    return Tracer.trace(
+        saved.resourcesOf("t"),
+        _ -> "hv-0",
+        new Probe(
+            port,
+            protocol,
+            port.mac(),
+            port.ip(),
+            9,
+            OptionalLong.empty(),
+            Literals.ip(to),
+            80,
+            ttl));
+  }
+}
