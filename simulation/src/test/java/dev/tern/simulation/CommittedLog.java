@@ -81,7 +81,7 @@ final class CommittedLog {
   }
 
   long group() {
-    return tablesByGroup.size() - 1;
+    return tablesByGroup.size() - 1L;
   }
 
   /** The tables of the datapaths that a switch, or its tombstone, owns after the group. */
