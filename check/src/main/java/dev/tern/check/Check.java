@@ -38,6 +38,7 @@ public final class Check {
     switchLogs.forEach((name, log) -> audits.put(name, new SwitchAudit(name, log, findings)));
     List<SwitchAudit> switches = List.copyOf(audits.values());
     var history = new ClientHistory(folder.clients(), findings);
+    progress.accept("read " + history.changes().size() + " changes of the client record");
     var changes = new ChangeAudit(history, findings);
     var expectations = new Expectations(audits);
     var replay = new Replay(history, changes, expectations, findings);
