@@ -10,7 +10,8 @@ second, the worst delay at the survivors was 175 to 195 ms in 18 trials, and abo
 
 Two in twenty is what split votes would give, since both followers now check within a few ms of each
 other. Staggering members by rank would cost every failover a delay. Instead, a member that grants a
-pre-vote holds its own back (`RightOfWay`). RESULT
+pre-vote holds its own back (`RightOfWay`). The same test then gave 174 to 298 ms;
+twenty trials cannot show that split votes are gone.
 
 ## The storm
 
@@ -33,6 +34,12 @@ for 30 s (`run.py starved 600`):
 | | elections | not applied | p50 | worst |
 | --- | --- | --- | --- | --- |
 | fixed 150 ms | 51 | 7,671 of 19,579 | 4,404 ms | 8,710 ms |
-| adaptive | 0 | 0 of 19,827 | 308 ms | 1,522 ms |
+| adaptive, halving every 4 s | 0 | 0 of 19,827 | 308 ms | 1,522 ms |
+| adaptive, halving with each 0.5 s of steady pings | 2 | 102 of 19,597 | 282 ms | 1,409 ms |
+
+The first adaptive version looked best here and failed the pause test: with the leader paused every two
+seconds the timeout compounded, until no one replaced it, and 12 of 20 pauses cost the whole second. The
+second was kept. Killing the leader 20 times, which leaves every new leader with a cold JVM, cost 237 to
+497 ms under the first version on a busy machine; that was not measured again.
 
 The cost: a leader that dies just after stalling is replaced later, by up to 2.4 s in the worst case.

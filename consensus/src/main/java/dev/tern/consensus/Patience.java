@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * The election timeout, learned from how regularly each peer's pings arrive. On a healthy machine
  * it is the configured one. On a starved one, or with a slow disk, a fixed timeout deposes every
  * leader before it commits, so here it grows to twice the longest recent gap. One gap at most
- * doubles it, so that a single pause costs little, and it halves again every few seconds.
+ * doubles it, so that a single pause costs little, and it halves with each half second of steady
+ * pings.
  */
 final class Patience {
   private static final int MOST_TIMES_CONFIGURED = 16;
-  private static final double HALF_LIFE_MILLIS = 4000;
+  private static final double HALF_LIFE_MILLIS = 500;
 
   private record Peer(long heardAtMillis, double timeoutMillis) {}
 
@@ -29,7 +30,8 @@ final class Patience {
   void pinged(String name, long nowMillis) {
     Peer last = peers.getOrDefault(name, new Peer(nowMillis, configuredMillis));
     double gap = nowMillis - last.heardAtMillis;
-    double faded = last.timeoutMillis * Math.pow(0.5, gap / HALF_LIFE_MILLIS);
+    double steady = gap < configuredMillis / 2.0 ? gap : 0;
+    double faded = last.timeoutMillis * Math.pow(0.5, steady / HALF_LIFE_MILLIS);
     double timeout = Math.max(faded, 2 * Math.min(gap, last.timeoutMillis));
     peers.put(
         name,

@@ -34,6 +34,8 @@ class PatienceTest {
     pings(10, 25);
     pings(1, 2500);
     assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(300);
+    pings(20, 25);
+    assertThat(patience.timeoutMillis(B, MEMBERS)).isEqualTo(150);
   }
 
   @Test
