@@ -2,6 +2,7 @@ package dev.tern.node;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
+import java.net.InetAddress;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ public final class NettyHost implements Host, AutoCloseable {
 
   @Override
   public Loop newLoop(String name) {
-    var loop = new NettyLoop(name, contexts);
+    var loop = new NettyLoop(name, contexts, InetAddress::getByName);
     loops.add(loop);
     return loop;
   }

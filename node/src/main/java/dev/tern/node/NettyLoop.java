@@ -13,8 +13,13 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +29,33 @@ final class NettyLoop implements Loop {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final WriteBufferWaterMark QUEUE = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
+  private static final int MOST_LOOKUPS = 8;
+
+  /** Finds a host's address, and may block. */
+  interface Names {
+    InetAddress find(String host) throws UnknownHostException;
+  }
+
   private final EventLoop thread;
+  private final Names names;
+
+  /** Netty would look names up on the loop. Its queue holds at most one task for each dial. */
+  private final ThreadPoolExecutor lookups;
+
   private final NettyHost.@Nullable Contexts tls;
 
-  NettyLoop(String name, NettyHost.@Nullable Contexts tls) {
+  NettyLoop(String name, NettyHost.@Nullable Contexts tls, Names names) {
     this.tls = tls;
+    this.names = names;
+    this.lookups =
+        new ThreadPoolExecutor(
+            MOST_LOOKUPS,
+            MOST_LOOKUPS,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name + "-names", true));
+    lookups.allowCoreThreadTimeOut(true);
     this.thread =
         new MultiThreadIoEventLoopGroup(
                 1, new DefaultThreadFactory(name), EpollIoHandler.newFactory())
@@ -67,6 +94,24 @@ final class NettyLoop implements Loop {
       link.ended("it needs TLS, and the cluster file names no certificates");
       return;
     }
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(remote.host());
+    if (literal != null) {
+      dial(remote, literal, framing, link);
+    } else {
+      lookups.execute(() -> lookUp(remote, framing, link));
+    }
+  }
+
+  private void lookUp(Endpoint remote, Framing framing, NettyLink link) {
+    try {
+      InetAddress address = names.find(remote.host());
+      execute(() -> dial(remote, address, framing, link));
+    } catch (UnknownHostException e) {
+      execute(() -> link.ended(NettyLink.describe(e)));
+    }
+  }
+
+  private void dial(Endpoint remote, InetAddress address, Framing framing, NettyLink link) {
     SslContext context =
         !remote.tls() || tls == null
             ? null
@@ -79,7 +124,7 @@ final class NettyLoop implements Loop {
             // A local port left in TIME_WAIT must not keep a restarted node from listening on it.
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(pipeline(context, remote, () -> link))
-            .connect(remote.host(), remote.port());
+            .connect(address, remote.port());
     dial.addListener(
         done -> {
           if (!done.isSuccess()) {
