@@ -94,7 +94,11 @@ public final class ReplicaView {
   /** The group through which one switch has confirmed every update. */
   public long confirmedThrough(int switchKey) {
     LaggingSwitch entry = lagging.get(switchKey);
-    return entry == null ? promptFrontier : Math.min(head(), entry.firstLacking() - 1);
+    // A switch that is listed only for its trouble has any new update counted in flight, as if
+    // prompt.
+    return entry == null || entry.lacks().isEmpty()
+        ? promptFrontier
+        : Math.min(head(), entry.firstLacking() - 1);
   }
 
   long promptFrontier() {

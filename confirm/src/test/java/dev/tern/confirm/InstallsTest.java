@@ -117,6 +117,16 @@ class InstallsTest {
   }
 
   @Test
+  void aSwitchInTroubleIsNotSettledWhileItsUpdateStillCountsAsInFlight() {
+    new Replica(0, 1).lags(3).at(9, Map.of(7, 9L));
+    new Replica(0, 1).lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
+    var settled = new CompletableFuture<Settled>();
+    installs.settled(settled::complete);
+    world.runUntil(settled::isDone, ofSeconds(1));
+    assertThat(settled.resultNow()).isEqualTo(new Settled(9, List.of(3)));
+  }
+
+  @Test
   void shardsOfDifferentTiersDoNotAddUp() {
     new Replica(0, 2).at(9, Map.of());
     new Replica(1, 3).at(9, Map.of());
