@@ -27,6 +27,11 @@ final class Subscription {
   /** Ticks without progress before asking again, or asking another sender for the snapshot. */
   private static final int PATIENCE_TICKS = 20;
 
+  /**
+   * The wait for a snapshot doubles up to this, since asking again only adds to a sender's work.
+   */
+  private static final int LONGEST_SNAPSHOT_TICKS = 64 * PATIENCE_TICKS;
+
   /** Ticks without progress before reloading, when no sender can continue the stream. */
   private static final int REFUSED_TICKS = 4;
 
@@ -41,6 +46,7 @@ final class Subscription {
   private @Nullable Assembler assembler;
   private int nextSnapshotSender;
   private int quietTicks;
+  private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
 
   Subscription(Shard self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
@@ -136,6 +142,7 @@ final class Subscription {
     if (position != null) {
       snapshot = new WholeGroup(position, fetch.records(), 0);
       fetch = null;
+      snapshotTicks = PATIENCE_TICKS;
       assembler = new Assembler(position);
       senders.forEach(this::subscribe);
       onProgress.run();
@@ -176,7 +183,8 @@ final class Subscription {
   boolean tick() {
     quietTicks++;
     if (assembler == null) {
-      if (fetch != null && quietTicks >= PATIENCE_TICKS) {
+      if (fetch != null && quietTicks >= snapshotTicks) {
+        snapshotTicks = Math.min(2 * snapshotTicks, LONGEST_SNAPSHOT_TICKS);
         fetch.sender().hangUp("no snapshot came");
       }
       if (fetch == null || !fetch.sender().connected()) {
@@ -199,14 +207,19 @@ final class Subscription {
   }
 
   /**
-   * A sender that accepted may be only late, or may itself be stuck behind the one that refused.
+   * A sender that accepted may be only late, or may itself be stuck behind the one that refused. If
+   * more senders follow another cluster, it was started from a data folder that is not theirs.
    */
   private boolean isStuck() {
-    if (senders.stream().noneMatch(sender -> sender.said(Verdict.ACCEPTED))) {
+    long accepted = count(Verdict.ACCEPTED);
+    if (accepted == 0 || count(Verdict.OTHER_CLUSTER) > accepted) {
       return quietTicks >= REFUSED_TICKS;
     }
-    return quietTicks >= 2 * PATIENCE_TICKS
-        && senders.stream().anyMatch(sender -> sender.said(Verdict.TOO_OLD));
+    return quietTicks >= 2 * PATIENCE_TICKS && count(Verdict.TOO_OLD) > 0;
+  }
+
+  private long count(Verdict verdict) {
+    return senders.stream().filter(sender -> sender.said(verdict)).count();
   }
 
   /** While another stream is stalled, leaves this one's groups in the senders' history. */

@@ -1,0 +1,103 @@
+package dev.tern.stream;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Shard;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimWorld;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** One stream of three senders, some of which the receiver must not follow or give up on. */
+class ChoosingSendersTest {
+  private static final Position OURS = new Position(7, 3, 99);
+  private static final Position FOREIGN = new Position(8, 40, 5);
+
+  private final SimWorld world = new SimWorld(1);
+  private @Nullable Position loaded;
+  private int captures;
+
+  @Test
+  void aSnapshotThatTakesSecondsToCaptureStillArrives() {
+    IntStream.range(0, 3).forEach(index -> new Sender(index, OURS, ofSeconds(3)));
+    startReceiver();
+    assertThat(world.runUntil(() -> OURS.equals(loaded), ofSeconds(30))).isTrue();
+    assertThat(captures).isEqualTo(3);
+  }
+
+  @Test
+  void aSenderOfAnotherClusterIsLeftOnceMoreSendersRefuseThanAccept() {
+    new Sender(0, FOREIGN, Duration.ZERO);
+    startReceiver();
+    world.run(ofSeconds(1));
+    new Sender(1, OURS, Duration.ZERO);
+    world.run(ofSeconds(5));
+    assertThat(loaded).isEqualTo(FOREIGN);
+
+    new Sender(2, OURS, Duration.ZERO);
+    assertThat(world.runUntil(() -> OURS.equals(loaded), ofSeconds(3))).isTrue();
+    int before = captures;
+    world.run(ofSeconds(5));
+    assertThat(captures).isEqualTo(before);
+  }
+
+  private static Endpoint endpoint(int index) {
+    return new Endpoint("sender-" + index, 1, false);
+  }
+
+  private void startReceiver() {
+    var consumer =
+        new GroupConsumer() {
+          @Override
+          public void reset() {
+            loaded = null;
+          }
+
+          @Override
+          public void load(List<byte[]> records) {}
+
+          @Override
+          public void loaded(Position position) {
+            loaded = position;
+          }
+
+          @Override
+          public void group(Position position, List<byte[]> records) {
+            loaded = position;
+          }
+        };
+    var senders = List.of(List.of(endpoint(0), endpoint(1), endpoint(2)));
+    Loop loop = world.host("receiver").newLoop("in");
+    new StreamReceiver(loop, new Shard(0, 1), senders, consumer, Tuning.DEFAULTS).start();
+  }
+
+  private final class Sender implements SnapshotSource {
+    private final Loop loop;
+    private final Position position;
+    private final Duration captureTime;
+
+    Sender(int index, Position position, Duration captureTime) {
+      this.loop = world.host(endpoint(index).host()).newLoop("out");
+      this.position = position;
+      this.captureTime = captureTime;
+      var sender = new StreamSender(loop, endpoint(index), this, Tuning.DEFAULTS);
+      loop.execute(() -> sender.start(position));
+    }
+
+    @Override
+    public void capture(Shard destination, Consumer<Snapshot> done) {
+      captures++;
+      loop.schedule(
+          captureTime.toNanos(),
+          () -> done.accept(new Snapshot(position, Collections.emptyIterator())));
+    }
+  }
+}
