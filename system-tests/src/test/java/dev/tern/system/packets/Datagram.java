@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.HexFormat;
 
 /** A packet that a virtual machine sends or receives. For ICMP, both ports are the echo's id. */
+@SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.allocate.
 record Datagram(Kind kind, End from, End to, int ttl) {
   static final String BROADCAST = "ff:ff:ff:ff:ff:ff";
   static final int TTL = 64;

@@ -64,18 +64,18 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
   static Intent read(TernClient client) {
     var intent = new Intent(new ArrayList<>(), new ArrayList<>());
     for (JsonNode tenant : client.get("/v1/tenants").get("items")) {
-      String name = text(tenant, "name");
+      String owner = text(tenant, "name");
       for (String kind : List.of("subnets", "routers", "security-groups", "ports")) {
-        client.get("/v1/tenants/" + name + "/" + kind).get("items").forEach(intent.resources::add);
+        client.get("/v1/tenants/" + owner + "/" + kind).get("items").forEach(intent.resources::add);
       }
       intent
-          .all(name, "port")
+          .all(owner, "port")
           .filter(port -> port.hasNonNull("switch"))
           .map(
               port ->
                   new Machine(
                       port,
-                      intent.get(name, "subnet", text(port, "subnet")),
+                      intent.get(owner, "subnet", text(port, "subnet")),
                       tenant.get("revision").asLong()))
           .forEach(intent.machines::add);
     }
