@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One thing to do with a switch. Each ends in an {@link Outcome}, or with the connection. */
 public sealed interface Job {
-  /** Whether the job waits on its driver until nothing smaller is ready. */
+  /** Whether the job is done in slices, with small jobs in between. */
   default boolean bulky() {
     return this instanceof Advance advance && advance.rules() > BundleWriter.RULES_PER_CHUNK;
   }
