@@ -41,3 +41,10 @@ alternative, to call older changes installed because a snapshot contains them, a
 A deleted switch that cannot be reached was the awkward case. Dropping it from waits would let a
 standby that is merely cut off from it say "installed". It stays in waits, and is left out only of the
 status's `installed` figure, which would otherwise stop for good at a scrapped machine.
+
+## Cost
+
+`experiments/ReportCost.java` gives one input controller 64 shards' reports and 25,000 changes a second
+that all wait. On a busy 32-core machine its loop used 0.22 to 0.28 cores. With 320 dead switches, so
+that 4,000 waits a second run into their 10 s timeout, it used 0.6 to 0.7. Checking only 1,000 of the
+open waits on each tick did not lower that, but it bounds how long one tick can take.
