@@ -21,6 +21,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.stream.GroupConsumer;
 import dev.tern.stream.Position;
 import dev.tern.stream.StreamReceiver;
+import dev.tern.universal.ChassisRecord;
 import io.prometheus.metrics.core.metrics.Gauge;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -121,6 +122,11 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
   /** Any thread may call this. */
   ShardStatus status() {
     return status;
+  }
+
+  @Override
+  public int consumedVersion() {
+    return ChassisRecord.RULES_VERSION;
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
+import dev.tern.universal.ChassisRecord;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -55,6 +56,11 @@ final class Upstream implements SnapshotSource {
               });
           sender.flush();
         });
+  }
+
+  @Override
+  public int producedVersion() {
+    return ChassisRecord.RULES_VERSION;
   }
 
   @Override

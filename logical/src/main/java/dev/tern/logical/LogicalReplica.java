@@ -13,6 +13,7 @@ import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamReceiver;
 import dev.tern.stream.StreamSender;
+import dev.tern.universal.ChassisRecord;
 import io.prometheus.metrics.core.datapoints.GaugeDataPoint;
 import io.prometheus.metrics.model.snapshots.Unit;
 import java.util.List;
@@ -111,6 +112,11 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   @Override
   public boolean serves(Shard destination) {
     return destination.count() == chassisShards;
+  }
+
+  @Override
+  public int producedVersion() {
+    return ChassisRecord.RULES_VERSION;
   }
 
   @Override

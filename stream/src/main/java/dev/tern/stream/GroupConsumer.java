@@ -28,4 +28,12 @@ public interface GroupConsumer {
 
   /** No further group is ready just now: the moment to send what the last ones produced. */
   default void idle() {}
+
+  /**
+   * Senders whose {@link SnapshotSource#producedVersion} differs refuse this receiver, so it never
+   * applies one version's changes to another's snapshot.
+   */
+  default int consumedVersion() {
+    return 0;
+  }
 }

@@ -10,13 +10,20 @@ import java.util.List;
 /** The frames of a group stream, and their bytes. */
 public sealed interface Message {
   /** The wire format. A receiver names it in each request, and a sender refuses any other. */
-  int FORMAT = 1;
+  int FORMAT = 2;
+
+  /**
+   * Who asks.
+   *
+   * @param recordVersion the {@link GroupConsumer#consumedVersion} that the sender must have too
+   */
+  record Receiver(Shard shard, int recordVersion) {}
 
   /** Receiver to sender: send every group after this position, and keep sending. */
-  record Subscribe(Shard destination, Position after) implements Message {}
+  record Subscribe(Receiver receiver, Position after) implements Message {}
 
   /** Receiver to sender: send one snapshot. */
-  record SnapshotRequest(Shard destination) implements Message {}
+  record SnapshotRequest(Receiver receiver) implements Message {}
 
   /** Sender to receiver: whether it can serve the last request, and the newest group it has. */
   record Answer(Verdict verdict, long head) implements Message {}
@@ -49,8 +56,8 @@ public sealed interface Message {
   default ByteBuf writeTo(ByteBuf out) {
     return switch (this) {
       case Subscribe m ->
-          Wire.frame(out, 1, _ -> writePosition(writeRequest(out, m.destination), m.after));
-      case SnapshotRequest m -> Wire.frame(out, 2, _ -> writeRequest(out, m.destination));
+          Wire.frame(out, 1, _ -> writePosition(writeRequest(out, m.receiver), m.after));
+      case SnapshotRequest m -> Wire.frame(out, 2, _ -> writeRequest(out, m.receiver));
       case Answer m ->
           Wire.frame(out, 3, _ -> out.writeByte(m.verdict.name().charAt(0)).writeLong(m.head));
       case Records m ->
@@ -118,16 +125,17 @@ public sealed interface Message {
     throw new ProtocolException("unknown verdict " + initial);
   }
 
-  private static ByteBuf writeRequest(ByteBuf out, Shard destination) {
-    return out.writeByte(FORMAT).writeShort(destination.index()).writeShort(destination.count());
+  private static ByteBuf writeRequest(ByteBuf out, Receiver receiver) {
+    out.writeByte(FORMAT).writeShort(receiver.shard.index()).writeShort(receiver.shard.count());
+    return out.writeInt(receiver.recordVersion);
   }
 
-  private static Shard readRequest(ByteBuf in) {
+  private static Receiver readRequest(ByteBuf in) {
     int format = in.readByte();
     if (format != FORMAT) {
       throw new ProtocolException("stream format " + format + " was asked for; this is " + FORMAT);
     }
-    return new Shard(in.readUnsignedShort(), in.readUnsignedShort());
+    return new Receiver(new Shard(in.readUnsignedShort(), in.readUnsignedShort()), in.readInt());
   }
 
   private static ByteBuf writePosition(ByteBuf out, Position position) {

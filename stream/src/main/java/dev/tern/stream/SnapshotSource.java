@@ -23,4 +23,9 @@ public interface SnapshotSource {
   default boolean serves(Shard destination) {
     return true;
   }
+
+  /** Senders of one version send the same records for the same groups. */
+  default int producedVersion() {
+    return 0;
+  }
 }

@@ -51,9 +51,10 @@ public final class StreamReceiver {
     this.loop = loop;
     this.self = self;
     this.consumer = consumer;
+    var receiver = new Message.Receiver(self, consumer.consumedVersion());
     this.streams =
         sendersByStream.stream()
-            .map(senders -> new Subscription(self, senders, tuning, this::queueDrain))
+            .map(senders -> new Subscription(receiver, senders, tuning, this::queueDrain))
             .toList();
   }
 

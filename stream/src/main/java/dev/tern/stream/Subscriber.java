@@ -51,7 +51,7 @@ final class Subscriber implements LinkHandler {
     switch (Message.read(frame)) {
       case Message.Subscribe subscribe -> {
         forget();
-        destination = served(subscribe.destination());
+        destination = served(subscribe.receiver());
         cursor = subscribe.after();
         judge();
         queueTurn();
@@ -59,14 +59,20 @@ final class Subscriber implements LinkHandler {
       case Message.SnapshotRequest asked -> {
         forget();
         int wanted = request;
-        Shard shard = served(asked.destination());
+        Shard shard = served(asked.receiver());
         loop.execute(() -> capture(shard, wanted));
       }
       default -> throw new ProtocolException("a receiver sent a sender's frame");
     }
   }
 
-  private Shard served(Shard shard) {
+  private Shard served(Message.Receiver receiver) {
+    Shard shard = receiver.shard();
+    if (receiver.recordVersion() != snapshots.producedVersion()) {
+      throw new ProtocolException(
+          "it is of another release: it wants records of version %d, and these are of version %d"
+              .formatted(receiver.recordVersion(), snapshots.producedVersion()));
+    }
     if (!snapshots.serves(shard)) {
       throw new ProtocolException("shard " + shard + " belongs to another cluster file");
     }

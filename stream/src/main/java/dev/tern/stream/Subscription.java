@@ -4,10 +4,10 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
-import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
 import dev.tern.stream.Message.Marker;
+import dev.tern.stream.Message.Receiver;
 import dev.tern.stream.Message.Records;
 import dev.tern.stream.Message.Verdict;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ final class Subscription {
 
   private static final long MAX_PARTIAL_BYTES = 1L << 30;
 
-  private final Shard self;
+  private final Receiver self;
   private final Runnable onProgress;
   private final long maxQueuedBytes;
   private final List<SenderLink> senders = new ArrayList<>();
@@ -49,11 +49,11 @@ final class Subscription {
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
 
-  Subscription(Shard self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
+  Subscription(Receiver self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
     this.self = self;
     this.onProgress = onProgress;
     this.maxQueuedBytes = tuning.get("stream_queue_kb", 64 << 10) << 10;
-    this.nextSnapshotSender = self.index();
+    this.nextSnapshotSender = self.shard().index();
     endpoints.forEach(endpoint -> senders.add(new SenderLink(this, senders.size(), endpoint)));
   }
 

@@ -49,6 +49,25 @@ class ChoosingSendersTest {
     assertThat(captures).isEqualTo(before);
   }
 
+  @Test
+  void aSenderOfAnotherVersionGivesNeitherASnapshotNorGroups() {
+    world.allowBadFrames();
+    Sender other = new Sender(0, OURS, Duration.ZERO);
+    other.version = 1;
+    startReceiver();
+    world.run(ofSeconds(3));
+    assertThat(loaded).isNull();
+
+    Sender same = new Sender(1, OURS, Duration.ZERO);
+    assertThat(world.runUntil(() -> OURS.equals(loaded), ofSeconds(3))).isTrue();
+    var next = new Position(OURS.cluster(), OURS.group() + 1, 100);
+    other.advance(next);
+    world.run(ofSeconds(3));
+    assertThat(loaded).isEqualTo(OURS);
+    same.advance(next);
+    assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
+  }
+
   private static Endpoint endpoint(int index) {
     return new Endpoint("sender-" + index, 1, false);
   }
@@ -83,13 +102,28 @@ class ChoosingSendersTest {
     private final Loop loop;
     private final Position position;
     private final Duration captureTime;
+    private final StreamSender sender;
+    int version;
 
     Sender(int index, Position position, Duration captureTime) {
       this.loop = world.host(endpoint(index).host()).newLoop("out");
       this.position = position;
       this.captureTime = captureTime;
-      var sender = new StreamSender(loop, endpoint(index), this, Tuning.DEFAULTS);
+      this.sender = new StreamSender(loop, endpoint(index), this, Tuning.DEFAULTS);
       loop.execute(() -> sender.start(position));
+    }
+
+    void advance(Position next) {
+      loop.execute(
+          () -> {
+            sender.advance(next);
+            sender.flush();
+          });
+    }
+
+    @Override
+    public int producedVersion() {
+      return version;
     }
 
     @Override
