@@ -46,3 +46,6 @@ random, partial settling.
   it again gives a new key, with the old rules still on the hardware, so its first port got number 1
   whoever had had it. This was found on rereading, after the property tests had passed: they check
   replay, not isolation. Releases are now filed under the datapath id.
+- **That was not enough.** The old key's shard forgets the switch at once, so a report could cover the
+  release and name nobody as lagging, up to the group that registers the switch again. Such releases
+  now count from that group, which only the new key can confirm.

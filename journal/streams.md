@@ -38,3 +38,13 @@ stream's groups queued until all streams had reached the newest snapshot. When t
 apart, the older stream's queue filled first, the receiver stopped reading it, and it never got
 level. The guess behind it was that the queue bound only matters once loaded. Groups up to the newest
 snapshot are now handed over as they arrive. 10,000 seeds passed after that.
+
+A later reading found two stalls that the seeded faults never produce, because their snapshots take
+no time and all their senders belong to one cluster. `ChoosingSendersTest` has both.
+
+- **A fixed second of patience for a snapshot.** A capture that took longer was abandoned and asked
+  for again without end. The wait now doubles. A silent sender is still left when its link closes.
+- **One sender's consent was enough.** An input controller serves its snapshot before its peers turn
+  it away, so one started from another cluster's folder kept any receiver that had loaded from it.
+  The receiver now reloads when more senders name another cluster than accept. Serving nothing until
+  the restart gate opens would also work, but then no logical controller could load without a majority.

@@ -40,6 +40,7 @@ final class OpenGroup implements Transaction.Effects {
       Switch tombstone = state.tombstones.remove(node.datapathId());
       if (tombstone != null) {
         effect.deleted(tombstone);
+        state.numbers.ofports.registeredAgain(node.datapathId(), node.createdGroup());
       }
     }
     effect.saved(resource, created);

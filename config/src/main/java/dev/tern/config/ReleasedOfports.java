@@ -82,6 +82,19 @@ final class ReleasedOfports {
                     && !lagging.contains(entry.getLongKey() & ~OFPORT_BITS));
   }
 
+  /**
+   * The datapath has a new key from this group on. Reports leave out the old key's lag from then,
+   * so only the new key's confirmation of this group shows that the old rules are gone.
+   */
+  void registeredAgain(long datapathId, long group) {
+    long datapath = slot(datapathId, 0);
+    for (var entry : unsettled.long2ObjectEntrySet()) {
+      if ((entry.getLongKey() & ~OFPORT_BITS) == datapath) {
+        entry.setValue(new Release(entry.getValue().tenant, group, entry.getValue().revision));
+      }
+    }
+  }
+
   boolean awaitsSettling() {
     return !unsettled.isEmpty();
   }

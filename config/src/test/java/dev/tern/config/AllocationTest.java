@@ -3,6 +3,7 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,21 @@ class AllocationTest {
     }
     driver.settle();
     driver.accept("patch port bolt/b {ofport: 1}");
+  }
+
+  /** The old key's shard forgets the switch at once, before the new key's reports it as lagging. */
+  @Test
+  void progressFromBeforeASwitchWasRegisteredAgainDoesNotFreeItsOfports() {
+    driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}");
+    driver.accept("delete switch hv-1 {cascade: true}");
+    long deleted = driver.machine.position().group();
+    driver.accept(
+        "put switch again {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}");
+    driver.apply(new Command.Settle(deleted, List.of()));
+    String take = "put port bolt/b {subnet: 'web', switch: 'again', ofport: 5}";
+    assertThat(driver.refuse(take)).startsWith("503").contains("another tenant had 5 ");
+    driver.settle();
+    driver.accept(take);
   }
 
   @Test
