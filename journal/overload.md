@@ -46,3 +46,11 @@ Three input controllers alone, with 192 connections putting single ports over 3,
 about 90). The state machine was 78% of the apply thread, mostly in hash and tree look-ups. The
 history of groups was 3%. So the single apply thread is the limit, near 27,000 changes a second,
 and answers are printed on the connection's thread instead of there.
+
+## A short request can be a large change
+
+A tenant's bucket first counted only requests and bytes. Moving a subnet cost 1 unit however many
+ports it rewrote, on the apply thread, so one tenant could keep hundreds of such moves in the log
+ahead of everyone else. This was found by reading. Charging afterwards was ruled out, because a
+whole burst is admitted before the first of it is applied. These changes now pay beforehand, by a
+constant-time estimate, from a budget of their own. Operators and port changes skip the estimate.

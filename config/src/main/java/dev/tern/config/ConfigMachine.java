@@ -87,6 +87,11 @@ public final class ConfigMachine {
     return state.numbers.awaitsSettling() || state.tombstones.awaitsSettling();
   }
 
+  /** The {@link FanOut} of a tenant's change. */
+  public int fanOut(Access caller, List<Operation> ops) {
+    return FanOut.estimate(state.store, caller, ops);
+  }
+
   /** Tries a change and takes it back. */
   public DryRun dryRun(Caller caller, List<Operation> ops) {
     Transaction transaction = state.begin(authenticate(caller));

@@ -112,6 +112,12 @@ final class Store {
         .toList();
   }
 
+  /** Not for a tenant. */
+  int countReferrers(Resource resource) {
+    LongOpenHashSet ids = referrers.get(id(resource));
+    return ids == null ? 0 : ids.size();
+  }
+
   @Nullable Resource owner(Claim claim) {
     return claims.get(claim);
   }

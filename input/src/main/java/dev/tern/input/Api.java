@@ -71,7 +71,7 @@ final class Api implements RequestHandler {
         : Optional.of(overLimit(sender, 1));
   }
 
-  private static Response overLimit(Access tenant, long retrySeconds) {
+  static Response overLimit(Access tenant, long retrySeconds) {
     InputMetrics.RATE_LIMITED.inc();
     return Response.problem(429, "tenant " + tenant.tenant() + " is over its request limit")
         .withHeader("Retry-After", Long.toString(retrySeconds));

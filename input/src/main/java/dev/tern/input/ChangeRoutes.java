@@ -29,6 +29,7 @@ record ChangeRoutes(
     Configuration configuration,
     InstallWaits waits,
     Backlog backlog,
+    FanOutLimits fanOut,
     Settler settler,
     Timeline timeline,
     Workers workers) {
@@ -75,7 +76,10 @@ record ChangeRoutes(
     }
     byte[] body = call.request().body();
     Function<byte[], CompletableFuture<Response>> rest =
-        bytes -> dryRun ? dryRun(call, parser.apply(bytes)) : save(call, parser.apply(bytes));
+        bytes -> {
+          List<Operation> ops = parser.apply(bytes);
+          return fanOut.admit(call, ops, () -> dryRun ? dryRun(call, ops) : save(call, ops));
+        };
     return body.length <= SHORT_BODY_BYTES
         ? rest.apply(body)
         : completedFuture(body).thenComposeAsync(rest, workers.bulk());

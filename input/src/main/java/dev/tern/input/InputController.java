@@ -95,6 +95,7 @@ public final class InputController implements AutoCloseable {
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var limits = new TenantLimits(tuning, System::nanoTime);
+      var fanOut = new FanOutLimits(configuration, tuning, workers.bulk());
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
       monitor = new Monitor(log, configuration, state, backlog, settler, cluster.chassis().size());
@@ -103,9 +104,11 @@ public final class InputController implements AutoCloseable {
             monitor.start(loop, installs);
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
+            loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);
           });
 
-      new ChangeRoutes(configuration, waits, backlog, settler, timeline, workers).addTo(routes);
+      new ChangeRoutes(configuration, waits, backlog, fanOut, settler, timeline, workers)
+          .addTo(routes);
       new ResourceRoutes(configuration, installs, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);

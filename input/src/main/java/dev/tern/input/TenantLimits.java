@@ -35,10 +35,14 @@ final class TenantLimits {
   private final long maxOpen;
 
   TenantLimits(Tuning tuning, LongSupplier nanoTime) {
+    this(tuning, tuning.get("tenant_open_requests", 512), nanoTime);
+  }
+
+  TenantLimits(Tuning tuning, long maxOpen, LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
     this.unitNanos = SECOND_NANOS / Math.max(1, tuning.get("tenant_rate", 200));
     this.burstNanos = unitNanos * tuning.get("tenant_burst", 1000);
-    this.maxOpen = tuning.get("tenant_open_requests", 512);
+    this.maxOpen = maxOpen;
   }
 
   /**
@@ -53,7 +57,7 @@ final class TenantLimits {
         (_, known) -> {
           Usage usage = known == null ? new Usage() : known;
           long spent = known == null ? 0 : Math.max(0, usage.fullAt - now);
-          if (spent >= burstNanos || usage.open >= maxOpen) {
+          if ((cost > 0 && spent >= burstNanos) || usage.open >= maxOpen) {
             retrySeconds[0] = 1 + Math.max(0, spent - burstNanos) / SECOND_NANOS;
           } else {
             usage.fullAt = now + spent + cost * unitNanos;

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -197,6 +198,39 @@ class TenantAccessTest {
       assertThat(refused.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThan(1);
       api.get("/v1/tenants/greedy/networks/b").expect(404);
       api.as(api.issueToken("calm")).send("PUT", "/v1/tenants/calm/networks/b", "").ok();
+    }
+  }
+
+  @Test
+  void aTenantPaysForThePortsThatItsSubnetMovesRewrite(@TempDir Path other) throws IOException {
+    try (var one = new Inputs(other, 1, Map.of("tenant_rate", 1L, "tenant_burst", 100L))) {
+      CheckedApi api = one.api(0);
+      api.addTenant("big");
+      api.addTenant("small");
+      api.change(
+              "",
+              IntStream.range(0, 2000)
+                  .mapToObj(i -> put("port", "big/p" + i, "'subnet': 'web'"))
+                  .toArray(String[]::new))
+          .ok();
+      CheckedApi small = api.as(api.issueToken("small"));
+      small.send("PATCH", "/v1/tenants/big/subnets/web", "{'cidr': '10.1.0.0/16'}").expect(403);
+      small.send("PATCH", "/v1/tenants/small/subnets/web", "{'cidr': '10.1.0.0/16'}").ok();
+      small.send("PATCH", "/v1/tenants/small/subnets/web", "{'cidr': '10.2.0.0/16'}").ok();
+
+      CheckedApi big = api.as(api.issueToken("big"));
+      String web = "/v1/tenants/big/subnets/web";
+      big.send("PATCH", web, "{'cidr': '10.1.0.0/16'}").ok();
+      big.send("PATCH", web, "{'cidr': '10.2.0.0/16'}").expect(429);
+      big.send("PATCH", web + "?dry_run", "{'cidr': '10.2.0.0/16'}").expect(429);
+      big.change(
+              "",
+              "{'op': 'delete', 'kind': 'network', 'tenant': 'big', 'name': 'net'}",
+              put("network", "big/net", ""))
+          .expect(429);
+      assertThat(big.get(web).ok().get("cidr").asString()).isEqualTo("10.1.0.0/16");
+      big.send("PUT", "/v1/tenants/big/ports/more", "{'subnet': 'web'}").ok();
+      big.send("PUT", web + "2", "{'network': 'net', 'cidr': '10.9.0.0/24'}").ok();
     }
   }
 }
