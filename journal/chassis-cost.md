@@ -35,8 +35,8 @@ rejects, since a check for that rule would be rejected with it. The barrier stay
 ## Large bundles beside small ones
 
 With jobs in arrival order, creating a 5,000-port tenant on 1,000 switches held a tenant on another
-switch for 1.1 s. The first remedy sent one 60 KB chunk in each turn of a driver's loop. It starved the
+switch for 1.1 s (`tools/time-paths`). The first remedy sent one 60 KB chunk in each turn of a driver's loop. It starved the
 large bundles instead: with `--scenario wide` (920,000 rules on 846 switches) a surge took 780 ms,
 and other tenants' p99 was 593 ms. Groups reach a switch in order, so every change that shares a switch
 with the surge waits for it, and most changes do. Large bundles now get slices of 3 ms or more, and at
-least half of a busy loop.
+least half of a busy loop. That change was made from the profile, and was not timed with it.

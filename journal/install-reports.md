@@ -42,6 +42,12 @@ A deleted switch that cannot be reached was the awkward case. Dropping it from w
 standby that is merely cut off from it say "installed". It stays in waits, and is left out only of the
 status's `installed` figure, which would otherwise stop for good at a scrapped machine.
 
+## What failed
+
+A disconnected switch is listed with nothing lacking until the tick after its next update. A report in
+between passed for a confirmation when the input layer settled tombstones and port numbers; waits were
+not affected. A reading of the code found it, not the random fault test, which checks waits only.
+
 ## Cost
 
 `experiments/ReportCost.java` gives one input controller 64 shards' reports and 25,000 changes a second
