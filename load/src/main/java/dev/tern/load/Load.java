@@ -28,7 +28,7 @@ import tools.jackson.databind.JsonNode;
  * that order; they leave a {@link RecordFolder} for the checker.
  */
 public final class Load implements AutoCloseable {
-  private static final int CHANGES_PER_SECOND_PER_LANE = 8000;
+  private static final int CHANGES_PER_SECOND_PER_LANE = 3000;
   private static final Duration POPULATE_INSTALL_TIME = Duration.ofMinutes(5);
 
   private final LoadOptions options;

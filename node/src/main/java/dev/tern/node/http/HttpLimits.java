@@ -19,7 +19,7 @@ public record HttpLimits(
 
   /** For the API. */
   public static HttpLimits api(Tuning tuning) {
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     return new HttpLimits(
         (int) tuning.get("http_threads", threads),
         (int) tuning.get("http_connections", 16_384),
