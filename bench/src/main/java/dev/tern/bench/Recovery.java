@@ -24,14 +24,14 @@ public record Recovery(String until, double seconds, long rulesWritten) {
   /** Restarts every controller, until every switch has confirmed a change made afterwards. */
   static Recovery ofControllers(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
     try (var client = new TernClient(cluster.access(), LIMIT)) {
-      Startup.awaitInstalled(client, progress);
+      Startup.awaitInstalled(cluster, client, progress);
       List<LogTail> logs = LogTail.of(cluster);
       chaos.inflict(Fault.KILL, cluster.controllers());
       long start = System.nanoTime();
       chaos.mend(cluster.controllers());
       // A tenant with no ports has no rules, so any rule in the logs is one that was rewritten.
       client.change(List.of(Map.of("op", "put", "kind", "tenant", "name", "after-restart")));
-      Startup.awaitInstalled(client, progress);
+      Startup.awaitInstalled(cluster, client, progress);
       double seconds = secondsSince(start);
       chaos.awaitReady(cluster.controllers());
       return new Recovery("changes flowed again", seconds, rulesIn(logs));
@@ -41,7 +41,7 @@ public record Recovery(String until, double seconds, long rulesWritten) {
   /** Restarts every switch, until each has logged its first fill. */
   static Recovery ofSwitches(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
     try (var client = new TernClient(cluster.access(), LIMIT)) {
-      Startup.awaitInstalled(client, progress);
+      Startup.awaitInstalled(cluster, client, progress);
     }
     chaos.inflict(Fault.KILL, cluster.nodes(Role.SWITCH));
     List<LogTail> logs = LogTail.of(cluster);

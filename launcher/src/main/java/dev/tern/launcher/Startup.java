@@ -1,5 +1,8 @@
 package dev.tern.launcher;
 
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import static java.util.stream.Collectors.toSet;
 import dev.tern.client.TernClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +29,7 @@ public final class Startup {
         cluster.layout().ovs().register(client);
         cluster.update(Manifest::asFounded);
       }
-      awaitInstalled(client, progress);
+      awaitInstalled(cluster, client, progress);
       undo.cancel();
     }
   }
@@ -49,21 +52,38 @@ public final class Startup {
     cluster.update(manifest -> manifest.withSpec(spec).withNodes(nodes));
   }
 
-  /** Waits until every switch has confirmed all that was committed when the wait began. */
-  public static void awaitInstalled(TernClient client, Consumer<String> progress) {
+  /**
+   * Waits until the cluster's own switches have confirmed all that was committed when the wait
+   * began. Others that a user has registered may be away.
+   */
+  public static void awaitInstalled(LocalCluster cluster, TernClient client, Consumer<String> progress) {
+    Set<String> own = cluster.nodes(Role.SWITCH).stream().map(Node::name).collect(toSet());
+    client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
     long committed = client.get("/v1/status").path("committed").asLong();
     var report = new Progress(progress);
     boolean installed =
         Waiting.until(
             INSTALL_LIMIT,
             () -> {
-              long reached = client.get("/v1/status").path("installed").asLong();
+              JsonNode status = client.get("/v1/status");
+              long reached = status.path("installed").asLong();
               report.sometimes("Switches are at group " + reached + " of " + committed);
-              return reached >= committed;
+              return reached >= committed || onlyOthersLag(status, own, committed);
             });
     if (!installed) {
       throw new IllegalStateException(
           "the switches did not reach group " + committed + ": " + client.get("/v1/status"));
     }
+  }
+
+  private static boolean onlyOthersLag(JsonNode status, Set<String> own, long group) {
+    List<String> lagging = status.path("lagging_switches").findValuesAsString("name");
+    return !lagging.isEmpty()
+        && lagging.stream().noneMatch(own::contains)
+        && status
+            .path("nodes")
+            .valueStream()
+            .filter(node -> node.path("role").asString().equals(Role.CHASSIS.toString()))
+            .allMatch(node -> node.path("group").asLong(0) >= group);
   }
 }
