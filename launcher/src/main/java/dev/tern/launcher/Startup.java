@@ -1,13 +1,14 @@
 package dev.tern.launcher;
 
-import java.util.Set;
-import tools.jackson.databind.JsonNode;
 import static java.util.stream.Collectors.toSet;
+
 import dev.tern.client.TernClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
 
 /** Brings a local cluster up, new or resumed. If that fails, what it started is stopped again. */
 public final class Startup {
@@ -56,7 +57,8 @@ public final class Startup {
    * Waits until the cluster's own switches have confirmed all that was committed when the wait
    * began. Others that a user has registered may be away.
    */
-  public static void awaitInstalled(LocalCluster cluster, TernClient client, Consumer<String> progress) {
+  public static void awaitInstalled(
+      LocalCluster cluster, TernClient client, Consumer<String> progress) {
     Set<String> own = cluster.nodes(Role.SWITCH).stream().map(Node::name).collect(toSet());
     client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
     long committed = client.get("/v1/status").path("committed").asLong();

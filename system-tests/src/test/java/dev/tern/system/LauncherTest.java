@@ -30,7 +30,23 @@ class LauncherTest {
           .client()
           .changeAndWait(List.of(Map.of("op", "put", "kind", "tenant", "name", "kept")));
       // A switch that is not the cluster's own, and is away, must not hold up the next start.
-      cluster.client().change(List.of(Map.of("op", "put", "kind", "switch", "name", "away", "address", "tcp:127.0.0.1:" + cluster.sparePort(), "datapath_id", "00000000000000ff", "tunnel_ip", "100.64.9.9")));
+      cluster
+          .client()
+          .change(
+              List.of(
+                  Map.of(
+                      "op",
+                      "put",
+                      "kind",
+                      "switch",
+                      "name",
+                      "away",
+                      "address",
+                      "tcp:127.0.0.1:" + cluster.sparePort(),
+                      "datapath_id",
+                      "00000000000000ff",
+                      "tunnel_ip",
+                      "100.64.9.9")));
       Path file = cluster.local().dir().resolve("cluster.json");
       JsonNode described = Json.MAPPER.readTree(file);
       assertThat(Files.getPosixFilePermissions(file))
