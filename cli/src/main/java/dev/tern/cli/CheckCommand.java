@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.core.JacksonException;
 
 /** {@code tern check}. */
 @Command(
@@ -71,8 +72,16 @@ final class CheckCommand implements Callable<Integer> {
   }
 
   private CheckReport merge() {
-    return CheckReport.merge(
-        reports.stream().map(file -> Json.MAPPER.readValue(file, CheckReport.class)).toList());
+    return CheckReport.merge(reports.stream().map(CheckCommand::read).toList());
+  }
+
+  private static CheckReport read(Path file) {
+    try {
+      return Json.MAPPER.readValue(file, CheckReport.class);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          file + " is not a report of 'tern check -o json': " + e.getOriginalMessage(), e);
+    }
   }
 
   private Map<String, Path> switchLogs() throws IOException {

@@ -64,7 +64,7 @@ public final class Load implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             laneCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
     // With three nodes, enough that requests queue here only once answers take most of a second.
-    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 8000);
+    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 4000);
     String run = Long.toString(WallClock.micros(), Character.MAX_RADIX);
     for (int i = 0; i < laneCount; i++) {
       EventLoop loop = loops.next();

@@ -174,7 +174,8 @@ final class NodeConnections {
       request = null;
       all.remove(this);
       idle.remove(this);
-      if (channel != null) {
+      // With no file descriptor left, there is no socket, and the channel is never registered.
+      if (channel != null && channel.isRegistered()) {
         channel.close();
       }
       if (unanswered != null) {

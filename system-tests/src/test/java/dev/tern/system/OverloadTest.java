@@ -32,12 +32,7 @@ class OverloadTest {
           () ->
               run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select("logical:all"), OVERLOAD));
       long[] refusalsUs = refusalTimes();
-      System.out.printf(
-          "%d refusals, p50 %d us, p99 %d us%n",
-          refusalsUs.length,
-          refusalsUs[refusalsUs.length / 2],
-          refusalsUs[refusalsUs.length * 99 / 100]);
-      assertThat(refusalsUs).isNotEmpty();
+      assertThat(refusalsUs).hasSizeGreaterThan(1000);
       assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
       var after =
           List.of(
