@@ -4,6 +4,7 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Replica;
+import dev.tern.node.Tunable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * threads.
  */
 public final class ChassisController {
-  private static final int MAX_DEFAULT_DRIVERS = 6;
 
   /**
    * What {@code /status} shows.
@@ -58,10 +58,8 @@ public final class ChassisController {
   /** Starts the named node's replicas. They run until the host stops. */
   public static ChassisController start(Host host, ClusterFile cluster, String name) {
     List<Replica> own = cluster.replicasOn(cluster.chassis(), name);
-    int byCores =
-        Math.min(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), MAX_DEFAULT_DRIVERS);
     List<Loop> drivers =
-        IntStream.range(0, Math.clamp(cluster.tuning().get("chassis_drivers", byCores), 1, 256))
+        IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
             .mapToObj(index -> host.newLoop("driver-" + index))
             .toList();
     Loop background = host.newLoop("background");

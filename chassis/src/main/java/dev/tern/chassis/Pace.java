@@ -3,6 +3,7 @@ package dev.tern.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 
 /**
@@ -31,14 +32,14 @@ record Pace(
   static final long HISTORY_NANOS = SECONDS.toNanos(15);
 
   static Pace of(Tuning tuning, int shards) {
-    long takeoverNanos = MILLISECONDS.toNanos(tuning.get("chassis_takeover_ms", 70));
+    long takeoverNanos = MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_TAKEOVER_MS));
     return new Pace(
-        (int) Math.max(2, takeoverNanos / TICK_NANOS),
-        (int) Math.max(1, tuning.get("chassis_resyncs", 16)),
-        MILLISECONDS.toNanos(tuning.get("chassis_audit_period_ms", 10_000)),
-        tuning.get("chassis_audit_rules_per_second", 5_000),
-        1000 * tuning.get("chassis_gather_us", 500),
+        (int) (takeoverNanos / TICK_NANOS),
+        tuning.getInt(Tunable.CHASSIS_RESYNCS),
+        MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),
+        tuning.get(Tunable.CHASSIS_AUDIT_RULES_PER_SECOND),
+        1000 * tuning.get(Tunable.CHASSIS_GATHER_US),
         // Each input controller then hears at most 8,000 reports a second, however many shards.
-        1000 * tuning.get("chassis_report_us", Math.max(1000, 125L * shards)));
+        1000 * tuning.getAtLeastByDefault(Tunable.CHASSIS_REPORT_US, 125L * shards));
   }
 }

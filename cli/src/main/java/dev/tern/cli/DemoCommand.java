@@ -9,6 +9,7 @@ import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.load.LoadOptions;
+import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ final class DemoCommand implements Callable<Integer> {
     load.duration = Duration.ofSeconds(14);
     var spec =
         new ClusterSpec(
-            load.switches(), 0, 3, 2, 2, 0, false, false, null, true, Map.of(), Map.of());
+            load.switches(), 0, 3, 2, 2, 0, false, false, null, true, Map.of(), Tuning.DEFAULTS);
     var kill = new Disturbance(Scenario.KILL, List.of(), Duration.ofSeconds(3), load.seed);
     output.err().println(INTRODUCTION.formatted(spec.switches()));
     long start = System.nanoTime();

@@ -1,8 +1,8 @@
 package dev.tern.cli;
 
 import dev.tern.client.TernClient;
-import dev.tern.config.Suggestions;
 import dev.tern.model.Kind;
+import dev.tern.node.Suggestions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -1,7 +1,7 @@
 package dev.tern.cli;
 
-import dev.tern.config.Suggestions;
 import dev.tern.model.Kind;
+import dev.tern.node.Suggestions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;

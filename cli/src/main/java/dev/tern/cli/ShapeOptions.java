@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.Role;
+import dev.tern.node.Tuning;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -68,11 +69,22 @@ final class ShapeOptions {
 
   static ClusterSpec defaults(int switches, int basePort, boolean partitionable) {
     return new ClusterSpec(
-        switches, 0, 3, 3, 3, basePort, false, partitionable, null, false, Map.of(), Map.of());
+        switches,
+        0,
+        3,
+        3,
+        3,
+        basePort,
+        false,
+        partitionable,
+        null,
+        false,
+        Map.of(),
+        Tuning.DEFAULTS);
   }
 
   ClusterSpec over(ClusterSpec base) {
-    var allTuning = new TreeMap<>(base.tuning());
+    var allTuning = new TreeMap<>(base.tuning().values());
     allTuning.putAll(tuning);
     return new ClusterSpec(
         Objects.requireNonNullElse(switches, base.switches()),
@@ -86,7 +98,7 @@ final class ShapeOptions {
         switchLogs == null ? base.switchLogs() : switchLogs.toAbsolutePath().normalize().toString(),
         small || base.small(),
         jvm.isEmpty() ? base.jvmOptions() : jvmOptions(),
-        allTuning);
+        new Tuning(allTuning));
   }
 
   private Map<Role, List<String>> jvmOptions() {

@@ -6,6 +6,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.Suggestions;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.EnumMap;

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import static dev.tern.config.Refusal.invalid;
 
+import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package dev.tern.config;
 
 import static dev.tern.config.Refusal.invalid;
-import static dev.tern.config.Suggestions.quote;
+import static dev.tern.node.Suggestions.quote;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;

@@ -5,6 +5,7 @@ import static dev.tern.config.Refusal.invalid;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
+import dev.tern.node.Suggestions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;

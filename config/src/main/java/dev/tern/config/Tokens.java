@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.config.Caller.Token;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Resource;
+import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

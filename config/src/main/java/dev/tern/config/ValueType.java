@@ -1,12 +1,13 @@
 package dev.tern.config;
 
 import static dev.tern.config.Refusal.invalid;
-import static dev.tern.config.Suggestions.quote;
+import static dev.tern.node.Suggestions.quote;
 
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.SwitchAddress;
+import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;

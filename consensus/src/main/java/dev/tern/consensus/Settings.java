@@ -1,8 +1,9 @@
 package dev.tern.consensus;
 
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 
-/** The log's numbers from the cluster file; docs/storage.md describes each. */
+/** The log's numbers from the cluster file. */
 record Settings(
     int electionTimeoutMillis,
     int maxPendingCommands,
@@ -16,22 +17,13 @@ record Settings(
 
   static Settings of(Tuning tuning) {
     return new Settings(
-        within(tuning, "election_timeout_ms", 150, 50, 3000),
-        within(tuning, "max_pending_changes", 4096, 1, 1 << 20),
-        within(tuning, "max_group_changes", 1024, 1, 1 << 20),
-        within(tuning, "groups_in_flight", 1, 1, 256),
-        within(tuning, "min_group_interval_us", 0, 0, 1_000_000) * 1000L,
-        within(tuning, "snapshot_after_bytes", 16 << 20, 1024, Integer.MAX_VALUE),
-        within(tuning, "log_segment_bytes", 8 << 20, 1024, 256 << 20));
-  }
-
-  private static int within(Tuning tuning, String name, int byDefault, int least, int most) {
-    long value = tuning.get(name, byDefault);
-    if (value < least || value > most) {
-      throw new IllegalArgumentException(
-          "tuning.%s must be from %d to %d".formatted(name, least, most));
-    }
-    return (int) value;
+        tuning.getInt(Tunable.ELECTION_TIMEOUT_MS),
+        tuning.getInt(Tunable.MAX_PENDING_CHANGES),
+        tuning.getInt(Tunable.MAX_GROUP_CHANGES),
+        tuning.getInt(Tunable.GROUPS_IN_FLIGHT),
+        tuning.getInt(Tunable.MIN_GROUP_INTERVAL_US) * 1000L,
+        tuning.getInt(Tunable.SNAPSHOT_AFTER_BYTES),
+        tuning.getInt(Tunable.LOG_SEGMENT_BYTES));
   }
 
   /** The period of heartbeats and of every check for lateness. */

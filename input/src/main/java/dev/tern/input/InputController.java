@@ -12,6 +12,7 @@ import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tls;
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
@@ -64,7 +65,7 @@ public final class InputController implements AutoCloseable {
     closers.push(workers::close);
     try {
       Loop loop = host.newLoop("installs");
-      var history = new GroupHistory(tuning.get("group_history_bytes", 128 << 20));
+      var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES));
       var publisher =
           new GroupPublisher(
               host.newLoop("groups"),
@@ -91,7 +92,7 @@ public final class InputController implements AutoCloseable {
       startedLog.complete(log);
 
       var configuration = new Configuration(machine, log);
-      var backlog = new Backlog(history, tuning.get("backlog_floor", 8000));
+      var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var limits = new TenantLimits(tuning, System::nanoTime);

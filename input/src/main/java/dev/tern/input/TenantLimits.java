@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,13 +36,13 @@ final class TenantLimits {
   private final long maxOpen;
 
   TenantLimits(Tuning tuning, LongSupplier nanoTime) {
-    this(tuning, tuning.get("tenant_open_requests", 512), nanoTime);
+    this(tuning, tuning.get(Tunable.TENANT_OPEN_REQUESTS), nanoTime);
   }
 
   TenantLimits(Tuning tuning, long maxOpen, LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
-    this.unitNanos = SECOND_NANOS / Math.max(1, tuning.get("tenant_rate", 200));
-    this.burstNanos = unitNanos * tuning.get("tenant_burst", 1000);
+    this.unitNanos = SECOND_NANOS / tuning.get(Tunable.TENANT_RATE);
+    this.burstNanos = unitNanos * tuning.get(Tunable.TENANT_BURST);
     this.maxOpen = maxOpen;
   }
 

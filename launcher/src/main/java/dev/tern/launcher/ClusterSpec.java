@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import dev.tern.node.Tuning;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ public record ClusterSpec(
     @Nullable String switchLogs,
     boolean small,
     Map<Role, List<String>> jvmOptions,
-    Map<String, Long> tuning) {
+    Tuning tuning) {
   public ClusterSpec {
     if (inputs < 1 || logical < 1 || chassis < 1 || switches < 0) {
       throw new IllegalArgumentException(

@@ -3,7 +3,6 @@ package dev.tern.launcher;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
-import dev.tern.node.Tuning;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,7 +136,7 @@ record Layout(Path dir, ClusterSpec spec) {
             members(nodes, Role.INPUT),
             members(nodes, Role.LOGICAL),
             members(nodes, Role.CHASSIS),
-            new Tuning(spec.tuning()));
+            spec.tuning());
     Deployment.write(clusterFile(), cluster);
     return cluster;
   }

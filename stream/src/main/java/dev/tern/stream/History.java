@@ -1,5 +1,6 @@
 package dev.tern.stream;
 
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Verdict;
 import java.util.Collection;
@@ -28,8 +29,8 @@ final class History {
   History(Position base, Tuning tuning) {
     this.base = base;
     this.head = base;
-    this.budgetBytes = tuning.get("stream_history_kb", 32 << 10) << 10;
-    this.sparedNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get("stream_history_min_ms", 10_000));
+    this.budgetBytes = tuning.get(Tunable.STREAM_HISTORY_KB) << 10;
+    this.sparedNanos = TimeUnit.MILLISECONDS.toNanos(tuning.get(Tunable.STREAM_HISTORY_MIN_MS));
   }
 
   Position head() {

@@ -4,6 +4,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
 import dev.tern.stream.Message.Marker;
@@ -52,7 +53,7 @@ final class Subscription {
   Subscription(Receiver self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
     this.self = self;
     this.onProgress = onProgress;
-    this.maxQueuedBytes = tuning.get("stream_queue_kb", 64 << 10) << 10;
+    this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
     this.nextSnapshotSender = self.shard().index();
     endpoints.forEach(endpoint -> senders.add(new SenderLink(this, senders.size(), endpoint)));
   }

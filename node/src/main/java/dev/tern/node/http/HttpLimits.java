@@ -1,5 +1,6 @@
 package dev.tern.node.http;
 
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import java.time.Duration;
 
@@ -19,13 +20,12 @@ public record HttpLimits(
 
   /** For the API. */
   public static HttpLimits api(Tuning tuning) {
-    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     return new HttpLimits(
-        (int) tuning.get("http_threads", threads),
-        (int) tuning.get("http_connections", 16_384),
+        tuning.getInt(Tunable.HTTP_THREADS),
+        tuning.getInt(Tunable.HTTP_CONNECTIONS),
         16 << 10,
         8 << 20,
         128 << 20,
-        Duration.ofSeconds(tuning.get("http_idle_seconds", 120)));
+        Duration.ofSeconds(tuning.get(Tunable.HTTP_IDLE_SECONDS)));
   }
 }

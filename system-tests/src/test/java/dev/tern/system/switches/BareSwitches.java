@@ -7,6 +7,7 @@ import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
+import dev.tern.node.Tuning;
 import dev.tern.system.Cli;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,7 +25,8 @@ final class BareSwitches implements AutoCloseable {
   BareSwitches(Path dir) {
     Cli.run("--help").ok(); // Tells the launcher where the programs are.
     var spec =
-        new ClusterSpec(1, 1, 1, 1, 1, ports.base(), false, false, null, true, Map.of(), Map.of());
+        new ClusterSpec(
+            1, 1, 1, 1, 1, ports.base(), false, false, null, true, Map.of(), Tuning.DEFAULTS);
     cluster = LocalCluster.create(dir, spec);
     down = new Cleanup(cluster::down);
     cluster.start(cluster.nodes(Role.SWITCH));

@@ -1,4 +1,4 @@
-package dev.tern.config;
+package dev.tern.node;
 
 import java.util.Collection;
 import java.util.Locale;
