@@ -213,7 +213,7 @@ class FidelityTest {
   private static void sendAtRandom(RawController c, List<EncodedRule> rules, Random random) {
     List<BundleControl> controls = List.of(OPEN, CLOSE, DISCARD, COMMIT, COMMIT, COMMIT);
     for (int step = 0; step < 60; step++) {
-      FlowCommand command = FlowCommand.values()[random.nextInt(3)];
+      FlowCommand command = List.of(FlowCommand.values()).get(random.nextInt(3));
       EncodedRule rule = rules.get(random.nextInt(rules.size()));
       switch (random.nextInt(6)) {
         case 0 -> c.bundle(controls.get(random.nextInt(controls.size())));
