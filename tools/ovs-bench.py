@@ -252,10 +252,10 @@ def cpu_seconds(pids):
 
 
 def summary(seconds):
-    ordered = sorted(seconds) or [math.nan]
+    ordered = sorted(seconds)
     ranks = {"p50_ms": 0.5, "p99_ms": 0.99, "max_ms": 1}
     return {"n": len(seconds), **{name: round(1000 * ordered[math.ceil(share * len(ordered)) - 1], 1)
-                                  for name, share in ranks.items()}}
+                                  for name, share in ranks.items() if ordered}}
 
 
 async def open_loop(api, work, rate, seconds, pids):
