@@ -3,7 +3,7 @@
 ## Problem
 
 Raft is safe only if disks never forget, and Tern promises a safe return from an old or empty one. The
-starting design gave two proofs, from peers and from a note in memory, and then "it catches up". Writing
+first sketch had two proofs, from peers and from a note in memory, and then "it catches up". Writing
 that down as code left four holes. Each was found by reasoning about one order of events, and each now
 has that order as a test in `GateStoriesTest`, which loses a committed entry once the safeguard is removed.
 
@@ -25,7 +25,9 @@ again after the faults stopped. The guess had been that a floor, once set, is so
 will stay so. But it can be a leader's unsynced entry, which a crash then removes from the world. A
 member that is catching up now goes on asking, and takes any lower floor that a later proof gives.
 The simulation's mix of faults changed afterwards, so that seed no longer replays; a story has the order.
-100,000 seeds then passed, with 740,890 entries committed and 2,070,754 disks lost.
+With the fix taken out, the story fails, and so do 10 of the new mix's first 100,000 seeds. One is seed 306,
+which every test run includes (`tools/mutants 1000 lowering-the-floor`). With the fix,
+100,000 seeds passed, with 740,890 entries committed and 2,070,754 disks lost.
 
 | safeguard removed | seeds that lose an entry or elect two leaders, of 20,000 |
 | --- | --- |

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.confirm.Change;
 import dev.tern.confirm.Pending;
+import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,29 +13,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/**
- * Random changes under random faults, judged by the {@link Bed}. {@code -Dtern.seeds=N} runs more,
- * and {@code -Dtern.seed=S} replays one.
- */
+/** Random changes under random faults, judged by the {@link Bed}. */
 class RandomFaultsTest {
   private static final int TENANTS = 4;
 
   @Test
   void promisesHoldAndEveryChangeIsInstalledOnceFaultsStop() {
-    Long only = Long.getLong("tern.seed");
-    (only == null ? LongStream.range(0, Long.getLong("tern.seeds", 60)) : LongStream.of(only))
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                new Story(seed).run();
-              } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError("replay with -Dtern.seed=" + seed, e);
-              }
-            });
+    Seeds.play(60, seed -> new Story(seed).run());
   }
 
   private static final class Story {

@@ -11,6 +11,7 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
+import dev.tern.node.sim.Seeds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ class ConfigPropertiesTest {
   private static final int STEPS = 400;
 
   static LongStream seeds() {
-    return LongStream.range(0, Long.getLong("tern.seeds", 8));
+    return Seeds.of(8);
   }
 
   @ParameterizedTest

@@ -11,6 +11,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
 import dev.tern.node.Shard;
+import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
@@ -39,7 +40,7 @@ class IncrementalCompilerTest {
   private static final int CHANGES = 150;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("tern.seeds", 12));
+    return Seeds.of(12).mapToInt(Math::toIntExact);
   }
 
   @ParameterizedTest(name = "seed {0}")

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
+import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import java.nio.ByteBuffer;
@@ -26,16 +27,7 @@ class StreamSimulationTest {
 
   @Test
   void theReceiverHoldsAWholePrefixThroughFaultsAndThenCatchesUp() {
-    IntStream.range(0, Integer.getInteger("seeds", 200))
-        .parallel()
-        .forEach(
-            seed -> {
-              try {
-                new Story(seed).withFaults();
-              } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError("seed " + seed, e);
-              }
-            });
+    Seeds.play(200, seed -> new Story(seed).withFaults());
   }
 
   @Test

@@ -4,38 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.gate.GateWorld.Violation;
 import dev.tern.consensus.gate.GateWorld.Weakness;
+import dev.tern.node.sim.Seeds;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Set {@code -Dtern.seeds=N} for more seeds, and {@code -Dtern.seed=S} to start from another. */
 class GateSimulationTest {
-  private static final long FIRST = Long.getLong("tern.seed", 0);
-  private static final long SEEDS = Long.getLong("tern.seeds", 1000);
+  private static final long SEEDS = 1000;
 
   @Test
   void nothingCommittedIsLostAndTheClusterRecovers() {
     var entries = new LongAdder();
     var disksLost = new LongAdder();
-    LongStream.range(FIRST, FIRST + SEEDS)
-        .parallel()
-        .forEach(
-            seed -> {
-              var world = new GateWorld(seed, seed % 2 == 0 ? 3 : 5, Weakness.NONE);
-              try {
-                world.run();
-              } catch (Violation e) {
-                throw new AssertionError(
-                    "%s; replay with -Dtern.seed=%d -Dtern.seeds=1".formatted(e.getMessage(), seed),
-                    e);
-              }
-              entries.add(world.entriesCommitted());
-              disksLost.add(world.disksLost);
-            });
-    System.out.printf("%d seeds: %s entries committed, %s disks lost%n", SEEDS, entries, disksLost);
-    assertThat(disksLost.sum()).isGreaterThanOrEqualTo(SEEDS);
+    Seeds.play(
+        SEEDS,
+        seed -> {
+          var world = new GateWorld(seed, seed % 2 == 0 ? 3 : 5, Weakness.NONE);
+          world.run();
+          entries.add(world.entriesCommitted());
+          disksLost.add(world.disksLost);
+        });
+    long seeds = Seeds.of(SEEDS).count();
+    System.out.printf("%d seeds: %s entries committed, %s disks lost%n", seeds, entries, disksLost);
+    assertThat(disksLost.sum()).isGreaterThanOrEqualTo(seeds);
   }
 
   /** The other weaknesses need orders too rare to count on here; see {@link GateStoriesTest}. */

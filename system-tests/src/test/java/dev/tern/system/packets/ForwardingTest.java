@@ -7,6 +7,7 @@ import dev.tern.client.TernClient;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.node.sim.Seeds;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
@@ -70,7 +71,7 @@ class ForwardingTest {
   }
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("tern.seeds", 1));
+    return Seeds.of(1).mapToInt(Math::toIntExact);
   }
 
   @ParameterizedTest(name = "seed {0}")
