@@ -123,8 +123,12 @@ class InputFaultsTest {
 
   /** Asks the running controllers for several election timeouts. The tenant must never appear. */
   private static void assertRefused() {
+    assertNotSaved("ledger-refused");
+  }
+
+  private static void assertNotSaved(String tenant) {
     try (var client = new TernClient(cluster.local().access(), Duration.ofMillis(1500))) {
-      assertThatThrownBy(() -> client.change(List.of(Ledger.create("ledger-refused"))))
+      assertThatThrownBy(() -> client.change(List.of(Ledger.create(tenant))))
           .isInstanceOf(UnavailableException.class);
     }
   }
@@ -245,6 +249,8 @@ class InputFaultsTest {
     reboot(follower);
     start(follower);
     awaitWaiting(follower, "until it hears from " + third.name());
+    // The leader may not have stepped down yet. It can then take a change, but never save it.
+    assertNotSaved("outcome-unknown");
     awaitWaiting(leader, "no leader");
     assertThat(cluster.cli("members", "list").ok().out()).contains("unreachable", "cannot tell");
     assertThat(cluster.cli("members", "trust-disk", follower.name()).exitCode()).isEqualTo(2);
