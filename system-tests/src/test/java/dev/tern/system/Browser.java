@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -19,7 +22,10 @@ import org.openqa.selenium.chrome.ChromeOptions;
 final class Browser implements AutoCloseable {
   final ChromeDriver driver;
 
-  Browser() {
+  /** Chromium does not remove its temporary files, so they go here. */
+  private final Path scratch = Files.createTempDirectory("tern-browser");
+
+  Browser() throws IOException {
     var options = new ChromeOptions().setBinary(onPath("chromium").toFile());
     options.addArguments(
         "--headless",
@@ -34,7 +40,9 @@ final class Browser implements AutoCloseable {
       options.addArguments("--no-sandbox");
     }
     var service =
-        new ChromeDriverService.Builder().usingDriverExecutable(onPath("chromedriver").toFile());
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(onPath("chromedriver").toFile())
+            .withEnvironment(Map.of("TMPDIR", scratch.toString()));
     driver = new ChromeDriver(service.build(), options);
   }
 
@@ -74,5 +82,7 @@ final class Browser implements AutoCloseable {
   @Override
   public void close() {
     driver.quit();
+    // Its last processes may still be writing.
+    Waiting.until(Duration.ofSeconds(10), () -> FileUtils.deleteQuietly(scratch.toFile()));
   }
 }

@@ -223,7 +223,7 @@ class ObservationTest {
 
   @Test
   @Order(5)
-  void theStatusPageFollowsFailuresAndFourThousandSwitches() {
+  void theStatusPageFollowsFailuresAndFourThousandSwitches() throws IOException {
     assumeTrue(
         Browser.installed("chromium") && Browser.installed("chromedriver"),
         "needs Debian's chromium and chromium-driver");

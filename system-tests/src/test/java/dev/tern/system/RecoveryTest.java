@@ -42,6 +42,7 @@ class RecoveryTest {
   @AfterEach
   void stop() {
     added.forEach(process -> process.destroyForcibly().onExit().join());
+    List.of(3, 4, 5).forEach(number -> TestCluster.forgetNote(newMachine(number)));
     cluster.close();
   }
 

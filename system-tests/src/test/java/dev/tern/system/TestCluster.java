@@ -3,12 +3,18 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
+import dev.tern.consensus.disk.NoteFile;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Role;
 import dev.tern.launcher.Targets;
+import dev.tern.node.Member;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +36,23 @@ public final class TestCluster implements AutoCloseable {
     this.ports = ports;
     this.cluster = LocalCluster.open(dir);
     this.client = new TernClient(cluster.access(), Duration.ofSeconds(60));
-    this.down = new Cleanup(() -> LocalCluster.open(dir).down());
+    this.down = new Cleanup(() -> remove(LocalCluster.open(dir)));
+  }
+
+  private static void remove(LocalCluster cluster) {
+    cluster.down();
+    cluster
+        .nodes(Role.INPUT)
+        .forEach(node -> forgetNote(new Member(node.name(), node.host(), node.port())));
+  }
+
+  /** Removes the one file that an input controller keeps outside the cluster's folder. */
+  static void forgetNote(Member input) {
+    try {
+      Files.deleteIfExists(NoteFile.pathOf(input));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
