@@ -5,6 +5,7 @@ import dev.tern.launcher.Folders;
 import dev.tern.launcher.Role;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +83,7 @@ final class InitCommand implements Runnable {
     var cluster =
         new ClusterFile(
             ClusterFile.FORMAT,
-            Deployment.sha256(token),
+            Sha256.hex(token),
             plaintext ? null : Deployment.TLS_FOLDER,
             plaintext,
             members(Role.INPUT, inputs),

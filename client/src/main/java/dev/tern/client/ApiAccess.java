@@ -57,10 +57,6 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
         : new ApiAccess(saved.api, saved.token, file.resolveSibling(saved.ca).toString());
   }
 
-  public ApiAccess withToken(String other) {
-    return new ApiAccess(api, other, ca);
-  }
-
   /** The same access through just one input controller. */
   public ApiAccess only(int index) {
     return new ApiAccess(List.of(api.get(index)), token, ca);

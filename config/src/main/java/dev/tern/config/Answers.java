@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
 import dev.tern.node.Digests;
+import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

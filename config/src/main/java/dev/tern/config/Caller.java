@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.node.Sha256;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Base64;

@@ -3,11 +3,11 @@ package dev.tern.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.consensus.disk.NoteFile;
-import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.net.URI;
@@ -31,7 +31,7 @@ final class Inputs implements AutoCloseable {
     var cluster =
         new ClusterFile(
             ClusterFile.FORMAT,
-            Deployment.sha256(TOKEN),
+            Sha256.hex(TOKEN),
             null,
             false,
             members,

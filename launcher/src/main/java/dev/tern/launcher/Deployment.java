@@ -1,7 +1,5 @@
 package dev.tern.launcher;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tern.client.ApiAccess;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
@@ -11,8 +9,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -32,15 +28,6 @@ public final class Deployment {
     byte[] secret = new byte[24];
     RANDOM.nextBytes(secret);
     return HexFormat.of().formatHex(secret);
-  }
-
-  public static String sha256(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
   }
 
   /** Writes the cluster file, which holds no secret, and the certificates that its nodes lack. */

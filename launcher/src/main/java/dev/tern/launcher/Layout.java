@@ -3,6 +3,7 @@ package dev.tern.launcher;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
+import dev.tern.node.Sha256;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -130,7 +131,7 @@ record Layout(Path dir, ClusterSpec spec) {
     var cluster =
         new ClusterFile(
             ClusterFile.FORMAT,
-            Deployment.sha256(token),
+            Sha256.hex(token),
             spec.tls() ? dir.resolve(Deployment.TLS_FOLDER).toString() : null,
             false,
             members(nodes, Role.INPUT),

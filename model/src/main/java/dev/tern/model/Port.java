@@ -42,9 +42,4 @@ public record Port(
   public Port withBinding(@Nullable Binding to, long at) {
     return new Port(tenant, key, name, at, subnet, ip, mac, to, securityGroups, filtered, enabled);
   }
-
-  public Port withIp(int to, long at) {
-    return new Port(
-        tenant, key, name, at, subnet, to, mac, binding, securityGroups, filtered, enabled);
-  }
 }

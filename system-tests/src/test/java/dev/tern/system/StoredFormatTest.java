@@ -11,6 +11,7 @@ import dev.tern.launcher.Ports;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
+import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ class StoredFormatTest {
       var cluster =
           new ClusterFile(
               ClusterFile.FORMAT,
-              Deployment.sha256(TOKEN),
+              Sha256.hex(TOKEN),
               null,
               false,
               List.of(input),

@@ -1,16 +1,21 @@
-package dev.tern.config;
+package dev.tern.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /** The hash for what a caller must not be able to forge: tokens, and others' idempotency keys. */
-final class Sha256 {
+public final class Sha256 {
   private Sha256() {}
 
-  static ByteBuffer of(String text) {
+  public static String hex(String text) {
+    return HexFormat.of().formatHex(of(text).array());
+  }
+
+  public static ByteBuffer of(String text) {
     try {
       return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
     } catch (NoSuchAlgorithmException e) {
