@@ -11,7 +11,7 @@ of its stream's groups was the last with records.
 
 | What a marker says about the groups before it | Result |
 | --- | --- |
-| The stream's previous non-empty group (the starting design) | The number must then be part of every snapshot, for every destination. The input layer cannot know its destinations: a second tier with another shard count may subscribe at any time. |
+| The stream's previous non-empty group (the first idea) | The number must then be part of every snapshot, for every destination. The input layer cannot know its destinations: a second tier with another shard count may subscribe at any time. |
 | One marker for every group, empty or not | Needs no such number, but a receiver that is 2,000 groups behind reads 2,000 markers for nothing, and a logical controller would have to hear of each group to pass it on. |
 | `after`: any group since which this stream is known to be empty | The sender uses the receiver's own cursor. Two senders may name different values, and both are true. |
 

@@ -19,7 +19,7 @@ These were weighed, not built side by side.
 
 | How a replica knows that a delta fits the switch | For | Against |
 | --- | --- | --- |
-| A history of groups, searched from the switch's version | The starting design | A quiet switch's version is older than any short history, so it needs a second mechanism |
+| A history of groups, searched from the switch's version | The first idea, and simple | A quiet switch's version is older than any short history, so it needs a second mechanism |
 | Each queued update keeps the table's digest before it | One comparison covers live updates, takeover, a cold start with equal tables and a corrupt version | Rests on a 64-bit sum of hashes |
 
 | What is encoded once | For | Against |
