@@ -1,0 +1,27 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, the choice, and what
+failed. Figures are those of the time; [performance.md](../docs/performance.md) has the current ones.
+Options that were built and lost are in [experiments/](../experiments).
+
+| entry | decision |
+| --- | --- |
+| [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
+| [election-timeout](election-timeout.md) | A short timeout that grows while peers' pings come late |
+| [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
+| [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
+| [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
+| [overload](overload.md) | Refusing changes by the work that is saved but not yet computed |
+| [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
+| [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
+| [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
+| [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
+| [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
+| [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
+| [switch-control](switch-control.md) | One loop decides for a shard's switches; takeover without roles |
+| [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
+| [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
+| [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |
+| [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
+| [workload](workload.md) | The shape of the benchmark's load |
+| [checker](checker.md) | Comparing sums of rule hashes after every bundle |
