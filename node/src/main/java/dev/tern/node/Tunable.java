@@ -8,7 +8,7 @@ import java.util.Locale;
  * docs/tuning.md says what each means, and a test keeps that page in step.
  */
 public enum Tunable {
-  HTTP_THREADS(Math.clamp(cores() / 8, 1, 4), 1, 256),
+  HTTP_THREADS(Math.clamp(cores() / 4, 1, 4), 1, 256),
   HTTP_CONNECTIONS(16_384, 1, 1 << 20),
   HTTP_IDLE_SECONDS(120, 1, 86_400),
   TENANT_RATE(200, 1, 1_000_000_000),
