@@ -25,16 +25,6 @@ import picocli.CommandLine.Mixin;
     name = "demo",
     description = "Watch a small cluster move subnets while a controller dies in each layer.")
 final class DemoCommand implements Callable<Integer> {
-  private static final String INTRODUCTION =
-      """
-      Tern takes a change to a virtual network and installs it, whole, on every switch it affects.
-
-        clients -> 3 input controllers -> 2 logical -> 2 chassis -> %d simulated switches
-
-      Each of these is about to start as its own process. While tenants change their networks and
-      a subnet moves every second, one controller in each layer is killed, and later started again.
-      """;
-
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
@@ -47,7 +37,7 @@ final class DemoCommand implements Callable<Integer> {
         new ClusterSpec(
             load.switches(), 0, 3, 2, 2, 0, false, false, null, true, Map.of(), Tuning.DEFAULTS);
     var kill = new Disturbance(Scenario.KILL, List.of(), Duration.ofSeconds(3), load.seed);
-    output.err().println(INTRODUCTION.formatted(spec.switches()));
+    output.err().println(introduction(spec.switches()));
     long start = System.nanoTime();
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
     try (var scratch = new Scratch(temporary, temporary)) {
@@ -57,6 +47,18 @@ final class DemoCommand implements Callable<Integer> {
       output.print(report, out -> conclude(report.check(), out));
       return report.check().passed() ? 0 : ExitCode.FAILED;
     }
+  }
+
+  private static String introduction(int switches) {
+    return """
+    Tern takes a change to a virtual network and installs it, whole, on every switch it affects.
+
+      clients -> 3 input controllers -> 2 logical -> 2 chassis -> %d simulated switches
+
+    Each of these is about to start as its own process. While tenants change their networks and
+    a subnet moves every second, one controller in each layer is killed, and later started again.
+    """
+        .formatted(switches);
   }
 
   private void tell(long startNanos, String news) {
