@@ -53,3 +53,8 @@ the generator, which asks another node after 1 s, and then a lost TCP handshake.
 last switch's log to the answer, showed p99 952 ms and worst 1,028 ms: two chassis replicas that each
 drove some switches waited for each other's frontier until a 1 s timer. With the replicas confirming
 independently it was 14 ms and 32 ms (at half size, with takeovers provoked).
+
+One broken bound. `OverloadTest` (80 switches, 20,000 changes/s, starved of CPU) saved 208,150 changes that
+took over 10 s to install, some 45 s, and refused only 2% with a 429. The chassis controllers computed fast
+enough, which is all that the API looks at, but switches went 9 to 42 s between bundles. Two earlier runs
+had passed because the log, not the switches, was the bottleneck in them.
