@@ -36,8 +36,9 @@ busy waits, with the wait counted.
   `wait=installed`. They are valid in any order, so they no longer wait. The `baseline` commit has the old
   behaviour, which can inflate its p99.9 and worst.
 - **Too many connections.** At 50,000 changes/s, 8,000 connections to each of three nodes passed the limit
-  of 20,000 open files. The failure path threw, and the run hung. The limit is now 4,000, and such a
-  failure is recorded as an attempt with no answer.
+  of 20,000 open files. The failure path threw, and the run hung. Such a failure is now recorded as
+  an attempt with no answer. My first new limit, 4,000, was just under the 4,096 changes that a node queues,
+  so the excess waited in the generator and was never refused. It is 5,500.
 - **Refused deletions leak ports.** With `--retry-for 0` under overload, tenants grow and later changes
   to refused ports get 404s. Use it for short runs only.
 

@@ -64,7 +64,8 @@ public final class Load implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             laneCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
     // With three nodes, enough that requests queue here only once answers take most of a second.
-    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 4000);
+    // The top is above the 4,096 changes that a node queues, or no overload would ever be refused.
+    int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 5500);
     String run = Long.toString(WallClock.micros(), Character.MAX_RADIX);
     for (int i = 0; i < laneCount; i++) {
       EventLoop loop = loops.next();
