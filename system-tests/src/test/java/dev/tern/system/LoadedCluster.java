@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
@@ -58,7 +59,8 @@ final class LoadedCluster implements AutoCloseable {
   /** The same, but changes may have been refused. */
   CheckReport judge(Runnable faults) throws IOException {
     Path record = cluster.local().dir().resolve("record");
-    try (var generator = new Load(cluster.local().access(), load, record, System.out::println)) {
+    Consumer<String> progress = System.out::println;
+    try (var generator = new Load(cluster.local().access(), load, record, progress)) {
       generator.populate();
       var running =
           CompletableFuture.supplyAsync(

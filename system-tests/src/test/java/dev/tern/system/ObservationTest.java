@@ -165,9 +165,10 @@ class ObservationTest {
     List<Node> paused = cluster.select("logical:all");
     cluster.chaos().inflict(Fault.PAUSE, paused);
     int saved = 0;
-    CheckedApi.Reply reply;
-    while ((reply = api.change("", port("flood/p" + saved, "hv-0"))).status() == 200) {
+    CheckedApi.Reply reply = api.change("", port("flood/p0", "hv-0"));
+    while (reply.status() == 200) {
       assertThat(++saved).isLessThan(1000);
+      reply = api.change("", port("flood/p" + saved, "hv-0"));
     }
     assertThat(reply.expect(429).get("detail").asString()).contains("behind");
     assertThat(api.get("/v1/tenants/flood/ports").ok().get("items")).hasSize(saved);
@@ -267,15 +268,14 @@ class ObservationTest {
 
   /** Switches at one of this test's own ports, where nothing listens. */
   private static String[] absentSwitches(int count) {
-    String fields =
-        "'address': 'tcp:127.0.0.1:%d', 'datapath_id': '%016x', 'tunnel_ip': '10.7.%d.%d'";
     return IntStream.range(0, count)
         .mapToObj(
             i ->
                 put(
                     "switch",
                     "unplugged-" + i,
-                    fields.formatted(cluster.sparePort(), 0xabc0000 + i, i / 250, 1 + i % 250)))
+                    "'address': 'tcp:127.0.0.1:%d', 'datapath_id': '%016x', 'tunnel_ip': '10.7.%d.%d'"
+                        .formatted(cluster.sparePort(), 0xabc0000 + i, i / 250, 1 + i % 250)))
         .toArray(String[]::new);
   }
 }
