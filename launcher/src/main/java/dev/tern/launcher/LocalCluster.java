@@ -146,7 +146,9 @@ public final class LocalCluster {
     }
     stopped.forEach(node -> requirePorts(spec(), node));
     stopped.stream().map(Node::data).distinct().map(Path::of).forEach(Folders::create);
-    Map<String, Node> started = byName(Processes.start(stopped.stream().map(this::asRun).toList()));
+    Cores cores = Cores.forSwitches(spec().switches());
+    Map<String, Node> started =
+        byName(Processes.start(stopped.stream().map(this::asRun).map(cores::confine).toList()));
     update(
         old ->
             old.withNodes(

@@ -41,10 +41,7 @@ public final class Processes {
   public static List<Node> start(List<Node> nodes) {
     var script = new StringBuilder(":\n");
     for (Node node : nodes) {
-      // Linux shares the cores between sessions first. All switches in one would starve.
-      script
-          .append("one".equals(System.getenv("TERN_SESSIONS")) ? "" : "setsid ")
-          .append(Shell.quote(node.command()));
+      script.append(Shell.quote(node.command()));
       script.append(" >>").append(Shell.quote(node.output())).append(" 2>&1 &\necho $!\n");
     }
     List<String> pids = Shell.run(script.toString()).lines().toList();
