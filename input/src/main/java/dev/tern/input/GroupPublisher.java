@@ -10,22 +10,24 @@ import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
 import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
-import dev.tern.stream.SnapshotSource.Snapshot;
+import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * Serves a state machine's groups and snapshots to logical controllers. It knows nothing of Raft or
  * HTTP, so it also runs under simulation. Its methods are called on the machine's thread.
  */
-public final class GroupPublisher {
+public final class GroupPublisher implements SnapshotSource {
   private final Loop loop;
   private final ConfigMachine machine;
   private final Executor machineThread;
   private final Executor background;
+  private final BooleanSupplier caughtUp;
   private final StreamSender sender;
   private boolean flushDue;
 
@@ -33,6 +35,7 @@ public final class GroupPublisher {
    * Listens at once, and serves from the first {@link #restart}.
    *
    * @param background encodes snapshots, at most one at a time for each receiver
+   * @param caughtUp whether the machine has replayed the log; asked on the loop
    */
   public GroupPublisher(
       Loop loop,
@@ -40,12 +43,14 @@ public final class GroupPublisher {
       Tuning tuning,
       ConfigMachine machine,
       Executor machineThread,
-      Executor background) {
+      Executor background,
+      BooleanSupplier caughtUp) {
     this.loop = loop;
     this.machine = machine;
     this.machineThread = machineThread;
     this.background = background;
-    this.sender = new StreamSender(loop, local, this::capture, tuning);
+    this.caughtUp = caughtUp;
+    this.sender = new StreamSender(loop, local, this, tuning);
   }
 
   /** The machine was founded or loaded: serves from where it stands now. */
@@ -79,7 +84,13 @@ public final class GroupPublisher {
     }
   }
 
-  private void capture(Shard destination, Consumer<Snapshot> done) {
+  @Override
+  public boolean offersSnapshots() {
+    return caughtUp.getAsBoolean();
+  }
+
+  @Override
+  public void capture(Shard destination, Consumer<Snapshot> done) {
     machineThread.execute(
         () -> {
           Image image = machine.capture();

@@ -73,7 +73,8 @@ public final class InputController implements AutoCloseable {
               tuning,
               machine,
               task -> startedLog.thenAccept(log -> log.applyThread().execute(task)),
-              task -> workers.bulk().execute(() -> Fatal.guard(task)));
+              task -> workers.bulk().execute(() -> Fatal.guard(task)),
+              this::logReady);
       var clusterId = new CompletableFuture<AppliedState>();
       var installs =
           new Installs(
@@ -81,9 +82,7 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.CONFIRMATIONS),
               () -> clusterId.isDone() ? clusterId.join().cluster() : 0,
               this::fetchCommitPoint);
-      var sampler =
-          new InstallSampler(
-              installs, timeline, () -> startedLog.isDone() && startedLog.join().ready());
+      var sampler = new InstallSampler(installs, timeline, this::logReady);
       state = new AppliedState(machine, publisher, history, sampler);
       clusterId.complete(state);
 
@@ -132,6 +131,10 @@ public final class InputController implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  private boolean logReady() {
+    return startedLog.isDone() && startedLog.join().ready();
   }
 
   private void fetchCommitPoint(Consumer<CommitPoint> answer) {

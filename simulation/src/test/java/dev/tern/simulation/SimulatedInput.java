@@ -43,7 +43,8 @@ final class SimulatedInput {
             cluster.tuning(),
             machine,
             applier,
-            host.newLoop("background"));
+            host.newLoop("background"),
+            () -> !cutFromLeader);
     publisher.restart();
     installs =
         new Installs(

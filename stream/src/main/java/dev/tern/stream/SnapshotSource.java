@@ -19,6 +19,11 @@ public interface SnapshotSource {
    */
   void capture(Shard destination, Consumer<Snapshot> done);
 
+  /** False while this replica replays old groups, which a cold receiver need not go through. */
+  default boolean offersSnapshots() {
+    return true;
+  }
+
   /** False if this replica's output is routed for another number of shards. */
   default boolean serves(Shard destination) {
     return true;

@@ -83,7 +83,7 @@ final class Subscriber implements LinkHandler {
     if (wanted != request) {
       return;
     }
-    if (sender.history() == null) {
+    if (sender.history() == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
     } else {
       snapshots.capture(shard, snapshot -> loop.execute(() -> captured(snapshot, wanted)));
