@@ -20,6 +20,7 @@ final class Allowance {
   private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
 
   private final Pace pace;
+  private final BundleWindow window;
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
   private int resyncs;
   private int chores;
@@ -34,9 +35,15 @@ final class Allowance {
 
   Allowance(Pace pace) {
     this.pace = pace;
+    this.window = new BundleWindow(pace.bundles());
+  }
+
+  BundleWindow window() {
+    return window;
   }
 
   void tick() {
+    window.tick();
     chores = CHORES_PER_TICK;
     handBacks = HAND_BACKS_PER_TICK;
     double earned = (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(1);
@@ -94,9 +101,9 @@ final class Allowance {
     resyncs--;
   }
 
-  /** The switch that has waited longest, if there is room for it now. */
+  /** A switch that waits for a resync or a place in the window, if there is room for it now. */
   @Nullable SwitchControl nextInLine() {
-    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
+    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : window.nextInLine();
   }
 
   private boolean hasRoom() {

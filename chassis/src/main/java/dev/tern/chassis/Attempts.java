@@ -23,6 +23,7 @@ final class Attempts {
   private int ticksLeft;
   private boolean waitingForDriver;
   private boolean holdsResyncRoom;
+  private BundleWindow.@Nullable Cohort place;
   private String refusal = "";
   private long backoffNanos;
   private long refusedAt;
@@ -87,15 +88,28 @@ final class Attempts {
     } else if (!(job instanceof Job.Read)) {
       forgetRefusal();
     }
-    job = null;
-    releaseResyncRoom();
+    end();
   }
 
   /** The connection is gone, and the job with it. */
   void abandon() {
+    end();
+    forgetRefusal();
+  }
+
+  private void end() {
     job = null;
     releaseResyncRoom();
-    forgetRefusal();
+    if (place != null) {
+      place.giveBack();
+      place = null;
+    }
+  }
+
+  /** Takes a place in the window for the job that starts next, or puts the switch in line. */
+  boolean takePlace(SwitchControl control) {
+    place = allowance.window().take(control);
+    return place != null;
   }
 
   void forgetRefusal() {

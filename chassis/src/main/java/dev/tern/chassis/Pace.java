@@ -11,6 +11,7 @@ import dev.tern.node.Tuning;
  * to write.
  *
  * @param takeoverTicks how long a twin or a switch may be silent before the other replica steps in
+ * @param bundles how many live bundles may be on their way at once
  * @param resyncs how many whole tables may be on their way at once
  * @param auditPeriodNanos the least time between two audits of one switch
  * @param gatherNanos how long a driver may hold an outcome, to pass it on with others
@@ -18,6 +19,7 @@ import dev.tern.node.Tuning;
  */
 record Pace(
     int takeoverTicks,
+    int bundles,
     int resyncs,
     long auditPeriodNanos,
     long auditRulesPerSecond,
@@ -35,6 +37,7 @@ record Pace(
     long takeoverNanos = MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_TAKEOVER_MS));
     return new Pace(
         (int) (takeoverNanos / TICK_NANOS),
+        tuning.getInt(Tunable.CHASSIS_BUNDLES),
         tuning.getInt(Tunable.CHASSIS_RESYNCS),
         MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),
         tuning.get(Tunable.CHASSIS_AUDIT_RULES_PER_SECOND),

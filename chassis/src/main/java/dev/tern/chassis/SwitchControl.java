@@ -281,7 +281,9 @@ final class SwitchControl implements Session.Listener {
     } else if (held.digest() != backlog.startDigest(table.digest())) {
       resync();
     } else if (backlog.hasUpdates() || (!backlog.isEmpty() && fleet.allowance().takeChore())) {
-      start(new Job.Advance(held, target(), backlog.edits(), backlog.rules()), backlog.rules());
+      if (attempts.takePlace(this)) {
+        start(new Job.Advance(held, target(), backlog.edits(), backlog.rules()), backlog.rules());
+      }
     } else if (backlog.isEmpty() && attempts.refused()) {
       audit();
     }

@@ -1,0 +1,57 @@
+package dev.tern.chassis;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bundles on their way, so that under load switches wait here, where their updates go on
+ * merging, and not in the queues of drivers and sockets, where a bundle is already closed. A place
+ * is given back after two ticks at the latest, so silent switches cannot fill the window.
+ */
+final class BundleWindow {
+  /** The places taken during one tick. */
+  static final class Cohort {
+    private int held;
+
+    void giveBack() {
+      held--;
+    }
+  }
+
+  private final int size;
+  private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private Cohort current = new Cohort();
+  private Cohort previous = new Cohort();
+  private @Nullable SwitchControl called;
+
+  BundleWindow(int size) {
+    this.size = size;
+  }
+
+  void tick() {
+    previous = current;
+    current = new Cohort();
+  }
+
+  /** Takes a place, or puts the switch in line for one and returns null. */
+  @Nullable Cohort take(SwitchControl control) {
+    if (hasRoom() && (waiting.isEmpty() || control.equals(called))) {
+      called = null;
+      current.held++;
+      return current;
+    }
+    waiting.add(control);
+    return null;
+  }
+
+  /** The switch that has waited longest, if there is a place for it now. */
+  @Nullable SwitchControl nextInLine() {
+    called = hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
+    return called;
+  }
+
+  private boolean hasRoom() {
+    return current.held + previous.held < size;
+  }
+}
