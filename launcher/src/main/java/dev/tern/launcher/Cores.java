@@ -7,18 +7,16 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Divides a large machine between the layers, as separate machines would. Otherwise each switch
- * that a chassis controller wakes takes that controller's core, and a change to a thousand switches
- * puts them all in line ahead of the next commit. Small clusters and small machines stay undivided.
+ * Divides a large machine between controllers and switches, as separate machines would. Otherwise
+ * each switch that a chassis controller wakes takes that controller's core, and a change to a
+ * thousand switches puts them all in line ahead of the next commit. Small clusters and small
+ * machines stay undivided.
  */
 record Cores(List<Integer> allowed) {
   private static final int FEWEST_CORES = 16;
   private static final int FEWEST_SWITCHES = 1000;
 
-  // Where each share ends, in 32nds: input and logical controllers, chassis controllers, switches.
-  private static final int UPPER_LAYERS = 8;
-  private static final int CHASSIS = 18;
-  private static final int ALL = 32;
+  private static final double CONTROLLERS_SHARE = 19.0 / 32;
 
   static Cores forSwitches(int switches) {
     String status = Processes.read(ProcessHandle.current().pid(), "status");
@@ -30,24 +28,16 @@ record Cores(List<Integer> allowed) {
         allowed.size() < FEWEST_CORES || switches < FEWEST_SWITCHES ? List.of() : allowed);
   }
 
-  /** The node, with a command that keeps it to its layer's cores. */
+  /** The node, with a command that keeps it to its side's cores. */
   Node confine(Node node) {
     if (allowed.isEmpty()) {
       return node;
     }
+    int border = (int) (allowed.size() * CONTROLLERS_SHARE);
     String share =
-        switch (node.role()) {
-          case INPUT, LOGICAL -> between(0, UPPER_LAYERS);
-          case CHASSIS -> between(UPPER_LAYERS, CHASSIS);
-          default -> between(CHASSIS, ALL);
-        };
+        (node.isController() ? allowed.subList(0, border) : allowed.subList(border, allowed.size()))
+            .stream().map(String::valueOf).collect(Collectors.joining(","));
     return node.withCommand(
         Stream.concat(Stream.of("taskset", "-c", share), node.command().stream()).toList());
-  }
-
-  private String between(int from, int to) {
-    return allowed.subList(from * allowed.size() / ALL, to * allowed.size() / ALL).stream()
-        .map(String::valueOf)
-        .collect(Collectors.joining(","));
   }
 }
