@@ -2,9 +2,13 @@ package dev.tern.cli;
 
 import dev.tern.launcher.Deployment;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Suggestions;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.exc.ValueInstantiationException;
 
 /** The {@code --cluster} option. */
 final class ClusterOption {
@@ -20,6 +24,19 @@ final class ClusterOption {
     ClusterFile saved;
     try {
       saved = ClusterFile.read(file);
+    } catch (UnrecognizedPropertyException e) {
+      String name = e.getPropertyName();
+      List<String> known = e.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+      throw new IllegalArgumentException(
+          file
+              + ": "
+              + Suggestions.quote(name)
+              + " is not a field here"
+              + Suggestions.choices(name, known),
+          e);
+    } catch (ValueInstantiationException e) {
+      // The parser has read on by then, so its line would mislead.
+      throw new IllegalArgumentException(file + ": " + Failures.describe(e), e);
     } catch (JacksonException e) {
       var place = e.getLocation();
       String where = place == null ? "" : file + ":" + place.getLineNr() + ": ";

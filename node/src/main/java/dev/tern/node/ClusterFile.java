@@ -1,5 +1,7 @@
 package dev.tern.node;
 
+import static dev.tern.node.Suggestions.quote;
+
 import dev.tern.node.Member.Service;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -8,6 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonReadFeature;
+import tools.jackson.databind.DeserializationFeature;
 
 /**
  * The description of a deployment, the same on every node. A layer of n nodes has n shards; shard i
@@ -36,7 +41,13 @@ public record ClusterFile(
     for (List<Member> layer : Arrays.asList(inputs, logical, chassis)) {
       require(layer != null && !layer.isEmpty(), "inputs, logical and chassis each need a node");
       for (Member member : layer) {
-        require(member.name() != null && member.host() != null, "a node needs a name and a host");
+        require(member != null && member.name() != null, "a node needs a name");
+        require(
+            member.name().matches("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]*"),
+            "the name " + quote(member.name()) + " must be letters, digits, '_', '.' and '-'");
+        require(
+            member.host() != null && member.host().matches("(?U)\\S+"),
+            member.name() + " needs a host, with no spaces in it");
         require(names.add(member.name()), "two nodes are named " + member.name());
         require(
             member.port() > 0 && member.port() + Member.PORTS <= 65536,
@@ -51,8 +62,19 @@ public record ClusterFile(
     }
   }
 
+  /**
+   * Reads a file that people edit: it may have comments and trailing commas, but no field twice.
+   */
   public static ClusterFile read(Path file) {
-    return Json.MAPPER.readValue(file, ClusterFile.class);
+    ClusterFile cluster =
+        Json.MAPPER
+            .readerFor(ClusterFile.class)
+            .withFeatures(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .without(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .readValue(file);
+    require(cluster != null, file + " describes no cluster");
+    return cluster;
   }
 
   /** Every controller, layer by layer. */
