@@ -2,14 +2,12 @@ package dev.tern.input;
 
 import dev.tern.config.Access;
 import dev.tern.config.Caller;
+import dev.tern.node.Durations;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * An authenticated request that matched a route. A parameter that cannot be read ends the call with
@@ -21,8 +19,6 @@ record Call(Request request, Caller caller, Access access, Map<String, String> v
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
-  private static final Pattern DURATION =
-      Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?) ?(ms|s|m|)", Pattern.CASE_INSENSITIVE);
 
   /** A placeholder's value, or the empty string if the route has no such placeholder. */
   String variable(String name) {
@@ -63,21 +59,14 @@ record Call(Request request, Caller caller, Access access, Map<String, String> v
     if (text == null) {
       return byDefault;
     }
-    Matcher parts = DURATION.matcher(text.strip());
-    if (parts.matches()) {
-      int unitMillis =
-          switch (parts.group(2).toLowerCase(Locale.ROOT)) {
-            case "ms" -> 1;
-            case "m" -> 60_000;
-            default -> 1000;
-          };
-      long millis = new BigDecimal(parts.group(1)).multiply(new BigDecimal(unitMillis)).longValue();
-      if (millis <= LONGEST_WAIT.toMillis()) {
-        return Duration.ofMillis(millis);
-      }
-    }
-    throw invalid(
-        name, "a time such as 250ms or 10s, up to " + LONGEST_WAIT.toMinutes() + "m", text);
+    return Durations.parse(text)
+        .filter(time -> time.compareTo(LONGEST_WAIT) <= 0)
+        .orElseThrow(
+            () ->
+                invalid(
+                    name,
+                    "a time such as 250ms or 10s, up to " + LONGEST_WAIT.toMinutes() + "m",
+                    text));
   }
 
   /** Whether the caller asked for {@code wait=installed}. */
