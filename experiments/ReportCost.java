@@ -38,7 +38,7 @@ record Fake(Int2ObjectMap<LaggingSwitch> lagging) implements InputLinks.Reporter
     for (long group = head - 49; group <= head; group++) {
       inFlight.putIfAbsent(tenantOf(group), group);
     }
-    return new Progress(1, head, inFlight);
+    return new Progress(1, head, head, inFlight);
   }
 
   public void rules(int key, Consumer<Optional<SwitchRules>> answer) {}

@@ -31,6 +31,9 @@ final class Backlog {
   /** The last group that may have touched the switch and has no entry, or 0. */
   private long unlistedThrough;
 
+  /** While there are such groups, the first of them; after a cold start, the group loaded. */
+  private long unlistedFrom;
+
   private long lastConfirmed;
 
   boolean isEmpty() {
@@ -51,6 +54,14 @@ final class Backlog {
 
   long firstInFlight() {
     return lacks != null || entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().update.group();
+  }
+
+  /** The oldest group that waits here, or {@link Long#MAX_VALUE}. */
+  long oldestGroup() {
+    if (unlistedThrough != 0) {
+      return unlistedFrom;
+    }
+    return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().update.group();
   }
 
   long age(long now) {
@@ -78,6 +89,7 @@ final class Backlog {
 
   /** A replica that loaded a snapshot cannot know which earlier groups touched the switch. */
   void startCold(long group, Iterable<Integer> carriedTenants) {
+    unlistedFrom = group;
     unlistedThrough = group;
     lag().anythingThrough(group, carriedTenants);
   }
@@ -113,6 +125,7 @@ final class Backlog {
   void dropUpdates() {
     lag();
     if (!entries.isEmpty()) {
+      unlistedFrom = oldestGroup();
       unlistedThrough = entries.getLast().update.group();
       entries.clear();
       rules = 0;

@@ -14,6 +14,7 @@ import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,10 @@ final class Fleet implements RuleStore.Listener {
 
   private int connected;
   private long head;
+
+  /** As of the last tick, the oldest group that most switches are waiting to be sent. */
+  private long commonlyUnwritten = Long.MAX_VALUE;
+
   private long now;
   private boolean progressed = true;
 
@@ -131,15 +136,28 @@ final class Fleet implements RuleStore.Listener {
     context.twin.judge(cluster, head);
     context.twin.takeChanges(switches.keySet(), this::stir);
     long servedThrough = head;
+    var unwritten = new LongArrayList();
     for (SwitchControl control : restless.snapshot()) {
       control.tick();
+      unwritten.add(control.oldestUnwritten());
       servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
     }
+    commonlyUnwritten = median(unwritten);
     if (allowance.mayAudit() && !auditOrder.isEmpty() && auditOrder.getFirst().offerAudit()) {
       auditOrder.addLast(auditOrder.getFirst());
     }
     decide();
     context.twin.report(progress(), servedThrough);
+  }
+
+  /** Over all switches, where those that are not listed wait for nothing. */
+  private long median(LongArrayList groups) {
+    int middle = switches.size() / 2;
+    if (groups.size() <= middle) {
+      return Long.MAX_VALUE;
+    }
+    groups.unstableSort(null);
+    return groups.getLong(middle);
   }
 
   private void stir(int switchKey) {
@@ -165,7 +183,8 @@ final class Fleet implements RuleStore.Listener {
   /** Brings the lagging switches up to date too, so that the two cover every switch. */
   Progress progress() {
     publish();
-    return new Progress(cluster, head, inFlight.firstGroups());
+    return new Progress(
+        cluster, head, Math.min(head, commonlyUnwritten - 1), inFlight.firstGroups());
   }
 
   private void publish() {

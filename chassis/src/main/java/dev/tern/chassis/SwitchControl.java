@@ -87,6 +87,13 @@ final class SwitchControl implements Session.Listener {
     return serving ? backlog.firstInFlight() : Long.MAX_VALUE;
   }
 
+  /** The oldest group that waits only for writing, or {@link Long#MAX_VALUE}. */
+  long oldestUnwritten() {
+    Trouble trouble = trouble();
+    boolean writable = connected && (trouble == Trouble.NONE || trouble == Trouble.SILENT);
+    return writable ? backlog.oldestGroup() : Long.MAX_VALUE;
+  }
+
   void startCold(long group) {
     backlog.startCold(group, table.tenants());
     changed();

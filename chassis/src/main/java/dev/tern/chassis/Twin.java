@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * in ticks, so a replica that was itself paused does not blame its twin.
  */
 final class Twin {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   // Frame types, beside those of a report.
   private static final int HELLO = 64;

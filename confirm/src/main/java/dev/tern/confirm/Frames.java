@@ -2,7 +2,7 @@ package dev.tern.confirm;
 
 /** The frame types of the link that a chassis replica dials to each input controller. */
 final class Frames {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   /** Chassis: format, shard index, shard count, node name. */
   static final int HELLO = 1;

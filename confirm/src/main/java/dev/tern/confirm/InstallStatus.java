@@ -10,7 +10,11 @@ import java.util.List;
  * @param lagging in order of key
  */
 public record InstallStatus(long installed, List<Reporter> reporters, List<LaggingSwitch> lagging) {
-  /** One chassis replica with a link to this input controller. */
+  /**
+   * One chassis replica with a link to this input controller.
+   *
+   * @param written see {@link Progress#written}
+   */
   public record Reporter(
-      String node, int shard, int shards, boolean loaded, long computed, long installed) {}
+      String node, int shard, int shards, boolean loaded, long written, long installed) {}
 }

@@ -12,10 +12,12 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  *
  * @param cluster 0 while the replica is cold, and then nothing else here means anything
  * @param head the last group that the replica has computed
+ * @param written the group through which the median switch is written, counting one that cannot be
+ *     written to as up to date. It measures overload, and promises nothing
  * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm
  */
-public record Progress(long cluster, long head, Int2LongMap inFlight) {
-  public static final Progress COLD = new Progress(0, 0, Int2LongMaps.EMPTY_MAP);
+public record Progress(long cluster, long head, long written, Int2LongMap inFlight) {
+  public static final Progress COLD = new Progress(0, 0, 0, Int2LongMaps.EMPTY_MAP);
 
   /** The group through which every prompt switch has confirmed. */
   public long frontier() {
@@ -29,6 +31,7 @@ public record Progress(long cluster, long head, Int2LongMap inFlight) {
   void write(ByteBuf out) {
     out.writeLong(cluster);
     Wire.writeVarLong(out, head);
+    Wire.writeVarLong(out, head - written);
     Wire.writeVarLong(out, inFlight.size());
     for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
       Wire.writeVarLong(out, entry.getIntKey());
@@ -39,11 +42,12 @@ public record Progress(long cluster, long head, Int2LongMap inFlight) {
   static Progress read(ByteBuf in) {
     long cluster = in.readLong();
     long head = Wire.readVarLong(in);
+    long written = head - Wire.readVarLong(in);
     int count = Wire.readCount(in);
     var inFlight = new Int2LongOpenHashMap(count);
     for (int i = 0; i < count; i++) {
       inFlight.put(Wire.readVarInt(in), head - Wire.readVarLong(in));
     }
-    return new Progress(cluster, head, inFlight);
+    return new Progress(cluster, head, written, inFlight);
   }
 }

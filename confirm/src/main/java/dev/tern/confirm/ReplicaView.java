@@ -83,6 +83,10 @@ public final class ReplicaView {
     return progress.head();
   }
 
+  long written() {
+    return progress.written();
+  }
+
   public @Nullable LaggingSwitch lagging(int switchKey) {
     return lagging.get(switchKey);
   }

@@ -192,7 +192,7 @@ final class Tiers {
         shard.index(),
         shard.count(),
         ours(view),
-        view.head(),
+        view.written(),
         Math.max(0, view.frontier()));
   }
 

@@ -55,7 +55,7 @@ class InstallsTest {
     }
 
     Replica at(long head, Map<Integer, Long> inFlight) {
-      return says(new Progress(CLUSTER, head, new Int2LongOpenHashMap(inFlight)));
+      return says(new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(inFlight)));
     }
 
     Replica says(Progress next) {
@@ -138,7 +138,7 @@ class InstallsTest {
 
   @Test
   void reportsAboutAnotherClusterCountForNothing() {
-    new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, new Int2LongOpenHashMap()));
+    new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, 9, new Int2LongOpenHashMap()));
     assertThat(pending(1, 7).installed()).isFalse();
     assertThat(installs.installedThrough()).isZero();
   }

@@ -8,12 +8,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Refuses changes while the lower layers are far behind the log: by more than they computed in the
+ * Refuses changes while the lower layers are far behind the log: by more than they wrote in the
  * last second, and by more than a floor that rides out a failover.
  *
- * <p>It goes by what chassis shards have computed, never by what switches have confirmed, so a dead
- * switch refuses nothing. Nor does a shard with no loaded replica, which will load a snapshot and
- * needs no backlog. One thread calls {@link #update}, and any calls {@link #full}.
+ * <p>It goes by how far each chassis shard has written its median switch, so dead switches and a
+ * few slow ones refuse nothing. Nor does a shard with no loaded replica, which will load a snapshot
+ * and needs no backlog. One thread calls {@link #update}, and any calls {@link #full}.
  */
 final class Backlog {
   private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,9 +34,9 @@ final class Backlog {
     return history.work() > allowedWork;
   }
 
-  /** Takes the latest reports, and returns the work that is saved but not computed. */
+  /** Takes the latest reports, and returns the work that is saved but not written. */
   long update(List<Reporter> reporters, long nowNanos) {
-    long done = history.workThrough(computed(reporters));
+    long done = history.workThrough(written(reporters));
     lastSecond.addLast(new Sample(nowNanos, done));
     while (nowNanos - lastSecond.getFirst().nanos > WINDOW_NANOS) {
       lastSecond.removeFirst();
@@ -45,10 +45,10 @@ final class Backlog {
     return history.work() - done;
   }
 
-  /** How long the oldest group that is not computed has waited, as far as the history tells. */
+  /** How long the oldest group that is not written has waited, as far as the history tells. */
   long ageNanos(List<Reporter> reporters, long nowNanos) {
-    long computed = Math.min(computed(reporters), history.newest());
-    GroupHistory.Entry waiting = history.find(Math.max(computed + 1, history.oldest()));
+    long written = Math.min(written(reporters), history.newest());
+    GroupHistory.Entry waiting = history.find(Math.max(written + 1, history.oldest()));
     return waiting == null ? 0 : Math.max(0, nowNanos - waiting.appliedNanos());
   }
 
@@ -61,21 +61,21 @@ final class Backlog {
   }
 
   /** The slowest shard of the fastest tier, each shard judged by its faster replica. */
-  private static long computed(List<Reporter> reporters) {
+  private static long written(List<Reporter> reporters) {
     return tiers(reporters).values().stream()
         .mapToLong(shards -> shards.values().stream().mapToLong(group -> group).min().orElseThrow())
         .max()
         .orElse(Long.MAX_VALUE);
   }
 
-  /** From shard count to shard to the newest group that a loaded replica has computed. */
+  /** From shard count to shard to the newest group that a loaded replica has written. */
   private static Map<Integer, Map<Integer, Long>> tiers(List<Reporter> reporters) {
     Map<Integer, Map<Integer, Long>> tiers = new HashMap<>();
     for (Reporter reporter : reporters) {
       if (reporter.loaded()) {
         tiers
             .computeIfAbsent(reporter.shards(), _ -> new HashMap<>())
-            .merge(reporter.shard(), reporter.computed(), Math::max);
+            .merge(reporter.shard(), reporter.written(), Math::max);
       }
     }
     return tiers;

@@ -1,0 +1,46 @@
+package dev.tern.chassis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.InstallStatus.Reporter;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** What input controllers refuse changes by: how far each shard has written its median switch. */
+class OverloadSignalTest {
+  private static final int SWITCHES = 10;
+
+  private final Bed bed = new Bed(1, SWITCHES, Map.of());
+
+  @Test
+  void itFallsBehindWhenMostSwitchesAreSlowThoughAllIsComputed() {
+    assertThat(groupsBehindAfter(SWITCHES, machine -> machine.host().pause())).isEqualTo(SWITCHES);
+  }
+
+  @Test
+  void aFewSlowSwitchesDoNotHoldItBack() {
+    assertThat(groupsBehindAfter(4, machine -> machine.host().pause())).isZero();
+  }
+
+  @Test
+  void deadSwitchesDoNotHoldItBack() {
+    assertThat(groupsBehindAfter(SWITCHES, ModelSwitch::kill)).isZero();
+  }
+
+  private long groupsBehindAfter(int faulty, Consumer<ModelSwitch> fault) {
+    for (int key = 1; key <= SWITCHES; key++) {
+      bed.plug(1, key, 1);
+    }
+    bed.converge();
+    bed.machines.subList(0, faulty).forEach(fault);
+    for (int key = 1; key <= SWITCHES; key++) {
+      bed.plug(1, key, 2);
+    }
+    bed.world.run(Duration.ofSeconds(1));
+    return bed.group()
+        - bed.status().reporters().stream().mapToLong(Reporter::written).max().orElseThrow();
+  }
+}
