@@ -11,8 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,16 +160,17 @@ public final class ConfigMachine {
         kind.inTenant()
             ? resource(caller, ResourceName.ofTenant(tenant)).key()
             : Resource.SYSTEM_TENANT;
-    NavigableMap<String, Resource> named = state.store.holdings(holder).of(kind);
+    Holdings holdings = state.store.holdings(holder);
+    List<String> names =
+        holdings.namesAfter(
+            kind, after == null ? "" : after, Comparator.naturalOrder(), limit + 1L);
     Views views = new Views(state.store);
-    List<View> items = new ArrayList<>();
-    for (Resource resource : (after == null ? named : named.tailMap(after, false)).values()) {
-      if (items.size() == limit) {
-        return new Page(items, items.getLast().id().name());
-      }
-      items.add(views.of(resource, access));
-    }
-    return new Page(items, null);
+    List<View> items =
+        names.stream()
+            .limit(limit)
+            .map(name -> views.of(Objects.requireNonNull(holdings.find(kind, name)), access))
+            .toList();
+    return new Page(items, names.size() > limit ? names.get(limit - 1) : null);
   }
 
   /** The ports that are bound to a switch, oldest first. */

@@ -9,13 +9,13 @@ import dev.tern.model.Switch;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * touching it. References are left for {@link Transaction} to check against the end state.
  */
 final class Drafts {
+  /** Past this many names of a kind, a missing one gets no suggestion: finding it scans them. */
+  private static final int MOST_NAMES_SEARCHED = 1000;
+
   private final Store store;
   private final Access access;
   private final long revision;
@@ -75,10 +78,11 @@ final class Drafts {
       return missing(tenant);
     }
     Set<String> near = new LinkedHashSet<>();
-    NavigableMap<String, Resource> saved = store.around(name).of(name.kind());
-    if (access.isOperator() || name.kind().inTenant()) {
-      saved.headMap(name.name(), false).descendingKeySet().stream().limit(100).forEach(near::add);
-      saved.tailMap(name.name(), true).keySet().stream().limit(100).forEach(near::add);
+    Holdings saved = store.around(name);
+    if ((access.isOperator() || name.kind().inTenant())
+        && saved.count(name.kind()) <= MOST_NAMES_SEARCHED) {
+      near.addAll(saved.namesAfter(name.kind(), name.name(), Comparator.reverseOrder(), 100));
+      near.addAll(saved.namesAfter(name.kind(), name.name(), Comparator.naturalOrder(), 100));
     }
     for (Draft draft : of(name.kind())) {
       if (draft.name.tenant().equals(name.tenant())) {

@@ -36,7 +36,7 @@ public final class FanOut {
         int referrers = store.countReferrers(resource);
         direct += referrers;
         if (resource.kind() == Kind.NETWORK && referrers > 0) {
-          throughSubnets = store.holdings(caller.key()).of(Kind.PORT).size();
+          throughSubnets = store.holdings(caller.key()).count(Kind.PORT);
         }
       }
     }

@@ -26,7 +26,7 @@ final class SizeCheck {
     for (Draft draft : drafts) {
       if (isNew(draft)) {
         countsBefore.computeIfAbsent(
-            counted(draft), key -> store.around(draft.name).of(key.kind).size());
+            counted(draft), key -> store.around(draft.name).count(key.kind));
       }
     }
   }
@@ -38,7 +38,7 @@ final class SizeCheck {
         Holdings holdings = store.holdings(Store.holder(resource));
         try {
           if (isNew(draft)) {
-            checkCount(draft, resource, holdings.of(resource.kind()).size());
+            checkCount(draft, resource, holdings.count(resource.kind()));
           }
           if (resource.kind().inTenant()) {
             checkRules(holdings.estimate(), access);

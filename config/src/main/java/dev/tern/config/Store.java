@@ -35,15 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class Store {
   private static final Holdings NOTHING = new Holdings();
 
-  static {
-    // Filled at once, so that stores on different threads only read it.
-    Operation.KINDS.forEach(NOTHING::of);
-  }
-
   private final Map<Kind, Int2ObjectOpenHashMap<Resource>> byKey = new EnumMap<>(Kind.class);
   private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<LongOpenHashSet> referrers = new Long2ObjectOpenHashMap<>();
-  private final Map<ResourceName, Resource> byName = new HashMap<>();
+
   private final Map<Claim, Resource> claims = new HashMap<>();
 
   /** Subnets by the key of their network or router, and then by first address. */
@@ -67,7 +62,7 @@ final class Store {
   }
 
   @Nullable Resource find(ResourceName name) {
-    return byName.get(name);
+    return around(name).find(name.kind(), name.name());
   }
 
   /** The holdings that the name is, or would be, among. */
@@ -75,7 +70,7 @@ final class Store {
     if (!name.kind().inTenant()) {
       return holdings(Resource.SYSTEM_TENANT);
     }
-    Resource tenant = find(ResourceName.ofTenant(name.tenant()));
+    Resource tenant = holdings(Resource.SYSTEM_TENANT).find(Kind.TENANT, name.tenant());
     return tenant == null ? NOTHING : holdings(tenant.key());
   }
 
@@ -154,7 +149,7 @@ final class Store {
   void add(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).put(resource.key(), resource);
-    byName.put(nameOf(resource), resource);
+
     byTenant.computeIfAbsent(holder(resource), _ -> new Holdings()).add(resource);
     forEachReference(
         resource, to -> referrers.computeIfAbsent(to, _ -> new LongOpenHashSet(2)).add(id));
@@ -167,7 +162,7 @@ final class Store {
   void remove(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).remove(resource.key());
-    byName.remove(nameOf(resource));
+
     Holdings holdings = holdings(holder(resource));
     holdings.remove(resource);
     if (holdings.isEmpty()) {
