@@ -11,7 +11,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
-| [overload](overload.md) | Refusing changes by the work that is saved but not yet computed |
+| [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
@@ -20,6 +20,8 @@ Options that were built and lost are in [experiments/](../experiments).
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
 | [switch-control](switch-control.md) | One loop decides for a shard's switches; takeover without roles |
 | [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
+| [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
+| [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
 | [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
