@@ -52,9 +52,8 @@ MAC prefix, and gives all gateways one MAC, which also lets ARP caches survive a
 ## How it was checked
 
 `ForwardingTest` compares each frame that leaves three real switches, byte for byte, with a model of the
-API's meaning. With `-Dtern.seeds=3 -Dtern.trace.one.in=1`, 49,736 verdicts and 31,132 traces all agreed.
-An earlier run of ten seeds had no disagreement between the switches and the model, though seven of them
-ended early on the fault in `trace` that is described below.
+API's meaning. With `-Dtern.seeds=10 -Dtern.trace.one.in=1`, 172,590 verdicts and 105,521 traces all agreed.
+Those are the seeds that had exposed the fault in `trace` that is described below.
 
 Five faults were put in on purpose, and each failed a test:
 

@@ -91,8 +91,7 @@ public record Bench(
       LoadSummary summary = generator.run(() -> meter.complete(new UsageMeter(cluster)));
       Map<Role, Usage> usage = meter.join().stop();
       if (!disturbed.isDone()) {
-        progress.accept(
-            "The load ended before the scenario did; a longer --duration would cover it");
+        progress.accept("The load has ended; the rest of the scenario runs without it");
       }
       await(disturbed);
       cluster.awaitReady(cluster.nodes()); // A node that died by itself fails the run.
