@@ -113,18 +113,18 @@ class SplitGroupTest {
   private static Optional<Split> split(StreamProxy proxy, List<Node> victim) {
     return proxy.lines().stream()
         .filter(line -> line.sender.equals(victim.getFirst().name()))
-        .flatMap(line -> split(line).stream())
+        .flatMap(line -> split(proxy, line).stream())
         .findFirst();
   }
 
-  private static Optional<Split> split(StreamProxy.Line line) {
+  private static Optional<Split> split(StreamProxy proxy, StreamProxy.Line line) {
     List<Message> held = line.held();
     for (int i = 0; i + 1 < held.size(); i++) {
       if (held.get(i) instanceof Records records
           && held.get(i + 1) instanceof Marker marker
           && records.records().size() > 1
-          && StreamProxy.groups(held.subList(0, i)) >= SEEN_TWICE) {
-        if (StreamProxy.groups(held.subList(i + 2, held.size())) < LOST_IN_FLIGHT) {
+          && proxy.unseenGroups(held.subList(0, i)) >= SEEN_TWICE) {
+        if (proxy.unseenGroups(held.subList(i + 2, held.size())) < LOST_IN_FLIGHT) {
           break;
         }
         var delivered = new ArrayList<>(held.subList(0, i));

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Stands between group streams' senders and receivers, and can hold groups in flight. Heartbeats
@@ -26,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class StreamProxy implements AutoCloseable {
   private final List<ServerSocket> listeners = new ArrayList<>();
   private final List<Line> lines = new CopyOnWriteArrayList<>();
+  private final AtomicLong newestPassed = new AtomicLong();
   private volatile boolean holding;
 
   /** One connection from a sender to a receiver. */
@@ -43,8 +45,17 @@ final class StreamProxy implements AutoCloseable {
       this.toReceiver = toReceiver;
     }
 
+    /** What is held, each group once: a receiver that hears nothing asks for the same again. */
     synchronized List<Message> held() {
-      return List.copyOf(held);
+      var once = new ArrayList<Message>();
+      long closed = 0;
+      for (Message message : held) {
+        if (group(message) > closed) {
+          once.add(message);
+          closed = message instanceof Marker ? group(message) : closed;
+        }
+      }
+      return once;
     }
 
     /** Delivers these in place of all that is held, and returns once the receiver has read them. */
@@ -65,6 +76,7 @@ final class StreamProxy implements AutoCloseable {
 
     private synchronized void flush() throws IOException {
       for (Message message : held) {
+        newestPassed.accumulateAndGet(group(message), Math::max);
         toReceiver
             .getOutputStream()
             .write(ByteBufUtil.getBytes(message.writeTo(Unpooled.buffer())));
@@ -148,9 +160,20 @@ final class StreamProxy implements AutoCloseable {
     lines.forEach(line -> quietly(line::flush));
   }
 
-  /** How many of these messages close a group that has records. */
-  static long groups(List<Message> messages) {
-    return messages.stream().filter(m -> m instanceof Marker marker && marker.count() > 0).count();
+  /** How many of these messages close a group that has records, and that no receiver has seen. */
+  long unseenGroups(List<Message> messages) {
+    return messages.stream()
+        .filter(
+            m -> m instanceof Marker marker && marker.count() > 0 && group(m) > newestPassed.get())
+        .count();
+  }
+
+  private static long group(Message message) {
+    return switch (message) {
+      case Records records -> records.group();
+      case Marker marker -> marker.position().group();
+      default -> 0;
+    };
   }
 
   /** The first half of some records. */
