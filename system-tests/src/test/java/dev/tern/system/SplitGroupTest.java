@@ -18,6 +18,7 @@ import dev.tern.stream.Message.Records;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,8 @@ class SplitGroupTest {
       List<Node> receivers = run.cluster.local().nodes(receiving);
       interpose(run.cluster, proxy, layer, receivers, services);
       run.load.rate = Math.max(run.load.rate, 200);
+      // The proxy holds every sender for as long as it takes, so the delay counts from its release.
+      run.check.maxDelay = LoadedCluster.EVENTUALLY;
       run.survive(
           () -> {
             List<Node> victim = run.cluster.select(sending == Role.INPUT ? "leader" : "logical-0");
@@ -69,7 +72,10 @@ class SplitGroupTest {
             split.line().endWith(split.delivered());
             run.cluster.chaos().inflict(Fault.KILL, victim);
             long duplicatesBefore = run.metric(receivers, "tern_stream_duplicate_records_total");
+            long held = run.status("committed");
             proxy.release();
+            assertThat(Waiting.until(Duration.ofSeconds(10), () -> run.status("installed") >= held))
+                .isTrue();
             run.awaitProgress();
             assertThat(run.metric(receivers, "tern_stream_split_groups_total"))
                 .isGreaterThan(splitBefore);
