@@ -95,7 +95,10 @@ class LauncherTest {
         Cli.run("up", "--dir=" + dir, "--base-port=0", "--small", "--jvm=input:-XX:+NoSuchOption");
 
     assertThat(up.exitCode()).isEqualTo(1);
-    assertThat(up.err()).contains("input-0 ended", "NoSuchOption");
+    // All three fail, in any order. The output shown is that of the one named.
+    assertThat(up.err())
+        .containsPattern("(input-[012]) ended.*/\\1\\.log")
+        .contains("NoSuchOption");
     assertThat(Processes.running(LocalCluster.open(dir).nodes())).isEmpty();
   }
 
