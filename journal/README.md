@@ -22,8 +22,11 @@ Options that were built and lost are in [experiments/](../experiments).
 | [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
+| [bundle-window](bundle-window.md) | Bounding the bundles on their way, so that waiting updates still merge |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
 | [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
 | [workload](workload.md) | The shape of the benchmark's load |
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
+| [sharing-one-machine](sharing-one-machine.md) | How controllers and 4,000 switches share the cores |
+| [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
