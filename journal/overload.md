@@ -54,3 +54,23 @@ ports it rewrote, on the apply thread, so one tenant could keep hundreds of such
 ahead of everyone else. This was found by reading. Charging afterwards was ruled out, because a
 whole burst is admitted before the first of it is applied. These changes now pay beforehand, by a
 constant-time estimate, from a budget of their own. Operators and port changes skip the estimate.
+
+## Writing to switches can be the bottleneck too
+
+`OverloadTest` (80 switches, small JVMs, 20,000 changes/s, a busy machine) saved 208,150 changes that took
+over 10 s to install, some 45 s. The chassis controllers kept up with computing, so only 2% got a 429.
+Refusal now also follows each shard's median switch.
+
+Three runs after that, side by side at a load average of about 150, so all starved of CPU. No promise of
+safety broke, but none kept the bound:
+
+| run | 429s | saved changes over 10 s | where the time went |
+| --- | --- | --- | --- |
+| `OverloadTest`, with the failing run's 4,000 connections a node | 52% | 10,710 (the two read: 10 and 12 s) | Up to 5.4 s at p99 before the acknowledgement, the rest after it |
+| `OverloadTest` as committed | 67% | 4 (the two read: 18 s) | Acknowledgements took 7.4 s at p99, and 2,639 attempts got a 504 |
+| `tern bench --rate 50000 --retry-for 0 --warm-up 2s --duration 6s` | 93% | 1,746 (up to 15 s) | Acknowledgements took 13.9 s at p99 |
+
+The new signal works: with the first row's settings, late changes fell twentyfold. What is left is mostly
+the log's queue. It is bounded at 4,096 changes a node, not in time, so on a starved machine it alone is
+many seconds long. With more CPU it was 0.9 s ([workload.md](workload.md)). Bounding it by the last
+second's throughput, like the backlog, is the next thing to try. None of this has run on a quiet machine.
