@@ -153,7 +153,7 @@ final class ChangeAudit {
       if (allLogs && sent.waited() && sent.installedUs() != SentChange.NEVER && loggedUs != 0) {
         timings.record(Timings.CONFIRM, sent.installedUs() - loggedUs);
       }
-      long installedUs = allLogs ? installedByLogs(sent, change.effect()) : sent.installedUs();
+      long installedUs = allLogs ? installedByLogs(sent, change.effect()) : installedByWait(sent);
       if (installedUs != SentChange.NEVER) {
         long tookUs = installedUs - sent.scheduledUs();
         timings.record(Timings.INSTALL, tookUs);
@@ -165,6 +165,11 @@ final class ChangeAudit {
       }
     }
     return timings;
+  }
+
+  /** An answer that did not wait says "installed" only when it is late, so it is no fair sample. */
+  private static long installedByWait(SentChange sent) {
+    return sent.waited() ? sent.installedUs() : SentChange.NEVER;
   }
 
   private static long installedByLogs(SentChange sent, Effect effect) {

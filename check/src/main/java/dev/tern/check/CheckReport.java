@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param groups how many groups were replayed
  * @param registeredSwitches how many switches the cluster has had, checked or not
  * @param install from the scheduled send until the last affected switch logged the change. Without
- *     every switch's log, until an answer said "installed"
+ *     every switch's log, until the answer, for the changes that waited
  * @param acknowledge from the scheduled send to the 200, for changes that did not wait
  * @param confirm from the last switch's log to the answer "installed", for changes that waited
  * @param otherTenants install time without the tenants that surged

@@ -212,6 +212,15 @@ class CheckTest {
   void reportsOfSeveralMachinesAddUpToTheWhole() throws IOException {
     bundleTo(LAST).add().removeFirst();
     answer(a -> withAnswer(a, 5000, "\"installed\":false", "\"installed\":true"));
+    Exchange last = run.exchanges.removeLast();
+    run.exchanges.add(
+        new Exchange(
+            last.path() + "?wait=installed",
+            last.key(),
+            last.body(),
+            last.tenant(),
+            last.scheduledUs(),
+            last.attempts()));
     List<CheckReport> parts =
         List.of(
             run.check(dir.resolve("a"), Set.of(0), false),
@@ -233,6 +242,12 @@ class CheckTest {
     assertThat(merged.meanFanOut()).isEqualTo(whole.meanFanOut());
     assertThat(merged.install().count()).isEqualTo(1);
     assertThat(merged.install().worstMs()).isCloseTo(5, within(0.01));
+  }
+
+  @Test
+  void withoutLogsALateAnswerThatDidNotWaitIsNoInstallTime() throws IOException {
+    answer(a -> withAnswer(a, 5000, "\"installed\":false", "\"installed\":true"));
+    assertThat(run.check(dir, Set.of(), true).install().count()).isZero();
   }
 
   private CheckReport check() throws IOException {
