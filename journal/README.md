@@ -23,6 +23,8 @@ Options that were built and lost are in [experiments/](../experiments).
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
 | [bundle-window](bundle-window.md) | Bounding the bundles on their way, so that waiting updates still merge |
+| [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on 159 machines |
+| [launcher](launcher.md) | Processes known by their command lines; partitions by namespaces inside the loopback range |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
 | [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |

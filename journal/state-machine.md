@@ -28,7 +28,8 @@ The runs were minutes apart under different outside load, so the gain is rough; 
 fifth of the time in `Store.find`. What is left is flat, and mostly cache misses. A change of 10,000
 new ports holds the thread for about 140 ms and deleting a 5,000-port tenant for about 35 ms. Those
 did not improve, and every other change waits behind them. Splitting one would break the single
-order, so the limit of 20,000 operations is also the bound on that wait.
+order, so the limit of 20,000 operations is also the bound on that wait. The sorted maps went later, at
+ten times the size: see [scale-out](scale-out.md).
 
 ## Remembering answers
 
