@@ -32,6 +32,11 @@ final class Proposer<R> {
 
   private static final long MAX_PENDING_BYTES = 64L << 20;
 
+  // A queue that is long in time is full too, however slowly the log drains it. A short one may be
+  // waiting for an election or behind one large change.
+  private static final int SHORT_QUEUE = 256;
+  private static final long LONG_WAIT_NANOS = 1_000_000_000L;
+
   private static final class Proposal<R> {
     final byte[] bytes;
     final Consumer<Outcome<R>> done;
@@ -78,7 +83,9 @@ final class Proposer<R> {
   void propose(byte[] bytes, Consumer<Outcome<R>> done) {
     var proposal = new Proposal<>(bytes, done, clockNanos.getAsLong() + Settings.DEADLINE_NANOS);
     int count = pendingCount.incrementAndGet();
-    if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES || count > maxPending) {
+    if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES
+        || count > maxPending
+        || (count > SHORT_QUEUE && oldestWaitedLong(proposal))) {
       var refusal = new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");
       finish(proposal, new Outcome.Refused<>(refusal));
       return;
@@ -87,6 +94,12 @@ final class Proposer<R> {
     if (wakeQueued.compareAndSet(false, true)) {
       loop.execute(this::wake);
     }
+  }
+
+  private boolean oldestWaitedLong(Proposal<R> newest) {
+    var first = pending.firstEntry();
+    Proposal<R> oldest = first == null ? admitted.peek() : first.getValue();
+    return oldest != null && newest.deadlineNanos - oldest.deadlineNanos > LONG_WAIT_NANOS;
   }
 
   /** Called on the apply thread, for every command. */

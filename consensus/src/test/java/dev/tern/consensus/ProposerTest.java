@@ -32,6 +32,19 @@ class ProposerTest {
   }
 
   @Test
+  void aLongQueueRefusesMoreOnceItsOldestHasWaitedASecond() {
+    long[] nowNanos = {0};
+    var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
+    for (int i = 0; i < 300; i++) {
+      slow.propose(new byte[1], outcomes::add);
+    }
+    assertThat(outcomes).isEmpty();
+    nowNanos[0] = 1_100_000_000;
+    slow.propose(new byte[1], outcomes::add);
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
+  }
+
+  @Test
   void aNewLeaderGetsItOnlyOnceTheOldTermIsKnownToLackIt() {
     proposer.follow(new Leader("b", 2));
     assertThat(sent).containsExactly("1 in term 1");
