@@ -30,5 +30,6 @@ Options that were built and lost are in [experiments/](../experiments).
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
 | [workload](workload.md) | The shape of the benchmark's load |
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
+| [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
 | [sharing-one-machine](sharing-one-machine.md) | How controllers and 4,000 switches share the cores |
 | [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |

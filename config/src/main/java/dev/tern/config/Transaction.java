@@ -167,7 +167,7 @@ final class Transaction {
       for (Claim claim : store.claimsOf(resource)) {
         Resource owner = store.owner(claim);
         if (owner != null) {
-          String holder = (owner instanceof Subnet ? "the gateway of " : "") + store.nameOf(owner);
+          String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
               .in(resource instanceof Subnet ? Field.GATEWAY_IP : claim.field());
         }

@@ -44,6 +44,16 @@ class AllocationTest {
   }
 
   @Test
+  void aClashWithAPortWhoseTenantTheSameChangeDeletesIsRefused() {
+    driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}");
+    assertThat(
+            driver.refuse(
+                "delete tenant acme", "put port bolt/b {subnet: 'web', switch: 'hv-1', ofport: 5}"))
+        .startsWith("409")
+        .contains("is taken by", "acme");
+  }
+
+  @Test
   void anOfportPassesToAnotherTenantOnlyOnceItsSwitchHasLetGo() {
     String take = "put port bolt/b {subnet: 'web', switch: 'hv-1', ofport: 5}";
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1', ofport: 5}");
