@@ -14,6 +14,8 @@ Options that were built and lost are in [experiments/](../experiments).
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
+| [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
+| [batching](batching.md) | Groups closed by load, against one change each and a timer |
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |

@@ -1,0 +1,49 @@
+# How many changes go in a group
+
+## Problem
+
+Every group costs a Raft entry, a sync on three disks, and a marker on every stream, whatever it holds.
+Large groups share that cost, but a change waits for its group to close.
+
+## Options
+
+All three are settings of the product. `tern bench --duration 15s` at scale 1, on simulated switches and
+an otherwise idle 32-core virtual machine. Each row is one run with its own seed, and the checker passed
+in all. "Stolen" is the time that the machine's cores waited for the host's. Groups are counted over the
+whole run, with its first load and warm-up. Rows marked * are on `6562be1`, the others on `c5767ed`.
+
+| At 2,000 changes/s | groups | acknowledge p50 / p99 ms | install p50 / p99 ms | cores: input, logical, chassis | stolen s |
+| --- | --- | --- | --- | --- | --- |
+| One change a group | 53,051 | 2.5 / 8.3 | 5.6 / 24.9 | 4.0, 1.8, 6.9 | 2 |
+| By load: close a group when the last has committed | 16,109 | 3.2 / 11.2 | 5.6 / 23.7 | 3.5, 1.3, 6.9 | 3 |
+| The same * | 18,536 | 2.7 / 8.0 | 4.4 / 17.7 | 3.1, 1.2, 6.5 | 0 |
+| The same | 14,092 | 3.7 / 11.5 | 7.6 / 34.9 | 3.6, 1.2, 6.8 | 25 |
+| Timed, 2 ms * | 9,972 | 4.3 / 11.7 | 7.9 / 27.5 | 3.0, 1.0, 6.7 | 40 |
+| Timed, 5 ms | 5,401 | 6.4 / 12.8 | 9.4 / 21.6 | 2.1, 0.7, 5.6 | 1 |
+
+| At 10,000 changes/s | groups | acknowledge p50 / p99 ms | install p50 / p99 ms | cores: input, logical, chassis | stolen s |
+| --- | --- | --- | --- | --- | --- |
+| By load | 4,803 | 13.4 / 49.2 | 84.9 / 165 | 5.3, 1.5, 6.8 | 35 |
+| Timed, 5 ms * | 3,631 | 9.9 / 28.0 | 40.1 / 90.8 | 4.8, 1.3, 8.5 | 1 |
+
+One change a group is `--set max_group_changes=1 --set groups_in_flight=64`; it was not tried above
+2,000 a second. Timed is `--set min_group_interval_us=5000`.
+
+## Choice
+
+By load. It has the median of one change a group, for a third of the groups and one core less. It needs
+no interval to be chosen, and an idle cluster waits for nothing.
+
+It costs CPU. The 5 ms timer does the same work with 8.4 cores of controllers against 11.7, and its p99
+is no worse. Its median, 9.4 ms, misses the 8 ms target, which decided. Where cores matter more than
+4 ms, set the timer.
+
+The two runs at 10,000 a second do not show that the timer wins there: one lost 35 s to the host, and
+the other 1 s.
+
+## Surprises
+
+- One change a group keeps up at 2,000 a second, given 64 entries in flight, and its acknowledgements
+  are the quickest.
+- Batching hardly changes the number of bundles: 1.6 to 1.8 million in every run at 2,000 a second.
+  Bundles are most of the CPU, so no choice here moves p99 much.
