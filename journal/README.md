@@ -24,7 +24,6 @@ Options that were built and lost are in [experiments/](../experiments).
 | [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
-| [bundle-window](bundle-window.md) | Bounding the bundles on their way, so that waiting updates still merge |
 | [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on 159 machines |
 | [launcher](launcher.md) | Processes known by their command lines; partitions by namespaces inside the loopback range |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
@@ -33,5 +32,4 @@ Options that were built and lost are in [experiments/](../experiments).
 | [workload](workload.md) | The shape of the benchmark's load |
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
-| [sharing-one-machine](sharing-one-machine.md) | How controllers and 4,000 switches share the cores |
 | [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
