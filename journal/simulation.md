@@ -37,7 +37,7 @@ which 150 seeds and its own property tests had not. A change deleted a tenant wi
 also gave another tenant's port an `ofport` that the first still held. The refusal's message looked up
 the holder's tenant, which the change had already taken out. That entry would have stopped every input
 controller, again at each restart. After the fix, 8.7 million random changes with longer lists of
-operations crashed nothing.
+operations crashed nothing, and the same 100,000 seeds of both stories passed.
 
 The guess was that the rare failures would be in takeover. They were in an error message.
 
