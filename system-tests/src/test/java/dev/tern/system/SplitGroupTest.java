@@ -57,13 +57,12 @@ class SplitGroupTest {
       List<Node> receivers = run.cluster.local().nodes(receiving);
       interpose(run.cluster, proxy, layer, receivers, services);
       run.load.rate = Math.max(run.load.rate, 200);
-      // The proxy holds every sender for as long as it takes, so the delay counts from its release.
-      run.check.maxDelay = LoadedCluster.EVENTUALLY;
       run.survive(
           () -> {
             List<Node> victim = run.cluster.select(sending == Role.INPUT ? "leader" : "logical-0");
             long splitBefore = run.metric(receivers, "tern_stream_split_groups_total");
             long earlyBefore = run.metric(receivers, "tern_stream_early_markers_total");
+            long holdBegan = System.nanoTime();
             proxy.hold();
             assertThat(
                     Waiting.until(LoadedCluster.EVENTUALLY, () -> split(proxy, victim).isPresent()))
@@ -74,6 +73,8 @@ class SplitGroupTest {
             long duplicatesBefore = run.metric(receivers, "tern_stream_duplicate_records_total");
             long held = run.status("committed");
             proxy.release();
+            // The proxy held every sender, and that time is not the cluster's.
+            run.check.maxDelay = run.check.maxDelay.plusNanos(System.nanoTime() - holdBegan);
             assertThat(Waiting.until(Duration.ofSeconds(10), () -> run.status("installed") >= held))
                 .isTrue();
             run.awaitProgress();
