@@ -58,3 +58,11 @@ One broken bound. `OverloadTest` (80 switches, 20,000 changes/s, starved of CPU)
 took over 10 s to install, some 45 s, and refused only 2% with a 429. The chassis controllers computed fast
 enough, which is all that the API looks at, but switches went 9 to 42 s between bundles. Two earlier runs
 had passed because the log, not the switches, was the bottleneck in them.
+[overload.md](overload.md) has the fixes.
+
+## The closing check
+
+At `a8ff79d`, on 32 shared cores. All 34 fault tests passed, six seeds of `MayhemTest` among them: 558,000
+bundles and 561,000 changes. `tern bench --scenario random --partitionable --duration 90s` went through eight
+faults at full size and passed: 5,753,527 bundles, 204,600 changes, none unsaved, worst install 455 ms. Checking
+it took 29 s. A flood of 50,000 changes a second broke the 10 s bound once, by 52 ms.

@@ -70,7 +70,18 @@ safety broke, but none kept the bound:
 | `OverloadTest` as committed | 67% | 4 (the two read: 18 s) | Acknowledgements took 7.4 s at p99, and 2,639 attempts got a 504 |
 | `tern bench --rate 50000 --retry-for 0 --warm-up 2s --duration 6s` | 93% | 1,746 (up to 15 s) | Acknowledgements took 13.9 s at p99 |
 
-The new signal works: with the first row's settings, late changes fell twentyfold. What is left is mostly
-the log's queue. It is bounded at 4,096 changes a node, not in time, so on a starved machine it alone is
-many seconds long. With more CPU it was 0.9 s ([workload.md](workload.md)). Bounding it by the last
-second's throughput, like the backlog, is the next thing to try. None of this has run on a quiet machine.
+The new signal works: with the first row's settings, late changes fell twentyfold. What was left was mostly
+the log's queue. It was bounded at 4,096 changes a node, not in time, so on a starved machine it alone was
+many seconds long. With more CPU it had been 0.9 s ([workload.md](workload.md)).
+
+So the log now also refuses once its queue is long in time. One run of each at `a8ff79d`, at a load average
+of 40 to 75, which flatters the comparison:
+
+| run | 429s | saved changes over 10 s | |
+| --- | --- | --- | --- |
+| `OverloadTest` | 57% | none | install p99 3.7 s, worst 7.3 s |
+| the same `tern bench` | 96% | 1 (10.05 s) | 429s took 44 ms at the median and 621 ms at p99 |
+
+The second still fails the checker, and saved only about 3,300 changes a second while the input controllers
+used 12 cores. An earlier, longer run at that rate had saved 14,000 once warm. Cold JVMs and 16,500 new
+connections are the likely cause; that was not confirmed. None of this has run on a quiet machine.
