@@ -9,7 +9,7 @@ Large groups share that cost, but a change waits for its group to close.
 
 All three are settings of the product. `tern bench --duration 15s` at scale 1, on simulated switches and
 an otherwise idle 32-core virtual machine. Each row is one run with its own seed, and the checker passed
-in all. "Stolen" is the time that the machine's cores waited for the host's. Groups are counted over the
+in every row. "Stolen" is the time that the machine's cores waited for the host's. Groups are counted over the
 whole run, with its first load and warm-up. Rows marked * are on `6562be1`, the others on `c5767ed`.
 
 | At 2,000 changes/s | groups | acknowledge p50 / p99 ms | install p50 / p99 ms | cores: input, logical, chassis | stolen s |
@@ -39,7 +39,8 @@ is no worse. Its median, 9.4 ms, misses the 8 ms target, which decided. Where co
 4 ms, set the timer.
 
 The two runs at 10,000 a second do not show that the timer wins there: one lost 35 s to the host, and
-the other 1 s.
+the other 1 s. Two later runs by load, with 28 and 110 s stolen, had a p99 of 622 and 3,283 ms, and the second
+broke the 10 s bound on delay. The comparison at that rate should be repeated on a quiet host.
 
 ## Surprises
 
