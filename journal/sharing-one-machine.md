@@ -14,6 +14,9 @@ Baseline, `tern bench`, 60 s, three runs each, on a 32-core AMD EPYC virtual mac
 | calm | 19.6, 19.5, 18.9 | 120, 105, 120 | 707, 483, 388 | 12.4 GB |
 | one controller of each layer killed | 25.9, 16.8, 36.9 | 159, 159, 369 | 1,250, 671, 1,330 | 12.0 GB |
 
+Later runs of the same commit, on a host that took less time from the machine, gave 7.8 / 53 and
+9.4 / 44 ms. So much of the table above is the host, which we did not see at first.
+
 ## Options
 
 One run of 12 to 15 s each, at scale 1, with the checker passing. "Stolen" is the time that the
