@@ -48,6 +48,12 @@ A disconnected switch is listed with nothing lacking until the tick after its ne
 between passed for a confirmation when the input layer settled tombstones and port numbers; waits were
 not affected. A reading of the code found it, not the random fault test, which checks waits only.
 
+One fault is still there. When a deleted switch's datapath is registered again, its tombstone is dropped,
+and the new key inherits nothing of what the old one lacked. Earlier changes then read as installed on a
+switch that never took them. Simulation misses it because it exempts a datapath that has changed keys.
+Refusing the registration until the tombstone settles would block the replacement of a dead hypervisor, so
+the new key should inherit the lacks. Neither was built.
+
 ## Cost
 
 `experiments/ReportCost.java` gives one input controller 64 shards' reports and 25,000 changes a second
