@@ -12,6 +12,11 @@ import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
 import io.netty.handler.ssl.ClientAuth;
+import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -51,8 +56,18 @@ abstract class ControllerCommand implements Callable<Integer> {
     start(cluster);
     LoggerFactory.getLogger("tern")
         .info("{} is listening on {}:{}", name, self.host(), self.port());
+    describeProcess();
     new CountDownLatch(1).await();
     return 0;
+  }
+
+  /** Not the library's whole set: its thread metrics stop every thread at each scrape. */
+  private static void describeProcess() {
+    JvmMemoryMetrics.builder().register();
+    JvmBufferPoolMetrics.builder().register();
+    JvmGarbageCollectorMetrics.builder().register();
+    JvmCompilationMetrics.builder().register();
+    ProcessMetrics.builder().register();
   }
 
   private void requireSecure(ClusterFile cluster) {
