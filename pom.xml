@@ -14,11 +14,11 @@
     <module>stream</module>
     <module>openflow</module>
     <module>model</module>
+    <module>confirm</module>
     <module>config</module>
     <module>consensus</module>
     <module>universal</module>
     <module>pipeline</module>
-    <module>confirm</module>
     <module>input</module>
     <module>logical</module>
     <module>chassis</module>

@@ -1,3 +1,4 @@
+import dev.tern.confirm.AppliedLog;
 import dev.tern.confirm.Change;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.Installs;
@@ -38,7 +39,7 @@ record Fake(Int2ObjectMap<LaggingSwitch> lagging) implements InputLinks.Reporter
     for (long group = head - 49; group <= head; group++) {
       inFlight.putIfAbsent(tenantOf(group), group);
     }
-    return new Progress(1, head, head, inFlight);
+    return new Progress(1, head, head, inFlight, 0);
   }
 
   public void rules(int key, Consumer<Optional<SwitchRules>> answer) {}
@@ -52,7 +53,7 @@ void main(String[] args) throws Exception {
           1, "", null, true, one.apply("i"), one.apply("l"), one.apply("c"), Tuning.DEFAULTS);
   var host = new NettyHost(file, "i");
   Loop loop = host.newLoop("confirm");
-  var installs = new Installs(loop, input, () -> 1, _ -> {});
+  var installs = new Installs(loop, input, () -> new AppliedLog(1, Long.MAX_VALUE, List.of()), _ -> {});
   Loop shards = host.newLoop("shards");
   for (int index = 0; index < 64; index++) {
     var lagging = new Int2ObjectOpenHashMap<LaggingSwitch>();

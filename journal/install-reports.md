@@ -48,11 +48,30 @@ A disconnected switch is listed with nothing lacking until the tick after its ne
 between passed for a confirmation when the input layer settled tombstones and port numbers; waits were
 not affected. A reading of the code found it, not the random fault test, which checks waits only.
 
-One fault is still there. When a deleted switch's datapath is registered again, its tombstone is dropped,
-and the new key inherits nothing of what the old one lacked. Earlier changes then read as installed on a
-switch that never took them. Simulation misses it because it exempts a datapath that has changed keys.
-Refusing the registration until the tombstone settles would block the replacement of a dead hypervisor, so
-the new key should inherit the lacks. Neither was built.
+## A datapath that is registered again
+
+Pause a switch, change one of its ports, delete the switch, and register its datapath again: the change
+read as installed. The tombstone was dropped, and the new key knew nothing of what the old one lacked.
+A reading of the code found it. Simulation had not, because its check exempted a datapath whose key had
+changed. Without the exemption and without the mechanism below, 231 of 1,000 seeds fail.
+
+| Option | Fault |
+| --- | --- |
+| Refuse the registration until the tombstone settles | A hypervisor that returns at another address could never be registered. It would also refuse, on replay, a change that a released log had accepted |
+| Give the datapath its old key back | The simplest at run time. But keys would then depend on confirmations, and a released log would replay to another chain |
+| Keep the tombstone downstream, marked not to be written | Another chain on replay, too |
+| The old shard keeps reporting the dropped key | A replica that restarts forgets it, and either replica's word is enough |
+| Every new switch lacks everything before it | A hypervisor registered before it is up would hang every wait in flight |
+| The state machine remembers the succession, outside the chain | One more list in the snapshot |
+
+The last is built. The state machine already knew the tenants concerned: those with a port number on the
+datapath that is in use, or released and not settled.
+
+The first guess, that the new key need only inherit the lacks, was wrong. The old shard can report the
+drop before the new shard, the input controller or its own twin has reached that group, and each would
+take the silence for a confirmation. So a report names the last group at which it forgot a switch, and
+counts only for a reader that has come that far. With the succession but without this rule, 18 of 1,000
+seeds fail. `tools/mutants succession reports-from-ahead` removes each in turn.
 
 ## Cost
 

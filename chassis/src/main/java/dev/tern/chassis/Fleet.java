@@ -58,6 +58,7 @@ final class Fleet implements RuleStore.Listener {
 
   private int connected;
   private long head;
+  private long forgotAt;
 
   /** As of the last tick, the oldest group that most switches are waiting to be sent. */
   private long commonlyUnwritten = Long.MAX_VALUE;
@@ -70,6 +71,7 @@ final class Fleet implements RuleStore.Listener {
     this.store = store;
     this.cluster = loaded.cluster();
     this.head = loaded.group();
+    this.forgotAt = loaded.group();
     this.allowance = new Allowance(context.pace);
     this.now = context.loop.nanoTime();
     store.announce(this);
@@ -98,6 +100,7 @@ final class Fleet implements RuleStore.Listener {
   public void dropped(int switchKey) {
     SwitchControl control = switches.remove(switchKey);
     if (control != null) {
+      forgotAt = head;
       control.drop();
       auditOrder.remove(control);
     }
@@ -184,7 +187,7 @@ final class Fleet implements RuleStore.Listener {
   Progress progress() {
     publish();
     return new Progress(
-        cluster, head, Math.min(head, commonlyUnwritten - 1), inFlight.firstGroups());
+        cluster, head, Math.min(head, commonlyUnwritten - 1), inFlight.firstGroups(), forgotAt);
   }
 
   private void publish() {

@@ -187,7 +187,8 @@ final class SwitchControl implements Session.Listener {
   void tick() {
     attempts.tick();
     if (!backlog.isEmpty()) {
-      backlog.confirm(Math.min(fleet.twin().confirmedThrough(fleet.cluster(), key), fleet.head()));
+      long head = fleet.head();
+      backlog.confirm(Math.min(fleet.twin().confirmedThrough(fleet.cluster(), head, key), head));
       long age = backlog.age(fleet.now());
       // A standby hears of confirmations only as fast as the twin's slowest prompt switch.
       boolean late = age > (duty.driving() ? 1 : 4) * Pace.LAGGING_NANOS;

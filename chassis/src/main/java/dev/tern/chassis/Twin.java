@@ -78,9 +78,13 @@ final class Twin {
     return connection != null && connection.view.lagging(switchKey) != null;
   }
 
-  /** The group through which the switch has confirmed, or 0. It is true even of an unfit twin. */
-  long confirmedThrough(long cluster, int switchKey) {
-    if (connection == null || connection.view.cluster() != cluster) {
+  /**
+   * The group through which the switch has confirmed, or 0. It is true even of an unfit twin.
+   *
+   * @param head the last group that this replica has computed
+   */
+  long confirmedThrough(long cluster, long head, int switchKey) {
+    if (connection == null || !connection.view.holdsFor(cluster, head)) {
       return 0;
     }
     // The report's own frontier would not do when the replicas share the switches: each would wait

@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
+import dev.tern.confirm.AppliedLog;
 import dev.tern.confirm.Change;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.Pending;
+import dev.tern.confirm.Succession;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
@@ -54,6 +56,9 @@ final class Bed {
   private final List<Plan> plans = new ArrayList<>();
   private final List<Upstream> upstreams = new ArrayList<>();
 
+  /** By datapath. */
+  private final Map<Long, Succession> successions = new HashMap<>();
+
   /** The highest group that each datapath has ever held. */
   private final Map<Long, Long> highest = new HashMap<>();
 
@@ -66,7 +71,7 @@ final class Bed {
         new Installs(
             world.host("input-0").newLoop("confirm"),
             file.endpoint(file.inputs().getFirst(), Member.Service.CONFIRMATIONS),
-            () -> CLUSTER,
+            () -> new AppliedLog(CLUSTER, group(), List.copyOf(successions.values())),
             answer -> {
               if (leaderAnswers) {
                 answer.accept(new CommitPoint(CLUSTER, group()));
@@ -156,7 +161,16 @@ final class Bed {
 
   /** Commits the cloud as it now is, as the next group. */
   long commit() {
+    Plan before = plan();
     plans.add(cloud.plan());
+    for (SwitchPut heir : plan().switches().values()) {
+      if (before.switches().values().stream()
+          .anyMatch(old -> old.datapathId() == heir.datapathId() && old.key() != heir.key())) {
+        // Stands in for the state machine, which names only the keys and tenants concerned.
+        List<Integer> all = IntStream.range(0, 1000).boxed().toList();
+        successions.put(heir.datapathId(), new Succession(heir.key(), group(), all, all));
+      }
+    }
     upstreams.forEach(upstream -> upstream.publish(plan()));
     return group();
   }
@@ -195,7 +209,7 @@ final class Bed {
           IntStream.of(change.tenants())
                   .anyMatch(t -> !before.rulesOn(key, t).equals(after.rulesOn(key, t)))
               || IntStream.of(change.switches()).anyMatch(written -> written == key);
-      if (touched && plan().switches().containsKey(key)) {
+      if (touched) {
         assertThat(highest.getOrDefault(record.datapathId(), 0L))
             .as("switch %d when group %d was called installed", key, change.group())
             .isGreaterThanOrEqualTo(change.group());

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.config.Caller.Token;
 import dev.tern.config.Problem.Code;
+import dev.tern.confirm.AppliedLog;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -17,9 +18,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine. One thread owns it, and only {@link #accessOf} may be called from
- * others; all that it returns is immutable. It reads no clock and depends on no hash order. Reads
- * and dry runs throw {@link Refusal}.
+ * The replicated state machine. One thread owns it, and only {@link #accessOf} and {@link
+ * #appliedLog} may be called from others; all that it returns is immutable. It reads no clock and
+ * depends on no hash order. Reads and dry runs throw {@link Refusal}.
  */
 public final class ConfigMachine {
   /**
@@ -46,10 +47,21 @@ public final class ConfigMachine {
   public record DryRun(Result.Accepted answer, List<Resource> before, List<ConfigRecord> records) {}
 
   private volatile State state = new State();
+  private volatile AppliedLog appliedLog = AppliedLog.NOTHING;
 
   /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
   public void found(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
+    showApplied();
+  }
+
+  /** What waits for installs must know, as of the last whole entry. */
+  public AppliedLog appliedLog() {
+    return appliedLog;
+  }
+
+  private void showApplied() {
+    appliedLog = new AppliedLog(position().cluster(), position().group(), state.successions.open());
   }
 
   public Position position() {
@@ -68,7 +80,9 @@ public final class ConfigMachine {
         results.add(new Result.Refused(refusal.problem()));
       }
     }
-    return new Applied(results, group.close());
+    var applied = new Applied(results, group.close());
+    showApplied();
+    return applied;
   }
 
   /**
@@ -85,7 +99,9 @@ public final class ConfigMachine {
 
   /** Whether a {@link Command.Settle} could free anything. */
   public boolean awaitsSettling() {
-    return state.numbers.awaitsSettling() || state.tombstones.awaitsSettling();
+    return state.numbers.awaitsSettling()
+        || state.tombstones.awaitsSettling()
+        || !state.successions.open().isEmpty();
   }
 
   /** The {@link FanOut} of a tenant's change. */
@@ -203,6 +219,7 @@ public final class ConfigMachine {
   /** Replaces the state with what {@link Image#writeTo} wrote, or leaves it if that fails. */
   public void load(InputStream in) throws IOException {
     state = Image.read(in);
+    showApplied();
   }
 
   private Result apply(Command command, OpenGroup group) {

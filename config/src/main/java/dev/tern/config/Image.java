@@ -30,13 +30,14 @@ import java.util.stream.Stream;
  *
  * <pre>
  * "TCFG" | version | block: position, revision, numbers, tokens | block: tombstones
+ * block: successions, from version 2 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final Comparator<Resource> ORDER =
       Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
@@ -46,6 +47,7 @@ public final class Image {
   private final List<Collection<Resource>> live;
   private final List<Switch> deletedSwitches;
   private final byte[] tombstones;
+  private final byte[] successions;
   private final Numbers numbers;
   private final Consumer<ByteBuf> tokens;
   private final Answers.Captured answers;
@@ -56,6 +58,7 @@ public final class Image {
     live = state.store.copy();
     deletedSwitches = state.tombstones.switches();
     tombstones = Wire.toBytes(state.tombstones::write);
+    successions = Wire.toBytes(state.successions::write);
     numbers = state.numbers.copy();
     tokens = state.tokens.capture();
     answers = state.answers.capture();
@@ -95,6 +98,7 @@ public final class Image {
               tokens.accept(head);
             }));
     writeBlock(out, tombstones);
+    writeBlock(out, successions);
     List<Resource> sorted = live().sorted(ORDER).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
     for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
@@ -119,11 +123,11 @@ public final class Image {
       throw new IOException("this is not a snapshot of Tern's configuration");
     }
     int version = in.readInt();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new IOException(
           "the snapshot has format "
               + version
-              + ", and this version of Tern reads format "
+              + ", and this version of Tern reads formats up to "
               + VERSION);
     }
     State state = new State();
@@ -133,6 +137,9 @@ public final class Image {
     state.numbers.read(head);
     state.tokens.read(head);
     state.tombstones.read(Unpooled.wrappedBuffer(readBlock(in)));
+    if (version >= 2) {
+      state.successions.read(Unpooled.wrappedBuffer(readBlock(in)));
+    }
     for (int blocks = in.readInt(); blocks > 0; blocks--) {
       Wire.readList(Unpooled.wrappedBuffer(readBlock(in)), ResourceCodec::read)
           .forEach(state.store::add);

@@ -8,6 +8,7 @@ import dev.tern.node.Digests;
 import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The group that one log entry's changes are joining. */
@@ -40,7 +41,10 @@ final class OpenGroup implements Transaction.Effects {
       Switch tombstone = state.tombstones.remove(node.datapathId());
       if (tombstone != null) {
         effect.deleted(tombstone);
-        state.numbers.ofports.registeredAgain(node.datapathId(), node.createdGroup());
+        IntStream left =
+            state.numbers.ofports.registeredAgain(node.datapathId(), node.createdGroup());
+        IntStream carried = state.store.referrers(node).stream().mapToInt(Resource::tenant);
+        state.successions.add(tombstone, node, IntStream.concat(left, carried));
       }
     }
     effect.saved(resource, created);

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -85,14 +86,19 @@ final class ReleasedOfports {
   /**
    * The datapath has a new key from this group on. Reports leave out the old key's lag from then,
    * so only the new key's confirmation of this group shows that the old rules are gone.
+   *
+   * @return the tenants that have left the datapath, as far as it has not confirmed that
    */
-  void registeredAgain(long datapathId, long group) {
+  IntStream registeredAgain(long datapathId, long group) {
+    IntStream.Builder tenants = IntStream.builder();
     long datapath = slot(datapathId, 0);
     for (var entry : unsettled.long2ObjectEntrySet()) {
       if ((entry.getLongKey() & ~OFPORT_BITS) == datapath) {
         entry.setValue(new Release(entry.getValue().tenant, group, entry.getValue().revision));
+        tenants.add(entry.getValue().tenant);
       }
     }
+    return tenants.build();
   }
 
   boolean awaitsSettling() {

@@ -13,6 +13,7 @@ final class State {
   final Store store = new Store();
   final Numbers numbers = new Numbers();
   final Tombstones tombstones = new Tombstones();
+  final Successions successions = new Successions();
   final Tokens tokens = new Tokens();
   final Answers answers = new Answers();
   Position position = new Position(0, 0, 0);
@@ -39,6 +40,7 @@ final class State {
       numbers.settleKeys(group);
     }
     tombstones.settle(group, lagging);
+    successions.settle(group, lagging);
   }
 
   Transaction begin(Access access) {

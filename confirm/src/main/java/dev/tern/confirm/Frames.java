@@ -10,7 +10,10 @@ final class Frames {
   /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
   static final int LAGGING = 2;
 
-  /** Chassis: one {@link Progress}, then the keys of the switches that no longer lag. */
+  /**
+   * Chassis: one {@link Progress}, with the keys of the switches that no longer lag. Its last
+   * field, {@code forgotAt}, is optional in this format.
+   */
   static final int PROGRESS = 3;
 
   /** Chassis: a question's number. */

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * An input controller's knowledge of what the switches have confirmed. Its methods may be called
@@ -41,7 +41,8 @@ public final class Installs {
       Change change, Tiers.Probe probe, long since, long timeoutNanos, Consumer<Pending> answer) {}
 
   private final Loop loop;
-  private final Tiers tiers;
+  private final Supplier<AppliedLog> log;
+  private final Tiers tiers = new Tiers();
   private final List<Wait> young = new ArrayList<>();
   private final Queue<Wait> old = new ArrayDeque<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
@@ -53,12 +54,12 @@ public final class Installs {
   /**
    * Starts listening for chassis controllers.
    *
-   * @param cluster this cluster's id, or 0 while unknown; read often, on the loop
+   * @param log read often, on the loop
    */
   public Installs(
-      Loop loop, Endpoint local, LongSupplier cluster, CommitPoint.Source commitPoints) {
+      Loop loop, Endpoint local, Supplier<AppliedLog> log, CommitPoint.Source commitPoints) {
     this.loop = loop;
-    this.tiers = new Tiers(cluster);
+    this.log = log;
     loop.execute(
         () -> {
           Links.serve(loop, local, () -> new ChassisLink(loop, tiers, commitPoints, this::heard));
@@ -78,6 +79,7 @@ public final class Installs {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
+          tiers.follow(log.get());
           var wait = new Wait(change, tiers.new Probe(change), since, timeoutNanos, answer);
           if (settle(wait, since)) {
             return;
@@ -121,6 +123,7 @@ public final class Installs {
 
   /** Reports that arrive together share one sweep. */
   private void heard() {
+    tiers.follow(log.get());
     if (!sweepDue && !young.isEmpty()) {
       sweepDue = true;
       loop.execute(
@@ -147,8 +150,9 @@ public final class Installs {
   }
 
   private void raiseFrontier() {
-    installedThrough = Math.max(installedThrough, tiers.frontier(ReplicaView::frontier));
-    installedOnLive = Math.max(installedOnLive, tiers.frontier(ReplicaView::liveFrontier));
+    tiers.follow(log.get());
+    installedThrough = Math.max(installedThrough, tiers.installedThrough());
+    installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
   }
 
   /** Answers the wait and returns true, if it is over. */

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 
 /**
  * Where the prompt switches of a shard stand; those that lag are reported one by one. Its size
@@ -15,9 +16,11 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  * @param written the group through which the median switch is written, counting one that cannot be
  *     written to as up to date. It measures overload, and promises nothing
  * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm
+ * @param forgotAt the last group that dropped a switch, or that the replica loaded. Whoever has not
+ *     come this far may still count on a switch that the report leaves out
  */
-public record Progress(long cluster, long head, long written, Int2LongMap inFlight) {
-  public static final Progress COLD = new Progress(0, 0, 0, Int2LongMaps.EMPTY_MAP);
+public record Progress(long cluster, long head, long written, Int2LongMap inFlight, long forgotAt) {
+  public static final Progress COLD = new Progress(0, 0, 0, Int2LongMaps.EMPTY_MAP, 0);
 
   /** The group through which every prompt switch has confirmed. */
   public long frontier() {
@@ -28,7 +31,8 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
     return frontier;
   }
 
-  void write(ByteBuf out) {
+  /** Writes a {@link Frames#PROGRESS} frame's body. */
+  void write(ByteBuf out, List<Integer> recovered) {
     out.writeLong(cluster);
     Wire.writeVarLong(out, head);
     Wire.writeVarLong(out, head - written);
@@ -37,9 +41,11 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
       Wire.writeVarLong(out, entry.getIntKey());
       Wire.writeVarLong(out, head - entry.getLongValue());
     }
+    Wire.writeList(out, recovered, (to, key) -> Wire.writeVarLong(to, key));
+    Wire.writeVarLong(out, forgotAt);
   }
 
-  static Progress read(ByteBuf in) {
+  static Progress read(ByteBuf in, List<Integer> recovered) {
     long cluster = in.readLong();
     long head = Wire.readVarLong(in);
     long written = head - Wire.readVarLong(in);
@@ -48,6 +54,8 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
     for (int i = 0; i < count; i++) {
       inFlight.put(Wire.readVarInt(in), head - Wire.readVarLong(in));
     }
-    return new Progress(cluster, head, written, inFlight);
+    recovered.addAll(Wire.readList(in, Wire::readVarInt));
+    return new Progress(
+        cluster, head, written, inFlight, in.isReadable() ? Wire.readVarLong(in) : 0);
   }
 }

@@ -1,13 +1,13 @@
 package dev.tern.confirm;
 
 import dev.tern.node.ProtocolException;
-import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,10 +36,9 @@ public final class ReplicaView {
     switch (type) {
       case Frames.LAGGING -> put(LaggingSwitch.read(body));
       case Frames.PROGRESS -> {
-        Progress next = Progress.read(body);
-        List<Integer> recovered = Wire.readList(body, Wire::readVarInt);
-        progress = next;
-        promptFrontier = next.frontier();
+        List<Integer> recovered = new ArrayList<>();
+        progress = Progress.read(body, recovered);
+        promptFrontier = progress.frontier();
         recovered.forEach(this::remove);
       }
       default -> throw new ProtocolException("unknown frame type " + type);
@@ -77,6 +76,14 @@ public final class ReplicaView {
   /** The cluster whose groups the replica has loaded, or 0. */
   public long cluster() {
     return progress.cluster();
+  }
+
+  /**
+   * Whether the replica's word holds for a reader that has come as far as this group. A report is
+   * silent about a dropped switch, which a reader from before the drop would take as confirming it.
+   */
+  public boolean holdsFor(long cluster, long group) {
+    return cluster != 0 && cluster == cluster() && progress.forgotAt() <= group;
   }
 
   public long head() {

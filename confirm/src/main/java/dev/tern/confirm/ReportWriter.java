@@ -42,12 +42,6 @@ public final class ReportWriter {
     if (!changed.isEmpty()) {
       changed.clear();
     }
-    return Wire.frame(
-        out,
-        Frames.PROGRESS,
-        body -> {
-          progress.write(body);
-          Wire.writeList(body, recovered, (to, key) -> Wire.writeVarLong(to, key));
-        });
+    return Wire.frame(out, Frames.PROGRESS, body -> progress.write(body, recovered));
   }
 }

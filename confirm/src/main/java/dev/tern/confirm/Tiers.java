@@ -4,12 +4,12 @@ import dev.tern.node.Shard;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The chassis replicas that an input controller hears, by tier and shard. A tier is all replicas
  * with the same shard count; two run side by side during a resize. A change is installed when, in
- * some tier, some replica of each shard says so.
+ * some tier, some replica of each shard says so, and no {@link Succession} holds it up.
  */
 final class Tiers {
   /** Every replica heard for one shard. */
@@ -31,7 +31,7 @@ final class Tiers {
 
     boolean installed(Change change) {
       for (ChassisLink link : links) {
-        if (ours(link.view()) && link.view().installed(change)) {
+        if (holds(link.view()) && link.view().installed(change)) {
           return true;
         }
       }
@@ -39,19 +39,43 @@ final class Tiers {
     }
 
     private Stream<ReplicaView> views() {
-      return links.stream().map(ChassisLink::view).filter(Tiers.this::ours);
+      return links.stream().map(ChassisLink::view).filter(Tiers.this::holds);
     }
   }
 
   private final Map<Integer, List<Replicas>> byShardCount = new TreeMap<>();
-  private final LongSupplier cluster;
+  private AppliedLog log = AppliedLog.NOTHING;
 
-  Tiers(LongSupplier cluster) {
-    this.cluster = cluster;
+  /** Takes the log's state. An old one makes answers late, but never wrong. */
+  void follow(AppliedLog applied) {
+    log = applied;
   }
 
   private boolean ours(ReplicaView view) {
-    return view.cluster() != 0 && view.cluster() == cluster.getAsLong();
+    return view.cluster() != 0 && view.cluster() == log.cluster();
+  }
+
+  private boolean holds(ReplicaView view) {
+    return view.holdsFor(log.cluster(), log.group());
+  }
+
+  /** The replicas of the shard that owns the switch. */
+  private static Replicas owner(List<Replicas> tier, int switchKey) {
+    return tier.stream().filter(each -> each.shard.owns(switchKey)).findFirst().orElseThrow();
+  }
+
+  /** The successions whose heir has not confirmed its registration. */
+  private Stream<Succession> unconfirmed(List<Replicas> tier) {
+    return log.successions().stream()
+        .filter(
+            each ->
+                owner(tier, each.heir())
+                    .views()
+                    .noneMatch(view -> view.confirmedThrough(each.heir()) >= each.group()));
+  }
+
+  private boolean awaitsHeir(List<Replicas> tier, Change change) {
+    return !log.successions().isEmpty() && unconfirmed(tier).anyMatch(each -> each.covers(change));
   }
 
   void add(Shard shard, ChassisLink link) {
@@ -86,7 +110,7 @@ final class Tiers {
           blocker = (blocker + 1) % tier.size();
           passed++;
         }
-        if (passed == tier.size()) {
+        if (passed == tier.size() && !awaitsHeir(tier, change)) {
           return true;
         }
       }
@@ -104,9 +128,9 @@ final class Tiers {
         .orElse(new Pending(List.of(), List.of(new Shard(0, 1))));
   }
 
-  private static Pending pending(List<Replicas> tier, Change change) {
-    var switches = new ArrayList<LaggingSwitch>();
-    var undecided = new ArrayList<Shard>();
+  private Pending pending(List<Replicas> tier, Change change) {
+    var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
+    var undecided = new LinkedHashSet<Shard>();
     for (Replicas replicas : tier) {
       List<ReplicaView> decided =
           replicas.views().filter(view -> view.promptSwitchesHave(change)).toList();
@@ -118,12 +142,35 @@ final class Tiers {
       decided.forEach(view -> keys.retainAll(view.holdingUp(change)));
       keys.intStream().mapToObj(decided.getFirst()::lagging).forEach(switches::add);
     }
-    switches.sort(Comparator.comparingInt(LaggingSwitch::key));
-    return new Pending(switches, undecided);
+    for (Succession each : unconfirmed(tier).filter(each -> each.covers(change)).toList()) {
+      Replicas owner = owner(tier, each.heir());
+      owner
+          .views()
+          .flatMap(view -> Stream.ofNullable(view.lagging(each.heir())))
+          .findFirst()
+          .ifPresentOrElse(switches::add, () -> undecided.add(owner.shard));
+    }
+    return new Pending(List.copyOf(switches), List.copyOf(undecided));
+  }
+
+  /** A group through which every switch has confirmed everything, or 0. */
+  long installedThrough() {
+    // Nobody knows from which group on an heir's datapath lacks rules.
+    boolean heirsConfirmed =
+        log.successions().isEmpty()
+            || byShardCount.values().stream().allMatch(t -> unconfirmed(t).findAny().isEmpty());
+    return heirsConfirmed ? frontier(ReplicaView::frontier) : 0;
+  }
+
+  /**
+   * The same, leaving out what deleted switches lack, or lacked when they were registered again.
+   */
+  long installedOnLive() {
+    return frontier(ReplicaView::liveFrontier);
   }
 
   /** The group through which all shards have come by this measure; 0 if no tier is whole. */
-  long frontier(ToLongFunction<ReplicaView> measure) {
+  private long frontier(ToLongFunction<ReplicaView> measure) {
     long best = 0;
     for (List<Replicas> tier : byShardCount.values()) {
       long slowest = Long.MAX_VALUE;

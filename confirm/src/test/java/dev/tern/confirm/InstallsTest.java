@@ -31,8 +31,9 @@ class InstallsTest {
 
   private final SimWorld world = new SimWorld(1);
   private final List<Consumer<CommitPoint>> questions = new ArrayList<>();
+  private AppliedLog log = new AppliedLog(CLUSTER, 9, List.of());
   private final Installs installs =
-      new Installs(world.host("input").newLoop("confirm"), INPUT, () -> CLUSTER, questions::add);
+      new Installs(world.host("input").newLoop("confirm"), INPUT, () -> log, questions::add);
 
   /** A chassis replica that says what the test tells it to. */
   private final class Replica implements InputLinks.Reporter {
@@ -40,6 +41,7 @@ class InstallsTest {
     final InputLinks links;
     private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
     private Progress progress = Progress.COLD;
+    long forgotAt;
 
     Replica(int index, int count) {
       Loop loop = host.newLoop("shard");
@@ -55,7 +57,7 @@ class InstallsTest {
     }
 
     Replica at(long head, Map<Integer, Long> inFlight) {
-      return says(new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(inFlight)));
+      return says(new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(inFlight), forgotAt));
     }
 
     Replica says(Progress next) {
@@ -127,6 +129,31 @@ class InstallsTest {
   }
 
   @Test
+  void aDatapathThatWasRegisteredAgainHoldsUpItsFormerTenantsUntilItsHeirConfirms() {
+    log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
+    new Replica(0, 2).at(9, Map.of());
+    new Replica(1, 2).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    assertThat(pending(5, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+    assertThat(pending(5, 6).installed()).isTrue();
+    assertThat(pending(9, 7).installed()).isTrue();
+    assertThat(installs.installedThrough()).isZero();
+
+    new Replica(1, 2).at(9, Map.of());
+    assertThat(pending(5, 7).installed()).isTrue();
+    assertThat(installs.installedThrough()).isEqualTo(9);
+  }
+
+  @Test
+  void aReportThatHasDroppedASwitchWaitsForTheLogToSayWhy() {
+    var replica = new Replica(0, 1);
+    replica.forgotAt = 10;
+    replica.at(10, Map.of());
+    assertThat(pending(5, 7).installed()).isFalse();
+    log = new AppliedLog(CLUSTER, 10, List.of());
+    assertThat(pending(5, 7).installed()).isTrue();
+  }
+
+  @Test
   void shardsOfDifferentTiersDoNotAddUp() {
     new Replica(0, 2).at(9, Map.of());
     new Replica(1, 3).at(9, Map.of());
@@ -138,7 +165,7 @@ class InstallsTest {
 
   @Test
   void reportsAboutAnotherClusterCountForNothing() {
-    new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, 9, new Int2LongOpenHashMap()));
+    new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, 9, new Int2LongOpenHashMap(), 0));
     assertThat(pending(1, 7).installed()).isFalse();
     assertThat(installs.installedThrough()).isZero();
   }

@@ -75,16 +75,14 @@ public final class InputController implements AutoCloseable {
               task -> startedLog.thenAccept(log -> log.applyThread().execute(task)),
               task -> workers.bulk().execute(() -> Fatal.guard(task)),
               this::logReady);
-      var clusterId = new CompletableFuture<AppliedState>();
       var installs =
           new Installs(
               loop,
               cluster.endpoint(self, Service.CONFIRMATIONS),
-              () -> clusterId.isDone() ? clusterId.join().cluster() : 0,
+              machine::appliedLog,
               this::fetchCommitPoint);
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       state = new AppliedState(machine, publisher, history, sampler);
-      clusterId.complete(state);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);

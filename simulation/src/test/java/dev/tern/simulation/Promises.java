@@ -43,10 +43,7 @@ final class Promises {
         .forEach(
             (datapath, after) -> {
               Table before = log.tables(change.group() - 1).get(datapath);
-              Table now = log.tables(log.group()).get(datapath);
-              boolean stillOurs =
-                  now != null && now.switchKey() == after.switchKey() && !now.byTenant().isEmpty();
-              if (stillOurs && touches(change, before, after)) {
+              if (touches(change, before, after)) {
                 assertThat(reached(datapath))
                     .as("Installed: datapath %d, when group %d was", datapath, change.group())
                     .isGreaterThanOrEqualTo(change.group());
@@ -55,8 +52,12 @@ final class Promises {
   }
 
   private static boolean touches(Result.Accepted change, Table before, Table after) {
-    if (before == null || before.switchKey() != after.switchKey()) {
+    if (before == null) {
       return change.switches().contains(after.switchKey());
+    }
+    if (change.switches().contains(after.switchKey())
+        && (before.switchKey() != after.switchKey() || after.byTenant().isEmpty())) {
+      return true;
     }
     return change.tenants().stream()
         .anyMatch(

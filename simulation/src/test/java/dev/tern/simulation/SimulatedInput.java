@@ -50,7 +50,7 @@ final class SimulatedInput {
         new Installs(
             host.newLoop("installs"),
             cluster.endpoint(self, Service.CONFIRMATIONS),
-            () -> CommittedLog.CLUSTER,
+            machine::appliedLog,
             this::askLeader);
     follow();
   }

@@ -29,7 +29,7 @@ class ArchitectureTest {
           entry("consensus", "node"),
           entry("confirm", "node"),
           entry("universal", "node openflow"),
-          entry("config", "node model stream"),
+          entry("config", "node model stream confirm"),
           entry("pipeline", "node model openflow universal"),
           // The three layers meet only through the formats above.
           entry("input", "node model stream config consensus confirm pipeline universal openflow"),

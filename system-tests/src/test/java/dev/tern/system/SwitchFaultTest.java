@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tern.check.CheckReport;
+import dev.tern.client.TernClient;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Namespaces;
 import dev.tern.launcher.Node;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,35 @@ class SwitchFaultTest {
               });
       assertThat(report.switches().restarts()).isEqualTo(1);
     }
+  }
+
+  @Test
+  void aStalledSwitchThatIsRegisteredAgainStillHoldsUpWhatItLacks() {
+    try (var cluster = TestCluster.start(dir, 3)) {
+      TernClient client = cluster.client();
+      client.changeAndWait(tenant("stuck", "hv-0", "hv-1"));
+      JsonNode stalled = client.get("/v1/switches/hv-0");
+      cluster.chaos().inflict(Fault.PAUSE, cluster.select("hv-0"));
+      long owed = client.change(deletePort("stuck", "hv-1")).path("group").asLong();
+      long unrelated = client.change(tenant("unrelated", "hv-1", "hv-2")).path("group").asLong();
+
+      client.change(
+          List.of(Map.of("op", "delete", "kind", "switch", "name", "hv-0", "cascade", true)));
+      var again = new HashMap<>(Map.of("op", "put", "kind", "switch", "name", "hv-0"));
+      for (String field : List.of("address", "datapath_id", "tunnel_ip")) {
+        again.put(field, stalled.path(field).asString());
+      }
+      client.change(List.of(again));
+
+      assertThat(awaitGroup(client, unrelated, "10s").path("installed").asBoolean()).isTrue();
+      assertThat(awaitGroup(client, owed, "1s").path("installed").asBoolean()).isFalse();
+      cluster.chaos().mend(cluster.select("hv-0"));
+      assertThat(awaitGroup(client, owed, "10s").path("installed").asBoolean()).isTrue();
+    }
+  }
+
+  private static JsonNode awaitGroup(TernClient client, long group, String timeout) {
+    return client.get("/v1/groups/" + group + "?wait=installed&timeout=" + timeout);
   }
 
   /** Controllers that start cold cannot know what a dead switch holds, or which tenants it had. */
