@@ -3,8 +3,6 @@ package dev.tern.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Rations the work that competes with live updates: resyncs, audits, hand-backs and chores. */
@@ -21,7 +19,7 @@ final class Allowance {
 
   private final Pace pace;
   private final BundleWindow window;
-  private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private final Line resyncLine = new Line(this::hasResyncRoom);
   private int resyncs;
   private int chores;
   private int handBacks;
@@ -79,7 +77,7 @@ final class Allowance {
   }
 
   boolean mayAudit() {
-    return auditRules > 0 && !yielding && resyncs == 0 && waiting.isEmpty();
+    return auditRules > 0 && !yielding && resyncs == 0 && resyncLine.isEmpty();
   }
 
   void audited(int rules) {
@@ -88,13 +86,9 @@ final class Allowance {
 
   /** Takes room for a resync, or puts the switch in line for it. */
   boolean takeResync(SwitchControl control) {
-    if (hasRoom()) {
-      waiting.remove(control);
-      resyncs++;
-      return true;
-    }
-    waiting.add(control);
-    return false;
+    boolean admitted = resyncLine.admit(control);
+    resyncs += admitted ? 1 : 0;
+    return admitted;
   }
 
   void resyncEnded() {
@@ -103,10 +97,11 @@ final class Allowance {
 
   /** A switch that waits for a resync or a place in the window, if there is room for it now. */
   @Nullable SwitchControl nextInLine() {
-    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : window.nextInLine();
+    SwitchControl next = resyncLine.call();
+    return next != null ? next : window.nextInLine();
   }
 
-  private boolean hasRoom() {
+  private boolean hasResyncRoom() {
     return resyncs < (yielding ? Math.max(1, pace.resyncs() / 4) : pace.resyncs());
   }
 }

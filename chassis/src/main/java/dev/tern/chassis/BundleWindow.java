@@ -1,7 +1,5 @@
 package dev.tern.chassis;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,10 +18,9 @@ final class BundleWindow {
   }
 
   private final int size;
-  private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private final Line line = new Line(this::hasRoom);
   private Cohort current = new Cohort();
   private Cohort previous = new Cohort();
-  private @Nullable SwitchControl called;
 
   BundleWindow(int size) {
     this.size = size;
@@ -36,19 +33,16 @@ final class BundleWindow {
 
   /** Takes a place, or puts the switch in line for one and returns null. */
   @Nullable Cohort take(SwitchControl control) {
-    if (hasRoom() && (waiting.isEmpty() || control.equals(called))) {
-      called = null;
-      current.held++;
-      return current;
+    if (!line.admit(control)) {
+      return null;
     }
-    waiting.add(control);
-    return null;
+    current.held++;
+    return current;
   }
 
   /** The switch that has waited longest, if there is a place for it now. */
   @Nullable SwitchControl nextInLine() {
-    called = hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
-    return called;
+    return line.call();
   }
 
   private boolean hasRoom() {
