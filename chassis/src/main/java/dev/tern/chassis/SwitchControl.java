@@ -12,6 +12,8 @@ import dev.tern.confirm.LaggingSwitch;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides what to do next with one switch, on the compute loop and between groups. By the version
@@ -29,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Every write is conditional on that version, so a wrong belief costs only a refused bundle.
  */
 final class SwitchControl implements Session.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
   private static final Job READ = new Job.Read();
 
   final int key;
@@ -161,6 +164,9 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void done(Job.Outcome outcome) {
     attempts.finish(outcome.refusal(), fleet.now());
+    if (outcome.repair() != null) {
+      LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.repair().summary());
+    }
     versionKnown = true;
     version = outcome.held();
     if (ours() != null) {

@@ -1,5 +1,6 @@
 package dev.tern.chassis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +16,8 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -132,9 +135,22 @@ class InstallTest {
     bed.machine(2).deleteByHand(bed.plan().rulesOn(2).iterator().next());
     bed.machine(3).deleteByHand(bed.machine(3).version().rule());
     int writes = bed.ruleWrites;
-    bed.world.run(ofSeconds(15));
+    var log = new ByteArrayOutputStream();
+    PrintStream stderr = System.err;
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      bed.world.run(ofSeconds(15));
+    } finally {
+      System.setErr(stderr);
+    }
     bed.converge();
     assertThat(bed.ruleWrites - writes).isEqualTo(2);
+    assertThat(log.toString(UTF_8))
+        .contains(
+            "an audit repaired switch %s: 1 deleted and 0 written, such as %s"
+                .formatted(bed.cloud.switches.get(1).name(), STRAY),
+            "an audit repaired switch %s: 0 deleted and 1 written"
+                .formatted(bed.cloud.switches.get(2).name()));
     assertThat(bed.machine(3).version()).isNotNull();
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.chassis.session;
 
+import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.Edit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,11 @@ public sealed interface Job {
    *
    * @param held the switch's version after it, or null if it has none
    * @param refusal why the switch refused a bundle, unless just because another writer came first
+   * @param repair what an audit had to write
    */
-  record Outcome(@Nullable Version held, @Nullable String refusal) {}
+  record Outcome(@Nullable Version held, @Nullable String refusal, @Nullable Delta repair) {
+    static Outcome holding(@Nullable Version held) {
+      return new Outcome(held, null, null);
+    }
+  }
 }

@@ -55,6 +55,7 @@ final class JobRun {
   private @Nullable Version to;
   private @Nullable BundleWriter writer;
   private @Nullable ErrorCode failure;
+  private @Nullable Delta repair;
   private int size;
   private long phaseBegan;
 
@@ -118,7 +119,7 @@ final class JobRun {
         && phase == Phase.COMMITTING) {
       lap(Stage.COMMIT);
       SessionMetrics.committed(job, size);
-      return new Outcome(to, null);
+      return new Outcome(to, null, repair);
     } else if (reply instanceof Reply.Flows flows
         && (phase == Phase.READING || phase == Phase.DUMPING)) {
       if (dumped.size() > MAX_DUMPED_RULES) {
@@ -158,11 +159,11 @@ final class JobRun {
   private Outcome versionRead() {
     Version held = Version.in(dumped);
     if (failure == null) {
-      return new Outcome(held, null);
+      return Outcome.holding(held);
     }
     boolean refused = Objects.equals(held, from);
     (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
-    return new Outcome(held, refused ? failure.toString() : null);
+    return new Outcome(held, refused ? failure.toString() : null, null);
   }
 
   private @Nullable Outcome compare(Job.Resync resync) {
@@ -170,7 +171,7 @@ final class JobRun {
     dumped = List.of();
     Version held = Version.in(rules);
     if (!Objects.equals(held, resync.from())) {
-      return new Outcome(held, null);
+      return Outcome.holding(held);
     }
     if (held != null) {
       EncodedRule.Key versionKey = held.rule().key();
@@ -179,8 +180,9 @@ final class JobRun {
     Delta delta = Delta.between(rules, Delta.of(resync.fill(), switchKey).adds());
     if (resync.audit() && delta.size() == 0) {
       SessionMetrics.CLEAN_AUDITS.inc();
-      return new Outcome(held, null);
+      return Outcome.holding(held);
     }
+    repair = resync.audit() ? delta : null;
     stage(held, resync.to(), delta);
     return null;
   }

@@ -56,6 +56,12 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
     return new Delta(deletes, adds);
   }
 
+  /** The counts and one of the rules, for a log. The delta must not be empty. */
+  public String summary() {
+    return "%d deleted and %d written, such as %s"
+        .formatted(deletes.size(), adds.size(), (deletes.isEmpty() ? adds : deletes).getFirst());
+  }
+
   public int size() {
     return deletes.size() + adds.size();
   }
