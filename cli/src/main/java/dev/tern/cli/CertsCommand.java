@@ -41,7 +41,7 @@ final class CertsCommand implements Runnable {
     var authority = Authority.open(Path.of(folder));
     var made = new ArrayList<String>();
     for (Member member : cluster.members()) {
-      if (authority.issueIfMissing(member)) {
+      if (authority.issueIfMissing(member, cluster.inputs().contains(member))) {
         made.add(member.name());
       }
     }

@@ -9,12 +9,15 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -117,19 +120,42 @@ final class Answers {
     return new Captured(clock, logTime, openedAt, pages);
   }
 
-  /** Fills an empty store. */
+  /**
+   * Fills an empty store, and keeps the pages. Entries are first sorted by table, so that each
+   * table is sized once and filled while it is in the processor's cache.
+   */
   void restore(Captured captured) {
+    List<LongArrayList> byTable = Stream.generate(LongArrayList::new).limit(tables.size()).toList();
     for (int i = 0; i < captured.pages.size(); i++) {
-      if (i > 0) {
-        closePage();
-      }
       Page page = captured.pages.get(i);
-      writtenAt = page.writtenAt;
-      index(open.writeBytes(page.entries), 0, openNumber, 1);
+      count(
+          Unpooled.wrappedBuffer(page.entries),
+          0,
+          openNumber,
+          1,
+          (high, place) -> {
+            LongArrayList pairs = byTable.get(tableNumber(high));
+            pairs.add(high);
+            pairs.add(place);
+          });
+      if (i < captured.pages.size() - 1) {
+        addClosed(page);
+      } else {
+        open.writeBytes(page.entries);
+        writtenAt = page.writtenAt;
+      }
     }
+    IntStream.range(0, tables.size()).parallel().forEach(i -> fill(tables.get(i), byTable.get(i)));
     clock = captured.clock;
     logTime = captured.logTime;
     openedAt = captured.openedAt;
+  }
+
+  private static void fill(Long2LongOpenHashMap table, LongArrayList pairs) {
+    table.ensureCapacity(pairs.size() / 2);
+    for (int i = 0; i < pairs.size(); i += 2) {
+      table.put(pairs.getLong(i), pairs.getLong(i + 1));
+    }
   }
 
   /** Tenants get half of the room at most, so they cannot lock operators out. */
@@ -161,9 +187,13 @@ final class Answers {
   }
 
   private void closePage() {
-    closed.addLast(openPage());
-    closedByNumber.put(openNumber++, closed.getLast().entries);
+    addClosed(openPage());
     open.clear();
+  }
+
+  private void addClosed(Page page) {
+    closed.addLast(page);
+    closedByNumber.put(openNumber++, page.entries);
   }
 
   private Page openPage() {
@@ -172,6 +202,18 @@ final class Answers {
 
   /** Adds the page's entries from an offset on if {@code sign} is 1, and drops them if it is -1. */
   private void index(ByteBuf page, int from, long number, int sign) {
+    count(
+        page,
+        from,
+        number,
+        sign,
+        sign > 0
+            ? (high, place) -> table(high).put(high, place)
+            : (high, place) -> table(high).remove(high, place));
+  }
+
+  /** Accounts for the entries' bytes, and gives each one's first eight bytes and place. */
+  private void count(ByteBuf page, int from, long number, int sign, LongLongBiConsumer each) {
     ByteBuf in = page.duplicate().readerIndex(from);
     while (in.isReadable()) {
       int start = in.readerIndex();
@@ -182,12 +224,7 @@ final class Answers {
       if (bytesByTenant.addTo(tenant, size) + size == 0) {
         bytesByTenant.remove(tenant);
       }
-      long place = number << Integer.SIZE | start;
-      if (sign > 0) {
-        table(high).put(high, place);
-      } else {
-        table(high).remove(high, place);
-      }
+      each.accept(high, number << Integer.SIZE | start);
     }
   }
 
@@ -198,6 +235,10 @@ final class Answers {
   }
 
   private Long2LongOpenHashMap table(long high) {
-    return tables.get((int) (high >>> (Long.SIZE - TABLE_BITS)));
+    return tables.get(tableNumber(high));
+  }
+
+  private static int tableNumber(long high) {
+    return (int) (high >>> (Long.SIZE - TABLE_BITS));
   }
 }

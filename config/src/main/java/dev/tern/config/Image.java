@@ -4,6 +4,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
+import dev.tern.node.Digests;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -13,7 +14,6 @@ import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -39,8 +40,41 @@ public final class Image {
   private static final int MAGIC = 0x54434647;
   private static final int VERSION = 2;
   private static final int RESOURCES_PER_BLOCK = 1_024;
+  private static final long PART_MILLIS = 5_000;
   private static final Comparator<Resource> ORDER =
       Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
+
+  /** Adjoining pages of answers. */
+  public static final class Part {
+    private final List<Answers.Page> pages;
+
+    private Part(List<Answers.Page> pages) {
+      this.pages = pages;
+    }
+
+    /**
+     * Pages only grow, and each begins with the hash of a key. So in one cluster their beginnings,
+     * lengths and times tell their content.
+     */
+    public long id() {
+      var id = Digests.HASH.hashStream();
+      for (Answers.Page page : pages) {
+        byte[] entries = page.entries();
+        id.putBytes(entries, 0, Math.min(entries.length, 2 * Long.BYTES))
+            .putInt(entries.length)
+            .putLong(page.writtenAt());
+      }
+      return id.getAsLong();
+    }
+
+    public void writeTo(OutputStream stream) throws IOException {
+      var out = new DataOutputStream(stream);
+      for (Answers.Page page : pages) {
+        writeBlock(out, page.entries());
+        out.writeLong(page.writtenAt());
+      }
+    }
+  }
 
   private final Position position;
   private final long revision;
@@ -82,7 +116,34 @@ public final class Image {
         .toList();
   }
 
+  /** Writes the head, and then each of the parts. */
   public void writeTo(OutputStream stream) throws IOException {
+    writeHead(stream);
+    for (Part part : parts()) {
+      part.writeTo(stream);
+    }
+  }
+
+  /**
+   * The pages of answers, cut by their times so that every member cuts them alike. Only the first
+   * and the last parts differ from those of an image that was captured a little earlier.
+   */
+  public List<Part> parts() {
+    List<Answers.Page> pages = answers.pages();
+    List<Part> parts = new ArrayList<>();
+    int from = 0;
+    for (int to = 1; to <= pages.size(); to++) {
+      if (to == pages.size()
+          || pages.get(to).writtenAt() / PART_MILLIS != pages.get(from).writtenAt() / PART_MILLIS) {
+        parts.add(new Part(pages.subList(from, to)));
+        from = to;
+      }
+    }
+    return parts;
+  }
+
+  /** Writes everything before the first page of answers. */
+  public void writeHead(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(stream));
     out.writeInt(MAGIC);
     out.writeInt(VERSION);
@@ -110,10 +171,6 @@ public final class Image {
     out.writeLong(answers.logTime());
     out.writeLong(answers.openedAt());
     out.writeInt(answers.pages().size());
-    for (Answers.Page page : answers.pages()) {
-      writeBlock(out, page.entries());
-      out.writeLong(page.writtenAt());
-    }
     out.flush();
   }
 
@@ -140,17 +197,26 @@ public final class Image {
     if (version >= 2) {
       state.successions.read(Unpooled.wrappedBuffer(readBlock(in)));
     }
-    for (int blocks = in.readInt(); blocks > 0; blocks--) {
-      Wire.readList(Unpooled.wrappedBuffer(readBlock(in)), ResourceCodec::read)
-          .forEach(state.store::add);
+    List<byte[]> blocks = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      blocks.add(readBlock(in));
     }
+    var stored = CompletableFuture.runAsync(() -> fill(state.store, blocks));
     Answers.Captured answers =
         new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
     for (int pages = in.readInt(); pages > 0; pages--) {
       answers.pages().add(new Answers.Page(readBlock(in), in.readLong()));
     }
     state.answers.restore(answers);
+    stored.join();
     return state;
+  }
+
+  /** Blocks are decoded on several threads, and added in order. */
+  private static void fill(Store store, List<byte[]> blocks) {
+    blocks.parallelStream()
+        .map(block -> Wire.readList(Unpooled.wrappedBuffer(block), ResourceCodec::read))
+        .forEachOrdered(resources -> resources.forEach(store::add));
   }
 
   private Stream<Resource> live() {
@@ -164,10 +230,11 @@ public final class Image {
 
   private static byte[] readBlock(DataInputStream in) throws IOException {
     int length = in.readInt();
-    byte[] block = in.readNBytes(Math.max(0, length));
-    if (block.length != length) {
-      throw new EOFException("the snapshot is cut short");
+    if (length < 0) {
+      throw new IOException("the snapshot has a block of negative length");
     }
+    byte[] block = new byte[length];
+    in.readFully(block);
     return block;
   }
 }

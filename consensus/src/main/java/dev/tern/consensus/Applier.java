@@ -12,16 +12,18 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
+import dev.tern.consensus.disk.SnapshotPart;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.node.Fatal;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ import org.slf4j.LoggerFactory;
  * Feeds committed entries and snapshots to the {@link StateMachine}, on JRaft's apply thread. That
  * thread takes no tasks, so other threads borrow its turn through a lock, which spares every commit
  * a hand-over.
+ *
+ * <p>The snapshot found at start is loaded on a thread of its own, and every turn waits for that.
+ * Meanwhile the member makes its links, passes the gate, votes and saves entries.
  */
 final class Applier<R> extends StateMachineAdapter {
   /** What the rest of the member hears, in log order, on JRaft's apply thread. */
@@ -47,8 +52,6 @@ final class Applier<R> extends StateMachineAdapter {
     void applied(Command command, R result);
 
     void skippedEntries();
-
-    void snapshotDue();
   }
 
   /** The state at one point of the log. */
@@ -66,35 +69,50 @@ final class Applier<R> extends StateMachineAdapter {
     List.of("written", "failed", "loaded").forEach(SNAPSHOTS::initLabelValues);
   }
 
-  /** About what an entry takes on disk beyond its content. */
-  private static final int ENTRY_OVERHEAD_BYTES = 32;
-
   private final String self;
   private final StateMachine<R> machine;
   private final DataFolder folder;
-  private final long snapshotAfterBytes;
+  private final SnapshotSchedule schedule;
   private final Events<R> events;
   private final Lock turn = new ReentrantLock(true);
 
   private long cluster;
   private long timeMillis;
   private long term;
-  private long bytesUntilSnapshot;
-  private volatile long snapshotBytes;
+  private volatile CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
+  private volatile @Nullable SnapshotFile newestSnapshot;
+  private volatile long snapshotIndex;
   private volatile long appliedIndex;
 
   Applier(
       String self,
       StateMachine<R> machine,
       DataFolder folder,
-      Settings settings,
+      SnapshotSchedule schedule,
       Events<R> events) {
     this.self = self;
     this.machine = machine;
     this.folder = folder;
-    this.snapshotAfterBytes = settings.snapshotAfterBytes();
+    this.schedule = schedule;
     this.events = events;
-    planSnapshot();
+  }
+
+  /** Begins to load the folder's snapshot, if it has one. Call before JRaft starts. */
+  void start() throws IOException {
+    SnapshotFile snapshot = folder.snapshotAtStart();
+    if (snapshot != null) {
+      InputStream image = snapshot.openImage();
+      joinCluster(snapshot.header().cluster());
+      firstLoad =
+          CompletableFuture.runAsync(
+              () -> Fatal.guard(() -> restore(snapshot, image)),
+              Thread.ofPlatform().name("snapshot").daemon()::start);
+    }
+  }
+
+  /** The last entry in the newest snapshot. */
+  long snapshotIndex() {
+    return snapshotIndex;
   }
 
   long appliedIndex() {
@@ -103,6 +121,7 @@ final class Applier<R> extends StateMachineAdapter {
 
   /** Runs a task between entries, on the caller's thread. */
   void inTurn(Runnable task) {
+    firstLoad.join();
     turn.lock();
     try {
       Fatal.guard(task);
@@ -117,15 +136,16 @@ final class Applier<R> extends StateMachineAdapter {
       if (entries.done() != null) {
         events.committed(entries.getTerm(), entries.getIndex());
       }
-      inTurn(() -> apply(Batch.decode(entries.getData())));
+      inTurn(() -> applyAndCount(entries.getData()));
       appliedIndex = entries.getIndex();
       reach(entries.getTerm());
-      bytesUntilSnapshot -= entries.getData().remaining() + ENTRY_OVERHEAD_BYTES;
     }
-    if (bytesUntilSnapshot <= 0) {
-      planSnapshot();
-      events.snapshotDue();
-    }
+  }
+
+  private void applyAndCount(ByteBuffer entry) {
+    long start = System.nanoTime();
+    apply(Batch.decode(entry));
+    schedule.applied(entry.remaining(), System.nanoTime() - start);
   }
 
   private void apply(Batch batch) {
@@ -159,12 +179,6 @@ final class Applier<R> extends StateMachineAdapter {
     }
   }
 
-  /** A large state waits for more log, and members drift apart so that they take turns. */
-  private void planSnapshot() {
-    long bytes = Math.max(snapshotAfterBytes, snapshotBytes / 2);
-    bytesUntilSnapshot = ThreadLocalRandom.current().nextLong(bytes * 3 / 4, bytes * 5 / 4);
-  }
-
   private Capture capture() {
     return new Capture(new SnapshotFile.Header(cluster, false, timeMillis, 0), machine.capture());
   }
@@ -185,11 +199,22 @@ final class Applier<R> extends StateMachineAdapter {
   }
 
   private void save(Capture capture, SnapshotWriter writer, Closure done) {
-    Path file = Path.of(writer.getPath(), SnapshotFile.NAME);
+    SnapshotMeta meta = writer.getCurrentMeta();
     try {
-      SnapshotFile.write(file, capture.header.describing(writer.getCurrentMeta()), capture.image);
-      snapshotBytes = Files.size(file);
+      SnapshotFile file =
+          SnapshotFile.create(
+              Path.of(writer.getPath()),
+              capture.header.describing(meta),
+              capture.image,
+              newestSnapshot);
       writer.addFile(SnapshotFile.NAME);
+      for (SnapshotPart part : file.parts()) {
+        writer.addFile(part.name(), part.description());
+      }
+      snapshotIndex = meta.getLastIncludedIndex();
+      newestSnapshot = file.movedTo(folder.snapshot(snapshotIndex).resolve(SnapshotFile.NAME));
+      long workNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+      schedule.written(file.imageBytes(), workNanos, System.nanoTime());
       SNAPSHOTS.labelValues("written").inc();
       done.run(Status.OK());
     } catch (IOException e) {
@@ -205,30 +230,48 @@ final class Applier<R> extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     SnapshotMeta meta = reader.load();
     try {
-      SnapshotFile snapshot = SnapshotFile.check(Path.of(reader.getPath()), meta);
-      turn.lock();
-      try (InputStream image = snapshot.openImage()) {
-        joinCluster(snapshot.header().cluster());
-        timeMillis = snapshot.header().timeMillis();
-        machine.restore(image);
-        if (snapshot.header().refounded()) {
-          machine.found(cluster);
-        }
-      } finally {
-        turn.unlock();
+      SnapshotFile snapshot = folder.snapshotAtStart();
+      // JRaft first asks for the snapshot that is already being loaded.
+      if (snapshot == null || snapshotIndex != 0) {
+        snapshot = install(SnapshotFile.check(Path.of(reader.getPath()), meta));
       }
       folder.snapshotInstalled(meta);
-      snapshotBytes = snapshot.imageBytes();
+      newestSnapshot = snapshot;
     } catch (IOException | RuntimeException e) {
       Fatal.stop(new IllegalStateException("cannot load a snapshot: " + e.getMessage(), e));
       return false;
     }
-    SNAPSHOTS.labelValues("loaded").inc();
-    planSnapshot();
+    snapshotIndex = meta.getLastIncludedIndex();
     appliedIndex = meta.getLastIncludedIndex();
     events.skippedEntries();
     reach(meta.getLastIncludedTerm());
     return true;
+  }
+
+  private SnapshotFile install(SnapshotFile snapshot) throws IOException {
+    InputStream image = snapshot.openImage();
+    inTurn(
+        () -> {
+          joinCluster(snapshot.header().cluster());
+          restore(snapshot, image);
+        });
+    return snapshot;
+  }
+
+  private void restore(SnapshotFile snapshot, InputStream image) {
+    long start = System.nanoTime();
+    try (image) {
+      machine.restore(image);
+    } catch (IOException | RuntimeException e) {
+      throw new IllegalStateException("cannot load a snapshot: " + e.getMessage(), e);
+    }
+    timeMillis = snapshot.header().timeMillis();
+    if (snapshot.header().refounded()) {
+      machine.found(cluster);
+    }
+    SNAPSHOTS.labelValues("loaded").inc();
+    schedule.loaded(snapshot.imageBytes(), System.nanoTime());
+    LOG.info("loaded a snapshot in {} ms", (System.nanoTime() - start) / 1_000_000);
   }
 
   @Override

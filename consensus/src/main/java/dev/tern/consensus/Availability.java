@@ -5,15 +5,15 @@ import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.net.Peers;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Whether this member takes requests, decided on the loop and read from anywhere. It starts to once
- * the gate is open and it has applied all that was committed. After that, requests wait out an
- * election, but are refused at once when none can succeed, so that clients turn to another member.
+ * the gate is open and it has caught up, which it must do again if it is sent a snapshot. After
+ * that, requests wait out an election, but are refused at once when none can succeed, so that
+ * clients turn to another member.
  */
 final class Availability {
   private static final Logger LOG = LoggerFactory.getLogger(Availability.class);
@@ -22,13 +22,12 @@ final class Availability {
   private final String self;
   private final Doorkeeper doorkeeper;
   private final Peers peers;
-  private final ReadBarriers barriers;
   private final DataFolder folder;
   private final long patienceTicks;
+  private final CatchUp catchUp;
 
   private volatile @Nullable String refusal;
   private volatile boolean joined;
-  private @Nullable CompletableFuture<Void> catchingUp;
   private long leaderlessTicks;
   private @Nullable String logged;
   private boolean stopped;
@@ -37,13 +36,13 @@ final class Availability {
       String self,
       Doorkeeper doorkeeper,
       Peers peers,
-      ReadBarriers barriers,
+      CatchUp catchUp,
       DataFolder folder,
       Settings settings) {
     this.self = self;
     this.doorkeeper = doorkeeper;
     this.peers = peers;
-    this.barriers = barriers;
+    this.catchUp = catchUp;
     this.folder = folder;
     this.patienceTicks = ELECTION_PATIENCE_NANOS / settings.tickNanos();
     this.refusal = self + " is starting";
@@ -70,7 +69,7 @@ final class Availability {
       logged = refusal;
       LOG.warn("refusing requests: {}", refusal);
     }
-    return joined ? refusal : null;
+    return joined && (catchUp.wasLevel() || leader == null) ? refusal : null;
   }
 
   void update(@Nullable Leader leader) {
@@ -117,12 +116,8 @@ final class Availability {
   }
 
   private boolean caughtUp() {
-    if (!joined && folder.promises().cluster() != 0) {
-      if (catchingUp == null || catchingUp.isCompletedExceptionally()) {
-        catchingUp = barriers.add();
-      }
-      joined = catchingUp.isDone() && !catchingUp.isCompletedExceptionally();
-    }
-    return joined;
+    boolean level = folder.promises().cluster() != 0 && catchUp.level();
+    joined |= level;
+    return level;
   }
 }

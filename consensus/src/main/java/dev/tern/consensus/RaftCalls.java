@@ -51,6 +51,9 @@ final class RaftCalls {
   /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
   private @Nullable AppendEntriesRequest earlyCommit;
 
+  /** Who last sent entries or a heartbeat, and as leader of which term. */
+  private @Nullable Leader lastLeader;
+
   RaftCalls(NodeImpl node, DataFolder folder, Peers peers, Gate gate, RightOfWay rightOfWay) {
     this.rightOfWay = rightOfWay;
     this.node = node;
@@ -154,6 +157,8 @@ final class RaftCalls {
     }
     switch (request) {
       case AppendEntriesRequest append -> {
+        lastLeader = new Leader(from.name(), append.getTerm());
+        rightOfWay.heardLeader(System.nanoTime());
         answer(done, node.handleAppendEntriesRequest(append, done));
         applyCommit();
       }
@@ -174,7 +179,8 @@ final class RaftCalls {
   private boolean admits(Message request) {
     return switch (request) {
       case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
-      case TimeoutNowRequest _ -> gate.mayCampaign(folder.promises().log());
+      case TimeoutNowRequest _ ->
+          gate.mayCampaign(folder.promises().log()) && !rightOfWay.othersFirst(System.nanoTime());
       default -> gate.mayFollow();
     };
   }
@@ -228,18 +234,28 @@ final class RaftCalls {
     long term = in.readLong();
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
-      earlyCommit =
-          AppendEntriesRequest.newBuilder()
-              .setGroupId(node.getGroupId())
-              .setServerId(PeerNames.id(from.name()).toString())
-              .setPeerId(node.getServerId().toString())
-              .setTerm(term)
-              .setPrevLogTerm(term)
-              .setPrevLogIndex(index)
-              .setCommittedIndex(index)
-              .build();
+      earlyCommit = heartbeat(new Leader(from.name(), term), term, index);
       applyCommit();
     }
+  }
+
+  /** A leader's heartbeats are queued behind its long entry, whose bytes must stand in for them. */
+  void receiving(PeerLink from) {
+    if (lastLeader != null && lastLeader.name().equals(from.name())) {
+      node.handleAppendEntriesRequest(heartbeat(lastLeader, 0, 0), closure(_ -> {}));
+    }
+  }
+
+  private AppendEntriesRequest heartbeat(Leader from, long committedTerm, long committedIndex) {
+    return AppendEntriesRequest.newBuilder()
+        .setGroupId(node.getGroupId())
+        .setServerId(PeerNames.id(from.name()).toString())
+        .setPeerId(node.getServerId().toString())
+        .setTerm(from.term())
+        .setPrevLogTerm(committedTerm)
+        .setPrevLogIndex(committedIndex)
+        .setCommittedIndex(committedIndex)
+        .build();
   }
 
   private void applyCommit() {

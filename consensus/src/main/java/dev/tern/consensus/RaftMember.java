@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -51,6 +53,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Executor applyThread;
   private final DataFolder folder;
   private final NodeImpl node;
+  private final SnapshotSchedule schedule;
+  private final Laggards laggards;
   private final Applier<R> applier;
   private final Peers peers;
   private final Proposer<R> proposer;
@@ -58,6 +62,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Membership membership;
   private final Doorkeeper doorkeeper;
   private final RaftCalls calls;
+  private final CatchUp catchUp;
   private final Availability availability;
   private final Patience patience;
 
@@ -89,8 +94,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     loop = host.newLoop("raft");
     loop.execute(built::join);
     try {
+      schedule =
+          new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
+      applier = new Applier<>(self, machine, folder, schedule, new Applied());
+      applier.start();
+      laggards = new Laggards(loop::nanoTime, applier::snapshotIndex);
       node = RaftNodes.create(self);
-      applier = new Applier<>(self, machine, folder, settings, new Applied());
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
@@ -106,10 +115,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
       doorkeeper = new Doorkeeper(self, node, folder, peers, found);
-      calls =
-          new RaftCalls(
-              node, folder, peers, doorkeeper.gate, new RightOfWay(self, 2 * settings.tickNanos()));
-      availability = new Availability(self, doorkeeper, peers, barriers, folder, settings);
+      catchUp =
+          new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
+      availability = new Availability(self, doorkeeper, peers, catchUp, folder, settings);
+      var rightOfWay = new RightOfWay(self, settings.tickNanos(), availability::joined);
+      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, rightOfWay);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -136,7 +146,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     int timeoutMillis = patience.timeoutMillis(leader, doorkeeper.members());
-    RaftNodes.setElectionTimeout(node, settings, timeoutMillis);
+    RaftNodes.setTimeouts(node, settings, timeoutMillis, peers.congested());
     peers.tick(
         (long) TICKS_PER_ELECTION_TIMEOUT * timeoutMillis / settings.electionTimeoutMillis());
     doorkeeper.tick();
@@ -147,6 +157,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
+    if (schedule.begin(loop.nanoTime(), laggards.any())) {
+      Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
+    }
   }
 
   private void follow(@Nullable Leader next) {
@@ -288,7 +301,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     loop.execute(
         () -> {
           if (built.join()) {
-            calls.send(peer, request, timeoutMillis, callback);
+            calls.send(peer, request, timeoutMillis, laggards.watch(request, callback));
           }
         });
   }
@@ -298,6 +311,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void called(PeerLink from, Message request, Consumer<Message> reply) {
       if (closed) {
         return;
+      }
+      if (request instanceof InstallSnapshotRequest) {
+        catchUp.fellBehind();
       }
       if (request instanceof ChangePeersRequest change) {
         membership.step(change, RaftCalls.closure(reply));
@@ -317,6 +333,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);
         default -> throw new IllegalArgumentException(type + " is handled by the link");
+      }
+    }
+
+    @Override
+    public void receiving(PeerLink from) {
+      if (!closed) {
+        calls.receiving(from);
       }
     }
 
@@ -365,11 +388,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void skippedEntries() {
       onLoop(proposer::skippedEntries);
-    }
-
-    @Override
-    public void snapshotDue() {
-      Thread.startVirtualThread(() -> node.snapshot(_ -> {}));
     }
   }
 }

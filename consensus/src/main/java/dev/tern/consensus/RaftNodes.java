@@ -43,7 +43,8 @@ final class RaftNodes {
    * Heartbeats keep their pace. A candidate's time for collecting votes can only be stretched
    * through its random part.
    */
-  static void setElectionTimeout(NodeImpl node, Settings settings, int millis) {
+  static void setTimeouts(NodeImpl node, Settings settings, int millis, boolean congested) {
+    ((LinkRpcFactory.Options) node.getOptions()).setCongested(congested);
     int configured = settings.electionTimeoutMillis();
     node.getOptions().setElectionTimeoutMs(millis);
     node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
@@ -54,7 +55,7 @@ final class RaftNodes {
   }
 
   /**
-   * Loads the snapshot and starts the node's threads.
+   * Starts the node's threads.
    *
    * @param founders the voters for as long as the log is empty
    */
@@ -70,6 +71,7 @@ final class RaftNodes {
     options.setServiceFactory(storage);
     options.setSnapshotUri("given by the storage");
     options.setSnapshotIntervalSecs(0);
+    options.setFilterBeforeCopyRemote(true);
     options.setFsm(applier);
     options.setElectionTimeoutMs(settings.electionTimeoutMillis());
 

@@ -1,21 +1,46 @@
 package dev.tern.consensus;
 
+import java.util.function.BooleanSupplier;
+
 /**
  * Keeps two members from standing for the same term, which would cost a second election timeout. A
  * member that has granted a pre-vote holds its own back for a moment, once in each term. When two
- * pre-votes cross, the member with the lower name goes ahead. Safety does not depend on this.
+ * pre-votes cross, the member with the lower name goes ahead.
+ *
+ * <p>It also lets the others go first while this member is still catching up: its log may be whole,
+ * but as leader it would save nothing until it had applied all of it. Safety depends on neither.
  */
 final class RightOfWay {
+  private static final int TICKS_FOR_OTHERS = 4 * RaftMember.TICKS_PER_ELECTION_TIMEOUT;
+
   private final String self;
   private final long momentNanos;
+  private final long othersFirstNanos;
+  private final BooleanSupplier caughtUp;
+  private boolean heardLeader;
+  private long heardLeaderAtNanos;
   private long askedInTerm;
   private long askedAtNanos;
   private long yieldedInTerm;
   private long yieldedAtNanos;
 
-  RightOfWay(String self, long momentNanos) {
+  RightOfWay(String self, long tickNanos, BooleanSupplier caughtUp) {
     this.self = self;
-    this.momentNanos = momentNanos;
+    this.momentNanos = 2 * tickNanos;
+    this.othersFirstNanos = TICKS_FOR_OTHERS * tickNanos;
+    this.caughtUp = caughtUp;
+  }
+
+  void heardLeader(long nowNanos) {
+    heardLeader = true;
+    heardLeaderAtNanos = nowNanos;
+  }
+
+  /** Whether a member that has caught up may be about to stand. */
+  boolean othersFirst(long nowNanos) {
+    return !caughtUp.getAsBoolean()
+        && heardLeader
+        && nowNanos - heardLeaderAtNanos < othersFirstNanos;
   }
 
   /** This member has asked for pre-votes. */
@@ -35,6 +60,7 @@ final class RightOfWay {
 
   /** Whether to ask for no pre-votes just now, and to ignore those that arrive. */
   boolean yielding(long term, long nowNanos) {
-    return term == yieldedInTerm && nowNanos - yieldedAtNanos < momentNanos;
+    return othersFirst(nowNanos)
+        || (term == yieldedInTerm && nowNanos - yieldedAtNanos < momentNanos);
   }
 }

@@ -16,7 +16,18 @@ public interface StateMachine<R> {
   interface Image {
     /** Called once, on a background thread. */
     void writeTo(OutputStream out) throws IOException;
+
+    /** The rest of the image, in order: bytes that later images are likely to have too. */
+    default List<Part> parts() {
+      return List.of();
+    }
   }
+
+  /**
+   * A piece of an image that is written to disk, and sent to a member, only once. In one cluster,
+   * on all members, parts with the same id have the same content.
+   */
+  record Part(long id, Image content) {}
 
   /**
    * The cluster gets its id, which is never 0. This comes before the first command of a new
@@ -37,6 +48,9 @@ public interface StateMachine<R> {
   /** Captures the state quickly: commits wait meanwhile. */
   Image capture();
 
-  /** Replaces the state with an image: at start, and whenever this member has fallen far behind. */
+  /**
+   * Replaces the state with an image, whose parts follow it in the stream: at start, and whenever
+   * this member has fallen far behind.
+   */
   void restore(InputStream image) throws IOException;
 }

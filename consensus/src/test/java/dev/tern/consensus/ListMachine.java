@@ -6,11 +6,14 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps every command, and answers with its position. */
 final class ListMachine implements StateMachine<Integer> {
+  static final int COMMANDS_PER_PART = 40;
+
   private final List<String> commands = new ArrayList<>();
   private long cluster;
   private int restores;
@@ -46,11 +49,30 @@ final class ListMachine implements StateMachine<Integer> {
   public synchronized Image capture() {
     List<String> copy = commands();
     long id = cluster;
+    return new Image() {
+      @Override
+      public void writeTo(OutputStream stream) throws IOException {
+        var out = new DataOutputStream(stream);
+        out.writeLong(id);
+        out.writeInt(copy.size());
+      }
+
+      @Override
+      public List<Part> parts() {
+        List<Part> parts = new ArrayList<>();
+        for (int from = 0; from < copy.size(); from += COMMANDS_PER_PART) {
+          int to = Math.min(copy.size(), from + COMMANDS_PER_PART);
+          parts.add(new Part(to, imageOf(copy.subList(from, to))));
+        }
+        return parts;
+      }
+    };
+  }
+
+  private static Image imageOf(List<String> commands) {
     return stream -> {
       var out = new DataOutputStream(stream);
-      out.writeLong(id);
-      out.writeInt(copy.size());
-      for (String command : copy) {
+      for (String command : commands) {
         out.writeUTF(command);
       }
     };

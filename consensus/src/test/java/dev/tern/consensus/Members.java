@@ -38,6 +38,7 @@ final class Members implements AutoCloseable {
   private final Tuning tuning;
   private final Map<String, Member> addresses = new TreeMap<>();
   final Map<String, Running> running = new ConcurrentSkipListMap<>();
+  private final List<SlowLine> lines = new ArrayList<>();
   ClusterFile cluster;
 
   Members(Path root, Map<String, Long> tuning, String... names) {
@@ -54,16 +55,38 @@ final class Members implements AutoCloseable {
           addresses.computeIfAbsent(
               name, _ -> new Member(name, host, 1100 + 10 * addresses.size())));
     }
-    cluster =
-        new ClusterFile(
-            ClusterFile.FORMAT,
-            "00".repeat(32),
-            null,
-            false,
-            inputs,
-            List.of(new Member("logical", "127.0.0.1", 100)),
-            List.of(new Member("chassis", "127.0.0.1", 200)),
-            tuning);
+    cluster = clusterOf(inputs);
+  }
+
+  private ClusterFile clusterOf(List<Member> inputs) {
+    return new ClusterFile(
+        ClusterFile.FORMAT,
+        "00".repeat(32),
+        null,
+        false,
+        inputs,
+        List.of(new Member("logical", "127.0.0.1", 100)),
+        List.of(new Member("chassis", "127.0.0.1", 200)),
+        tuning);
+  }
+
+  /** Members started from now on dial each other over slow lines. */
+  void slowDown(long bitsPerSecond) throws IOException {
+    for (Member member : cluster.inputs()) {
+      int port = cluster.endpoint(member, Member.Service.RAFT).port();
+      lines.add(new SlowLine(host, port + Member.PORTS, port, bitsPerSecond));
+    }
+  }
+
+  private ClusterFile seenBy(String name) {
+    return clusterOf(
+        cluster.inputs().stream()
+            .map(
+                peer ->
+                    lines.isEmpty() || peer.name().equals(name)
+                        ? peer
+                        : new Member(peer.name(), host, peer.port() + Member.PORTS))
+            .toList());
   }
 
   Members found() {
@@ -82,7 +105,7 @@ final class Members implements AutoCloseable {
     var process = new NettyHost(cluster, name);
     var machine = new ListMachine();
     try {
-      var log = ReplicatedLog.start(process, cluster, name, data(name), found, machine);
+      var log = ReplicatedLog.start(process, seenBy(name), name, data(name), found, machine);
       running.put(name, new Running(process, log, machine));
     } catch (RuntimeException e) {
       process.close();
@@ -178,6 +201,9 @@ final class Members implements AutoCloseable {
     stop(running.keySet().toArray(String[]::new));
     for (String name : addresses.keySet()) {
       loseNote(name);
+    }
+    for (SlowLine line : lines) {
+      line.close();
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.tern.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.disk.Backups;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +17,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +128,44 @@ class ReplicatedLogTest {
     members.awaitReady();
     assertThat(members.running.get("c").machine().restores()).isPositive();
     load.finishAndCheck();
+  }
+
+  @Test
+  void aMemberIsSentOnlyThePartsOfASnapshotThatItLacks() throws IOException {
+    found("a", "b", "c");
+    var load = new Load();
+    members.await("a first part", () -> firstPart("c") != null);
+    members.stop("c");
+    Path kept = Files.createLink(root.resolve("kept"), requireNonNull(firstPart("c")));
+    long end = members.log("a").status().lastIndex();
+    members.await("compaction", () -> logStart("a") > end + 1 && logStart("b") > end + 1);
+    members.start("c");
+    load.finishAndCheck();
+    members.stop("c");
+    assertThat(Files.isSameFile(kept, requireNonNull(firstPart("c")))).isTrue();
+  }
+
+  private @Nullable Path firstPart(String name) {
+    return files(name, "snapshot")
+        .filter(folder -> folder.getName().startsWith("snapshot_"))
+        .map(
+            folder ->
+                folder.toPath().resolve("part-%016x".formatted(ListMachine.COMMANDS_PER_PART)))
+        .filter(Files::exists)
+        .findAny()
+        .orElse(null);
+  }
+
+  private long logStart(String name) {
+    return files(name, "log")
+        .filter(file -> file.getName().endsWith(".log"))
+        .mapToLong(file -> Long.parseLong(file.getName().replace(".log", "")))
+        .min()
+        .orElse(0);
+  }
+
+  private Stream<File> files(String name, String folder) {
+    return Stream.of(members.data(name).resolve(folder).toFile().listFiles());
   }
 
   @Test
@@ -241,6 +283,21 @@ class ReplicatedLogTest {
     assertThat(members.propose("a", largest + "x").join()).isInstanceOf(Outcome.Refused.class);
     members.save(members.followers().getFirst(), largest);
     assertThat(members.read("c").getFirst().length()).isEqualTo(largest.length());
+  }
+
+  /** It takes longer than a link may be silent. {@code -Dtern.line.bits=N} sends the largest. */
+  @Test
+  void anEntryCrossesSlowLinks() throws IOException {
+    Long bits = Long.getLong("tern.line.bits");
+    members = new Members(root, Map.of("snapshot_after_bytes", 1L << 30), "a", "b", "c");
+    members.slowDown(bits == null ? 2_000_000 : bits);
+    String large = "x".repeat(bits == null ? 1 << 20 : ReplicatedLog.MAX_COMMAND_BYTES);
+    members.found().save(members.leader(), large);
+    members.await(
+        "every member to have it",
+        () ->
+            members.running.values().stream()
+                .allMatch(each -> each.machine().commands().contains(large)));
   }
 
   @Test

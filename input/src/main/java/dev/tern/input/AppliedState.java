@@ -8,6 +8,7 @@ import dev.tern.model.Kind;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -83,7 +84,18 @@ final class AppliedState implements StateMachine<Result> {
 
   @Override
   public Image capture() {
-    return machine.capture()::writeTo;
+    var captured = machine.capture();
+    return new Image() {
+      @Override
+      public void writeTo(OutputStream out) throws IOException {
+        captured.writeHead(out);
+      }
+
+      @Override
+      public List<Part> parts() {
+        return captured.parts().stream().map(part -> new Part(part.id(), part::writeTo)).toList();
+      }
+    };
   }
 
   /** The cluster's id, or 0 before it is known. */

@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -44,7 +45,8 @@ import org.jspecify.annotations.Nullable;
  * A cluster's certificate authority, kept as PEM files in one folder. It never replaces a file.
  *
  * <p>A controller's certificate serves both ends of a link. A switch's serves only a listener and
- * names no host, so a hypervisor's key can neither dial a controller nor pass for one.
+ * names no host, so a hypervisor's key can neither dial a controller nor pass for one. Only an
+ * input controller's is marked as such, and so may join the log.
  */
 public final class Authority {
   static final String CERTIFICATE = "ca.pem";
@@ -71,6 +73,7 @@ public final class Authority {
     if (!Files.exists(folder.resolve(CERTIFICATE))) {
       authority.issue(
           NAME,
+          false,
           null,
           certificate ->
               certificate
@@ -81,12 +84,13 @@ public final class Authority {
   }
 
   /** Writes a controller's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
-  public boolean issueIfMissing(Member controller) {
+  public boolean issueIfMissing(Member controller, boolean input) {
     int kind = IPAddress.isValid(controller.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
     var host = new GeneralNames(new GeneralName(kind, controller.host()));
     var uses = uses(List.of(KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth));
     return issueIfMissing(
         controller.name(),
+        input,
         certificate ->
             certificate
                 .addExtension(Extension.subjectAlternativeName, false, host)
@@ -100,6 +104,7 @@ public final class Authority {
     var uses = uses(List.of(KeyPurposeId.id_kp_serverAuth));
     return issueIfMissing(
         name,
+        false,
         certificate ->
             certificate
                 .addExtension(Extension.subjectAlternativeName, false, noHost)
@@ -110,14 +115,14 @@ public final class Authority {
     return new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new));
   }
 
-  private boolean issueIfMissing(String name, Extensions extensions) {
+  private boolean issueIfMissing(String name, boolean input, Extensions extensions) {
     if (name.equals(NAME) || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new IllegalArgumentException("'" + name + "' cannot be the name of a certificate");
     }
     if (Files.exists(folder.resolve(name + ".pem"))) {
       return false;
     }
-    issue(name, signer(), extensions);
+    issue(name, input, signer(), extensions);
     return true;
   }
 
@@ -146,13 +151,16 @@ public final class Authority {
   }
 
   /** With no signer, the certificate signs itself. */
-  private void issue(String name, @Nullable Signer signer, Extensions extensions) {
+  private void issue(String name, boolean input, @Nullable Signer signer, Extensions extensions) {
     try {
       var generator = KeyPairGenerator.getInstance("EC");
       generator.initialize(256);
       KeyPair keys = generator.generateKeyPair();
-      X500Name subject =
-          new X500NameBuilder().addRDN(BCStyle.O, "Tern").addRDN(BCStyle.CN, name).build();
+      var names = new X500NameBuilder().addRDN(BCStyle.O, "Tern");
+      if (input) {
+        names.addRDN(BCStyle.OU, Identity.INPUT_UNIT);
+      }
+      X500Name subject = names.addRDN(BCStyle.CN, name).build();
       Instant now = Instant.now();
       var certificate =
           new JcaX509v3CertificateBuilder(

@@ -35,7 +35,9 @@ public final class Deployment {
     String tls = cluster.tls();
     if (tls != null) {
       var authority = Authority.open(file.resolveSibling(tls));
-      cluster.members().forEach(authority::issueIfMissing);
+      for (Member member : cluster.members()) {
+        authority.issueIfMissing(member, cluster.inputs().contains(member));
+      }
     }
     Folders.writeJson(file, cluster);
     try {

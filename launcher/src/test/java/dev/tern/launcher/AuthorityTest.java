@@ -26,8 +26,8 @@ class AuthorityTest {
   @BeforeEach
   void issue() {
     authority = Authority.open(dir);
-    authority.issueIfMissing(new Member("by-name", "one.example", 8400));
-    authority.issueIfMissing(new Member("by-address", "192.0.2.7", 8400));
+    authority.issueIfMissing(new Member("by-name", "one.example", 8400), true);
+    authority.issueIfMissing(new Member("by-address", "192.0.2.7", 8400), false);
     authority.issueToSwitchIfMissing("one.example");
   }
 
@@ -51,7 +51,8 @@ class AuthorityTest {
     String before =
         Files.readString(dir.resolve("ca.key")) + Files.readString(dir.resolve("by-name.key"));
 
-    assertThat(Authority.open(dir).issueIfMissing(new Member("by-name", "other", 1))).isFalse();
+    assertThat(Authority.open(dir).issueIfMissing(new Member("by-name", "other", 1), true))
+        .isFalse();
     assertThat(
             Files.readString(dir.resolve("ca.key")) + Files.readString(dir.resolve("by-name.key")))
         .isEqualTo(before);

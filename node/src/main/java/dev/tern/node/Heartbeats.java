@@ -54,6 +54,12 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
   }
 
   @Override
+  public void receiving() {
+    silentTicks = 0;
+    handler.receiving();
+  }
+
+  @Override
   public void writable() {
     handler.writable();
   }

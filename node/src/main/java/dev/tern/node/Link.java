@@ -1,9 +1,15 @@
 package dev.tern.node;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /** One connection, used only from its loop. */
 public interface Link {
+  /** Whose certificate the other end has shown; null without TLS. Ask while the link is open. */
+  default @Nullable Identity peer() {
+    return null;
+  }
+
   /** A growable buffer to fill with whole frames and pass to {@link #send}. */
   ByteBuf buffer(int expectedBytes);
 

@@ -12,6 +12,9 @@ public interface LinkHandler {
    */
   void frame(ByteBuf frame);
 
+  /** Part of a frame has come. A long one can take many seconds on a slow line. */
+  default void receiving() {}
+
   /** The link has drained and takes more. */
   default void writable() {}
 

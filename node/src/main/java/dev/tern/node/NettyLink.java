@@ -63,6 +63,9 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
       while (open != null && (length = framing.wholeFrame(in)) > 0) {
         handler.frame(in.readSlice(length));
       }
+      if (open != null && in.isReadable()) {
+        handler.receiving();
+      }
     } catch (RuntimeException e) {
       LOG.warn("closing the link with {}: {}", context.channel().remoteAddress(), e.toString());
       LOG.debug("the frame failed here", e);
@@ -105,6 +108,12 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     ended("closed by the other end");
+  }
+
+  @Override
+  public @Nullable Identity peer() {
+    SslHandler tls = open == null ? null : open.pipeline().get(SslHandler.class);
+    return tls == null ? null : Identity.of(tls.engine().getSession());
   }
 
   @Override

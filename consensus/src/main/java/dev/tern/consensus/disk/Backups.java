@@ -30,7 +30,7 @@ public final class Backups {
       }
       SnapshotFile checked = SnapshotFile.check(draft);
       Durable.rename(draft, file);
-      return new SnapshotFile(file, checked.header(), checked.imageBytes());
+      return checked.movedTo(file);
     } finally {
       Files.deleteIfExists(draft);
     }
@@ -75,8 +75,8 @@ public final class Backups {
     Durable.createFolder(folder.toAbsolutePath());
     SnapshotWriter writer = new LocalSnapshotStorage(folder.toString(), "", options).create();
     try (InputStream image = source.openImage()) {
-      SnapshotFile.write(
-          Path.of(writer.getPath(), SnapshotFile.NAME), header.describing(meta), image::transferTo);
+      SnapshotFile.create(
+          Path.of(writer.getPath()), header.describing(meta), image::transferTo, null);
     }
     writer.addFile(SnapshotFile.NAME);
     writer.saveMeta(meta);

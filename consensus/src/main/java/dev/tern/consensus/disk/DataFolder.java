@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Note;
 import dev.tern.consensus.gate.Promises;
@@ -29,6 +30,7 @@ public final class DataFolder implements Closeable {
   private final @Nullable Note noteAtStart;
   private final List<LogEntry> configurations;
   private final List<String> membersAtStart;
+  private final @Nullable SnapshotFile snapshotAtStart;
   private final SegmentLog log;
 
   private volatile Vote vote;
@@ -47,6 +49,7 @@ public final class DataFolder implements Closeable {
       Recovery found = Recovery.of(this.path, member.name(), alone);
       vote = found.vote();
       snapshotEnd = endOf(found.snapshot());
+      snapshotAtStart = found.state();
       configurations = found.log().configurations;
       membersAtStart = found.members();
       noteFile = new NoteFile(member);
@@ -81,6 +84,16 @@ public final class DataFolder implements Closeable {
 
   public Path snapshots() {
     return path.resolve(Recovery.SNAPSHOT_FOLDER);
+  }
+
+  /** Where JRaft keeps the snapshot that ends with this entry. */
+  public Path snapshot(long index) {
+    return snapshots().resolve(Snapshot.JRAFT_SNAPSHOT_PREFIX + index);
+  }
+
+  /** The newest snapshot when the folder was opened, already checked. */
+  public @Nullable SnapshotFile snapshotAtStart() {
+    return snapshotAtStart;
   }
 
   /**

@@ -12,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,8 +22,9 @@ import org.slf4j.LoggerFactory;
  * empties the folder. Nothing is destroyed but a torn last record; the rest goes to a subfolder.
  *
  * @param snapshot the default instance if there is none
+ * @param state that snapshot's content
  */
-record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
+record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, LogScan log) {
   static final String LOG_FOLDER = "log";
   static final String SNAPSHOT_FOLDER = "snapshot";
 
@@ -86,26 +87,27 @@ record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
     }
     Durable.createFolder(folder.resolve(LOG_FOLDER));
     Durable.createFolder(folder.resolve(SNAPSHOT_FOLDER));
-    SnapshotMeta snapshot = checkSnapshot(folder.resolve(SNAPSHOT_FOLDER));
+    Path newest = newestSnapshot(folder.resolve(SNAPSHOT_FOLDER));
+    SnapshotMeta snapshot = newest == null ? SnapshotMeta.getDefaultInstance() : readMeta(newest);
+    SnapshotFile state = newest == null ? null : SnapshotFile.check(newest, snapshot);
     var log = new LogScan(folder.resolve(LOG_FOLDER), snapshot.getLastIncludedIndex());
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }
-    return new Recovery(vote, snapshot, log);
+    return new Recovery(vote, snapshot, state, log);
   }
 
-  private static SnapshotMeta checkSnapshot(Path snapshots) throws IOException {
-    Optional<Path> newest;
+  private static @Nullable Path newestSnapshot(Path snapshots) throws IOException {
     try (var folders = Files.list(snapshots)) {
-      newest =
-          folders
-              .filter(path -> path.getFileName().toString().matches("snapshot_\\d{1,18}"))
-              .max(Comparator.comparingLong(Recovery::snapshotIndex));
+      return folders
+          .filter(path -> path.getFileName().toString().matches("snapshot_\\d{1,18}"))
+          .max(Comparator.comparingLong(Recovery::snapshotIndex))
+          .orElse(null);
     }
-    if (newest.isEmpty()) {
-      return SnapshotMeta.getDefaultInstance();
-    }
-    Path metaFile = newest.get().resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
+  }
+
+  private static SnapshotMeta readMeta(Path snapshot) throws IOException {
+    Path metaFile = snapshot.resolve(Snapshot.JRAFT_SNAPSHOT_META_FILE);
     var table = new LocalSnapshotMetaTable(new RaftOptions());
     try {
       table.loadFromFile(metaFile.toString());
@@ -115,7 +117,6 @@ record Recovery(Vote vote, SnapshotMeta snapshot, LogScan log) {
     if (!table.hasMeta() || !table.listFiles().contains(SnapshotFile.NAME)) {
       throw new DamagedException(metaFile, "it cannot be read");
     }
-    SnapshotFile.check(newest.get(), table.getMeta());
     return table.getMeta();
   }
 

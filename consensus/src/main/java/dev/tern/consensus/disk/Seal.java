@@ -15,31 +15,36 @@ import java.util.zip.CRC32C;
  * CRC-32C of all that.
  */
 enum Seal {
-  SEGMENT("TLOG", "log segment"),
-  VOTE("TVOT", "vote file"),
-  NOTE("TNOT", "boot note"),
-  SNAPSHOT("TSNP", "snapshot or backup");
+  SEGMENT("TLOG", "log segment", 1),
+  VOTE("TVOT", "vote file", 1),
+  NOTE("TNOT", "boot note", 1),
+  SNAPSHOT("TSNP", "snapshot or backup", 2);
 
   static final int OVERHEAD_BYTES = 12;
-  private static final int VERSION = 1;
 
   private final String magic;
   private final String description;
+  private final int newestVersion;
 
-  Seal(String magic, String description) {
+  Seal(String magic, String description, int newestVersion) {
+    this.newestVersion = newestVersion;
     this.magic = magic;
     this.description = description;
   }
 
   byte[] wrap(Consumer<ByteBuf> body) {
+    return wrap(newestVersion, body);
+  }
+
+  byte[] wrap(int version, Consumer<ByteBuf> body) {
     return Wire.toBytes(
         out -> {
-          body.accept(out.writeBytes(magic.getBytes(US_ASCII)).writeInt(VERSION));
+          body.accept(out.writeBytes(magic.getBytes(US_ASCII)).writeInt(version));
           out.writeInt(checksum(out.array(), 0, out.writerIndex()));
         });
   }
 
-  /** Returns the body. An intact file of another version is not damage, and is refused. */
+  /** Returns the body. An intact file of a newer version is not damage, and is refused. */
   ByteBuf unwrap(Object file, byte[] bytes) throws IOException {
     if (bytes.length < OVERHEAD_BYTES
         || !Arrays.equals(bytes, 0, 4, magic.getBytes(US_ASCII), 0, 4)) {
@@ -50,12 +55,16 @@ enum Seal {
     if (in.getInt(end) != checksum(bytes, 0, end)) {
       throw new DamagedException(file, "its checksum is wrong");
     }
-    if (in.getInt(4) != VERSION) {
+    if (version(bytes) < 1 || version(bytes) > newestVersion) {
       throw new IOException(
-          "%s has format %d, and this version of Tern reads format %d"
-              .formatted(file, in.getInt(4), VERSION));
+          "%s has format %d, and this version of Tern reads formats up to %d"
+              .formatted(file, version(bytes), newestVersion));
     }
     return in.slice(8, end - 8);
+  }
+
+  static int version(byte[] sealed) {
+    return Unpooled.wrappedBuffer(sealed).getInt(4);
   }
 
   static int checksum(byte[] bytes, int offset, int length) {

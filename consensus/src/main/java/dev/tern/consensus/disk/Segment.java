@@ -84,14 +84,16 @@ final class Segment implements Closeable {
       offsets.add(bytes() + RECORD_HEADER_BYTES + file.getInt(bytes()));
       each.accept(entry);
     }
-    Tail tail = Tail.CLEAN;
+    int rest = file.capacity() - bytes();
+    if (Arrays.equals(file.array(), bytes(), file.capacity(), new byte[rest], 0, rest)) {
+      return Tail.CLEAN;
+    }
     for (int at = bytes(); at < file.capacity(); at++) {
       if (decode(file, at) != null) {
         return Tail.CORRUPT;
       }
-      tail = file.getByte(at) == 0 ? tail : Tail.TORN;
     }
-    return tail;
+    return Tail.TORN;
   }
 
   private static @Nullable LogEntry decode(ByteBuf file, int at) {

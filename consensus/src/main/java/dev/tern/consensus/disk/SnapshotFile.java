@@ -2,8 +2,11 @@ package dev.tern.consensus.disk;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import dev.tern.consensus.StateMachine.Image;
+import dev.tern.consensus.StateMachine.Part;
 import dev.tern.node.Digests;
+import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -11,23 +14,34 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.output.CloseShieldOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A snapshot or a backup that has been checked from end to end: a sealed header, the state
- * machine's image, and a CRC-32C of the image.
+ * A snapshot or a backup that has been written, or checked from end to end: a sealed header, the
+ * state machine's image, and a CRC-32C of what follows the header. In version 2 a list of {@link
+ * SnapshotPart}s comes before the image, and those files hold the rest of it. A backup is of
+ * version 1, and has the whole image.
+ *
+ * @param imageBytes without the parts
  */
-public record SnapshotFile(Path path, Header header, long imageBytes) {
+public record SnapshotFile(Path path, Header header, long imageBytes, List<SnapshotPart> parts) {
   /** Its name in a JRaft snapshot folder. */
   public static final String NAME = "state";
 
   private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + 25;
-  private static final int BUFFER_BYTES = 64 << 10;
+  static final int BUFFER_BYTES = 64 << 10;
 
   /**
    * What the log itself must know to carry on from an image.
@@ -41,16 +55,55 @@ public record SnapshotFile(Path path, Header header, long imageBytes) {
     }
   }
 
-  /** Writes a file and syncs it. */
-  public static void write(Path file, Header header, Image image) throws IOException {
-    try (OutputStream out = Durable.create(file)) {
-      write(out, header, image);
+  /**
+   * Fills a JRaft snapshot folder, and syncs it.
+   *
+   * @param previous a snapshot whose parts need only be linked, if they are still there
+   */
+  public static SnapshotFile create(
+      Path folder, Header header, Image image, @Nullable SnapshotFile previous) throws IOException {
+    Map<Long, SnapshotPart> linkable = new HashMap<>();
+    if (previous != null && Files.exists(previous.path)) {
+      previous.parts.forEach(part -> linkable.put(part.id(), part));
     }
+    List<SnapshotPart> parts = new ArrayList<>();
+    for (Part part : image.parts()) {
+      SnapshotPart known = linkable.get(part.id());
+      if (previous == null || known == null) {
+        parts.add(SnapshotPart.create(folder, part));
+      } else {
+        Files.createLink(folder.resolve(known.name()), previous.path.resolveSibling(known.name()));
+        parts.add(known);
+      }
+    }
+    Path file = folder.resolve(NAME);
+    try (OutputStream out = Durable.create(file)) {
+      write(out, header, parts, image);
+    }
+    Durable.syncParent(file);
+    return new SnapshotFile(
+        file, header, Files.size(file) - imageOffset(parts) - Integer.BYTES, parts);
   }
 
+  /** Writes a backup. */
   public static void write(OutputStream out, Header header, Image image) throws IOException {
+    write(
+        out,
+        header,
+        List.of(),
+        whole -> {
+          image.writeTo(whole);
+          for (Part part : image.parts()) {
+            part.content().writeTo(whole);
+          }
+        });
+  }
+
+  private static void write(OutputStream out, Header header, List<SnapshotPart> parts, Image image)
+      throws IOException {
     out.write(
         Seal.SNAPSHOT.wrap(
+            parts.isEmpty() ? 1 : 2,
             body ->
                 body.writeLong(header.cluster)
                     .writeBoolean(header.refounded)
@@ -58,9 +111,27 @@ public record SnapshotFile(Path path, Header header, long imageBytes) {
                     .writeLong(header.metaDigest)));
     var checked = new CheckedOutputStream(CloseShieldOutputStream.wrap(out), new CRC32C());
     try (var buffered = new BufferedOutputStream(checked, BUFFER_BYTES)) {
+      if (!parts.isEmpty()) {
+        buffered.write(
+            Wire.toBytes(
+                list -> {
+                  list.writeInt(parts.size());
+                  parts.forEach(part -> part.write(list));
+                }));
+      }
       image.writeTo(buffered);
     }
     new DataOutputStream(out).writeInt((int) checked.getChecksum().getValue());
+  }
+
+  private static long imageOffset(List<SnapshotPart> parts) {
+    return HEADER_BYTES
+        + (parts.isEmpty() ? 0 : Integer.BYTES + (long) parts.size() * SnapshotPart.ENCODED_BYTES);
+  }
+
+  /** The same snapshot, after its folder or file was renamed. */
+  public SnapshotFile movedTo(Path file) {
+    return new SnapshotFile(file, header, imageBytes, parts);
   }
 
   /** Checks the state file of a JRaft snapshot folder. */
@@ -77,27 +148,57 @@ public record SnapshotFile(Path path, Header header, long imageBytes) {
   }
 
   public static SnapshotFile check(Path file) throws IOException {
-    long imageBytes = Files.size(file) - HEADER_BYTES - Integer.BYTES;
+    long checkedBytes = Files.size(file) - HEADER_BYTES - Integer.BYTES;
+    Header header;
+    boolean hasParts;
     try (var in = new DataInputStream(Files.newInputStream(file))) {
-      ByteBuf body = Seal.SNAPSHOT.unwrap(file, in.readNBytes(HEADER_BYTES));
-      var header =
-          new Header(body.readLong(), body.readBoolean(), body.readLong(), body.readLong());
-      var crc = new CRC32C();
-      for (long left = imageBytes; left > 0; left -= BUFFER_BYTES) {
-        crc.update(in.readNBytes((int) Math.min(left, BUFFER_BYTES)));
-      }
-      if (imageBytes < 0 || in.readInt() != (int) crc.getValue()) {
+      byte[] sealed = in.readNBytes(HEADER_BYTES);
+      ByteBuf body = Seal.SNAPSHOT.unwrap(file, sealed);
+      header = new Header(body.readLong(), body.readBoolean(), body.readLong(), body.readLong());
+      hasParts = Seal.version(sealed) > 1;
+      if (checkedBytes < 0 || checksum(in, checkedBytes) != in.readInt()) {
         throw new DamagedException(file, "it is cut short, or its checksum is wrong");
       }
-      return new SnapshotFile(file, header, imageBytes);
+    }
+    List<SnapshotPart> parts = hasParts ? listedParts(file) : List.of();
+    for (SnapshotPart part : parts) {
+      part.check(file.resolveSibling(""));
+    }
+    return new SnapshotFile(file, header, HEADER_BYTES + checkedBytes - imageOffset(parts), parts);
+  }
+
+  private static List<SnapshotPart> listedParts(Path file) throws IOException {
+    try (var in = new DataInputStream(Files.newInputStream(file))) {
+      in.skipNBytes(HEADER_BYTES);
+      ByteBuf list =
+          Unpooled.wrappedBuffer(in.readNBytes(in.readInt() * SnapshotPart.ENCODED_BYTES));
+      List<SnapshotPart> parts = new ArrayList<>();
+      while (list.isReadable()) {
+        parts.add(SnapshotPart.read(list));
+      }
+      return parts;
     }
   }
 
+  static int checksum(InputStream in, long bytes) throws IOException {
+    var crc = new CRC32C();
+    byte[] buffer = new byte[BUFFER_BYTES];
+    for (long left = bytes; left > 0; left -= BUFFER_BYTES) {
+      crc.update(buffer, 0, in.readNBytes(buffer, 0, (int) Math.min(left, BUFFER_BYTES)));
+    }
+    return (int) crc.getValue();
+  }
+
+  /** The whole image. All files are opened now, so the folder may be deleted while it is read. */
   public InputStream openImage() throws IOException {
     InputStream in = Files.newInputStream(path);
-    in.skipNBytes(HEADER_BYTES);
+    in.skipNBytes(imageOffset(parts));
+    List<InputStream> files = new ArrayList<>();
+    files.add(BoundedInputStream.builder().setInputStream(in).setMaxCount(imageBytes).get());
+    for (SnapshotPart part : parts) {
+      files.add(Files.newInputStream(path.resolveSibling(part.name())));
+    }
     return new BufferedInputStream(
-        BoundedInputStream.builder().setInputStream(in).setMaxCount(imageBytes).get(),
-        BUFFER_BYTES);
+        new SequenceInputStream(Collections.enumeration(files)), BUFFER_BYTES);
   }
 }

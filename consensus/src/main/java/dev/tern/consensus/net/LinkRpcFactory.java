@@ -29,9 +29,15 @@ public final class LinkRpcFactory implements RaftRpcFactory {
   /** A node's options, with its outbox. */
   public static final class Options extends NodeOptions {
     private final Outbox outbox;
+    private volatile boolean congested;
 
     public Options(Outbox outbox) {
       this.outbox = outbox;
+    }
+
+    /** See {@link Peers#congested}. */
+    public void setCongested(boolean congested) {
+      this.congested = congested;
     }
 
     /**
@@ -40,7 +46,7 @@ public final class LinkRpcFactory implements RaftRpcFactory {
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-      return 10 * getElectionTimeoutMs();
+      return 10 * getElectionTimeoutMs() + (congested ? PeerLink.CONGESTED_EXTRA_MILLIS : 0);
     }
   }
 

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.google.protobuf.Message;
+import dev.tern.node.Identity;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.ProtocolException;
@@ -25,23 +26,34 @@ import org.jspecify.annotations.Nullable;
 public final class PeerLink implements LinkHandler {
   private static final int VERSION = 1;
 
-  private record Call(InvokeCallback callback, long deadlineNanos) {}
+  /** With more than this unanswered, a late answer may only mean a slow line. */
+  private static final int CONGESTED_BYTES = 256 << 10;
+
+  private static final long CONGESTION_LINGERS_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How much longer an answer may take then: the largest entry at 0.6 Mbit/s. */
+  public static final int CONGESTED_EXTRA_MILLIS = 120_000;
+
+  private record Call(InvokeCallback callback, long deadlineNanos, int bytes) {}
 
   private final Peers peers;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private @Nullable Link link;
   private long lastCall;
+  private long congestedUntilNanos;
+  private long frameAtTick;
 
   /** Empty until the peer has said hello. */
   private String name = "";
 
   long process;
 
-  /** The tick at which the last frame came. */
+  /** The tick at which the last bytes came. */
   long heardAtTick;
 
   PeerLink(Peers peers) {
     this.peers = peers;
+    congestedUntilNanos = peers.loop.nanoTime();
   }
 
   public String name() {
@@ -79,13 +91,22 @@ public final class PeerLink implements LinkHandler {
     }
     long number = ++lastCall;
     long deadline = peers.loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    calls.put(number, new Call(callback, deadline));
+    calls.put(number, new Call(callback, deadline, request.getSerializedSize()));
     send(FrameType.CALL, out -> RaftMessages.write(out.writeLong(number), request));
   }
 
+  boolean congested(long nowNanos) {
+    return congestedUntilNanos - nowNanos > 0;
+  }
+
   void expireCalls(long nowNanos) {
+    if (calls.values().stream().mapToLong(Call::bytes).sum() > CONGESTED_BYTES) {
+      congestedUntilNanos = nowNanos + CONGESTION_LINGERS_NANOS;
+    }
+    long extraNanos =
+        congested(nowNanos) ? TimeUnit.MILLISECONDS.toNanos(CONGESTED_EXTRA_MILLIS) : 0;
     for (var call : Map.copyOf(calls).entrySet()) {
-      if (nowNanos - call.getValue().deadlineNanos > 0) {
+      if (nowNanos - call.getValue().deadlineNanos > extraNanos) {
         calls.remove(call.getKey());
         call.getValue().callback.complete(null, new InvokeTimeoutException(name + " is slow"));
       }
@@ -121,6 +142,7 @@ public final class PeerLink implements LinkHandler {
       throw new ProtocolException("a link must begin with one hello");
     }
     heardAtTick = peers.ticks;
+    frameAtTick = peers.ticks;
     switch (type) {
       case HELLO -> hello(frame);
       case PING -> {
@@ -144,12 +166,29 @@ public final class PeerLink implements LinkHandler {
     }
   }
 
+  @Override
+  public void receiving() {
+    if (!name.isEmpty() && heardAtTick != peers.ticks) {
+      heardAtTick = peers.ticks;
+      if (peers.ticks - frameAtTick > 2) {
+        congestedUntilNanos = peers.loop.nanoTime() + CONGESTION_LINGERS_NANOS;
+      }
+      peers.listener.receiving(this);
+    }
+  }
+
   private void hello(ByteBuf in) {
     int version = in.readUnsignedByte();
     if (version != VERSION) {
       throw new ProtocolException("the peer speaks version " + version + ", not " + VERSION);
     }
-    name = Wire.readString(in);
+    String claimed = Wire.readString(in);
+    Identity holder = link == null ? null : link.peer();
+    if (holder != null && !peers.admits(holder, claimed)) {
+      close("not an input controller's certificate");
+      return;
+    }
+    name = claimed;
     process = in.readLong();
     if (peers.sameCluster(this, in.readLong())) {
       peers.greeted(this);

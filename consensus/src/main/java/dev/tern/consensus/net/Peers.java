@@ -2,6 +2,7 @@ package dev.tern.consensus.net;
 
 import com.google.protobuf.Message;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Identity;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -22,9 +23,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This member's links to the other input controllers, owned by the loop. It dials those in its
- * cluster file and accepts any other. A link serves both directions, whoever dialed it, so running
- * members reach a new machine without being told its address. Requests to one peer keep to one link
- * for as long as it lives, and so stay in order.
+ * cluster file and accepts any other, if its certificate is an input controller's. A link serves
+ * both directions, whoever dialed it, so running members reach a new machine without being told its
+ * address. Requests to one peer keep to one link for as long as it lives, and so stay in order.
  */
 public final class Peers {
   /** What arrives, on the loop. */
@@ -33,6 +34,9 @@ public final class Peers {
     void called(PeerLink from, Message request, Consumer<Message> reply);
 
     void frame(PeerLink from, FrameType type, ByteBuf body);
+
+    /** A long frame is on its way in, and holds up the peer's others. At most once in a tick. */
+    void receiving(PeerLink from);
 
     /** Each peer pings at each of its ticks. */
     void pinged(String peer);
@@ -55,6 +59,8 @@ public final class Peers {
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
   private final List<Loop.Handle> handles = new ArrayList<>();
   private final Set<String> strangers = new TreeSet<>();
+  private final Set<String> turnedAway = new TreeSet<>();
+  private List<Member> listed = List.of();
 
   /**
    * Creates it with no links.
@@ -71,6 +77,7 @@ public final class Peers {
   }
 
   public void start(ClusterFile cluster) {
+    listed = cluster.inputs();
     handles.add(Links.serve(loop, cluster.endpoint(self, Service.RAFT), () -> new PeerLink(this)));
     for (Member peer : cluster.inputs()) {
       if (!peer.equals(self)) {
@@ -123,6 +130,26 @@ public final class Peers {
   /** The peers that were last turned away for having another cluster's id. */
   public Set<String> strangers() {
     return strangers;
+  }
+
+  /** Whether some link is carrying so much that answers over it may be late. */
+  public boolean congested() {
+    return links().stream().anyMatch(link -> link.congested(loop.nanoTime()));
+  }
+
+  /** Whether the holder of a certificate may take part in the log under this name. */
+  boolean admits(Identity holder, String name) {
+    if (holder.name().equals(name)
+        && (holder.input() || listed.stream().anyMatch(peer -> peer.name().equals(name)))) {
+      return true;
+    }
+    if (turnedAway.add(holder.name())) {
+      LOG.warn(
+          "ignoring a peer with the certificate of {}: 'tern certs' did not make that for an input"
+              + " controller of the peer's name",
+          holder.name());
+    }
+    return false;
   }
 
   /** Logs of two clusters can agree in term and index, and must never be mixed. */

@@ -1,0 +1,60 @@
+package dev.tern.consensus;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out when a member has drawn level with the leader, on the loop. One read barrier does not
+ * show it: while a long replay reaches that barrier, the log grows, and clients' changes would wait
+ * behind the new entries. So barriers follow each other until one passes quickly.
+ */
+final class CatchUp {
+  /** What counts as quick grows by this fraction of the time spent, so a slow member joins too. */
+  private static final int LENIENCE = 32;
+
+  private final Supplier<CompletableFuture<Void>> barriers;
+  private final LongSupplier clockNanos;
+  private final long quickNanos;
+
+  /** How long the latest barrier took. */
+  private @Nullable CompletableFuture<Long> round;
+
+  private long beganNanos;
+  private boolean level;
+
+  CatchUp(Supplier<CompletableFuture<Void>> barriers, LongSupplier clockNanos, long quickNanos) {
+    this.barriers = barriers;
+    this.clockNanos = clockNanos;
+    this.quickNanos = quickNanos;
+  }
+
+  void fellBehind() {
+    if (level) {
+      level = false;
+      round = null;
+    }
+  }
+
+  /** Asks nothing. */
+  boolean wasLevel() {
+    return level;
+  }
+
+  /** Call again and again while there is a leader. */
+  boolean level() {
+    long now = clockNanos.getAsLong();
+    if (round == null) {
+      beganNanos = now;
+    } else if (level || !round.isDone()) {
+      return level;
+    } else if (!round.isCompletedExceptionally()) {
+      level = round.join() <= quickNanos + (now - beganNanos) / LENIENCE;
+    }
+    if (!level) {
+      round = barriers.get().thenApply(_ -> clockNanos.getAsLong() - now);
+    }
+    return level;
+  }
+}

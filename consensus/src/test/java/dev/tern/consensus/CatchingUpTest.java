@@ -1,0 +1,91 @@
+package dev.tern.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a member that is behind, and its leader, decide. Time is in milliseconds. */
+class CatchingUpTest {
+  private static final long MILLI = 1_000_000;
+
+  private final ArrayDeque<CompletableFuture<Void>> barriers = new ArrayDeque<>();
+  private long now;
+  private final CatchUp catchUp =
+      new CatchUp(
+          () -> {
+            barriers.add(new CompletableFuture<>());
+            return barriers.getLast();
+          },
+          () -> now * MILLI,
+          150 * MILLI);
+
+  private boolean levelAfterBarrierOf(long millis) {
+    assertThat(catchUp.level()).isFalse();
+    now += millis;
+    barriers.remove().complete(null);
+    return catchUp.level();
+  }
+
+  @Test
+  void aMemberIsLevelOnlyOnceABarrierPassesQuickly() {
+    assertThat(levelAfterBarrierOf(5000)).isFalse();
+    assertThat(levelAfterBarrierOf(1000)).isFalse();
+    assertThat(levelAfterBarrierOf(100)).isTrue();
+    catchUp.fellBehind();
+    assertThat(levelAfterBarrierOf(1000)).isFalse();
+    barriers.remove().completeExceptionally(new IOException("no leader"));
+    assertThat(levelAfterBarrierOf(10)).isTrue();
+  }
+
+  @Test
+  void aMemberThatIsAlwaysSlowJoinsInTheEnd() {
+    for (int round = 0; !levelAfterBarrierOf(500); round++) {
+      assertThat(round).isLessThan(32);
+    }
+  }
+
+  @Test
+  void aMemberThatIsBehindStandsOnlyAfterTheOthersHadTheirChance() {
+    var behind = new RightOfWay("a", 25 * MILLI, () -> false);
+    assertThat(behind.yielding(5, 0)).as("when all have just started").isFalse();
+    behind.heardLeader(0);
+    assertThat(behind.yielding(5, 300 * MILLI)).isTrue();
+    assertThat(behind.yielding(5, 700 * MILLI)).isFalse();
+    var level = new RightOfWay("a", 25 * MILLI, () -> true);
+    level.heardLeader(0);
+    assertThat(level.yielding(5, 150 * MILLI)).isFalse();
+  }
+
+  @Test
+  void theLeaderKeepsItsLogForAFollowerThatIsComingAndNotForADeadOne() {
+    var laggards = new Laggards(() -> now * MILLI, () -> 100);
+    var install = InstallSnapshotRequest.getDefaultInstance();
+    laggards.watch(install, (_, _) -> {}).complete(null, new IOException("no link"));
+    laggards.watch(entriesAfter(100), (_, _) -> {});
+    assertThat(laggards.any()).isFalse();
+
+    var installing = laggards.watch(install, (_, _) -> {});
+    now += 60_000;
+    assertThat(laggards.any()).isTrue();
+    installing.complete(InstallSnapshotResponse.getDefaultInstance(), null);
+    assertThat(laggards.any()).isTrue();
+    now += 2000;
+    assertThat(laggards.any()).isFalse();
+    laggards.watch(entriesAfter(99), (_, _) -> {});
+    assertThat(laggards.any()).isTrue();
+  }
+
+  private static AppendEntriesRequest entriesAfter(long index) {
+    return AppendEntriesRequest.newBuilder()
+        .setPrevLogIndex(index)
+        .addEntries(EntryMeta.getDefaultInstance())
+        .buildPartial();
+  }
+}

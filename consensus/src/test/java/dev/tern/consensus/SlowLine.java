@@ -1,0 +1,57 @@
+package dev.tern.consensus;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.locks.LockSupport;
+
+/** Passes connections on to another port of the same host, at a limited rate each way. */
+final class SlowLine implements AutoCloseable {
+  private final ServerSocket listener;
+  private final long bitsPerSecond;
+
+  SlowLine(String host, int from, int to, long bitsPerSecond) throws IOException {
+    this.bitsPerSecond = bitsPerSecond;
+    listener = new ServerSocket(from, 50, InetAddress.getByName(host));
+    Thread.startVirtualThread(
+        () -> {
+          while (!listener.isClosed()) {
+            try {
+              Socket near = listener.accept();
+              Thread.startVirtualThread(() -> connect(near, to));
+            } catch (IOException _) {
+              // It was closed.
+            }
+          }
+        });
+  }
+
+  private void connect(Socket near, int port) {
+    try (near;
+        var far = new Socket(listener.getInetAddress(), port)) {
+      Thread.startVirtualThread(() -> carry(far, near));
+      carry(near, far);
+    } catch (IOException _) {
+      // The member is not running.
+    }
+  }
+
+  private void carry(Socket from, Socket to) {
+    byte[] buffer = new byte[2048];
+    try (to) {
+      to.setTcpNoDelay(true);
+      for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+        to.getOutputStream().write(buffer, 0, count);
+        LockSupport.parkNanos(count * 8_000_000_000L / bitsPerSecond);
+      }
+    } catch (IOException _) {
+      // One end has closed.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}
