@@ -14,16 +14,22 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/1.1 server with keep-alive, on threads of its own and within {@link HttpLimits}. */
+/**
+ * An HTTP/1.1 server with keep-alive, on threads of its own and within {@link HttpLimits}.
+ *
+ * <p>One thread only accepts. A loop takes 16 connections a turn, and under a flood a serving
+ * loop's turn is so long that new clients would wait for seconds in the kernel, unseen.
+ */
 public final class HttpServer implements AutoCloseable {
-  private final EventLoopGroup threads;
+  private final List<EventLoopGroup> threads;
   private final int port;
 
-  private HttpServer(EventLoopGroup threads, int port) {
+  private HttpServer(List<EventLoopGroup> threads, int port) {
     this.threads = threads;
     this.port = port;
   }
@@ -36,9 +42,9 @@ public final class HttpServer implements AutoCloseable {
    */
   public static HttpServer start(
       Endpoint local, @Nullable SslContext tls, HttpLimits limits, RequestHandler handler) {
-    var threads =
-        new MultiThreadIoEventLoopGroup(
-            limits.threads(), new DefaultThreadFactory("http"), EpollIoHandler.newFactory());
+    EventLoopGroup accepting = loops("http-accept", 1);
+    EventLoopGroup serving = loops("http", limits.threads());
+    var threads = List.of(accepting, serving);
     var connections = new Semaphore(limits.connections());
     var bufferedBytes = new Semaphore(Math.toIntExact(limits.bufferedBytes()));
     var decoding =
@@ -48,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(64 << 10);
     var bound =
         new ServerBootstrap()
-            .group(threads)
+            .group(accepting, serving)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
@@ -69,11 +75,16 @@ public final class HttpServer implements AutoCloseable {
             .bind(local.host(), local.port())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      threads.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      threads.forEach(group -> group.shutdownGracefully(0, 0, TimeUnit.SECONDS));
       throw new IllegalStateException(
           "cannot listen on " + local + ": " + bound.cause().getMessage(), bound.cause());
     }
     return new HttpServer(threads, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+  }
+
+  private static EventLoopGroup loops(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, new DefaultThreadFactory(name), EpollIoHandler.newFactory());
   }
 
   public int port() {
@@ -82,6 +93,7 @@ public final class HttpServer implements AutoCloseable {
 
   @Override
   public void close() {
-    threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    threads.forEach(
+        group -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly());
   }
 }

@@ -8,12 +8,16 @@ import dev.tern.node.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,6 +27,7 @@ class HttpServerTest {
   private static final String LAST = "GET /last HTTP/1.1\r\nConnection: close\r\n\r\n";
 
   private final BlockingQueue<Consumer<Response>> parked = new LinkedBlockingQueue<>();
+  private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
   private volatile Request latest;
   private final RequestHandler handler =
       new RequestHandler() {
@@ -31,6 +36,10 @@ class HttpServerTest {
           latest = request;
           switch (request.path()) {
             case "/park" -> parked.add(respond);
+            case "/block" -> {
+              parked.add(respond);
+              unblocked.join();
+            }
             case "/throw" -> throw new IllegalStateException("a secret");
             default ->
                 respond.accept(Response.text(200, request.path() + "=" + request.body().length));
@@ -54,6 +63,7 @@ class HttpServerTest {
 
   @AfterEach
   void stop() {
+    unblocked.complete(null);
     server.close();
   }
 
@@ -160,6 +170,31 @@ class HttpServerTest {
     assertThat(latest.over()).isNotDone();
     socket.close();
     assertThat(latest.over().get()).isFalse();
+  }
+
+  @Test
+  void acceptsClientsWhileEveryServingThreadIsBusy() throws Exception {
+    try (Socket _ = send(post("/block", 0))) {
+      parked.take();
+      Socket later = send(LAST);
+      while (unacceptedClients() > 0) {
+        Thread.sleep(10);
+      }
+      unblocked.complete(null);
+      assertThat(answers(later)).contains("/last=0");
+    }
+  }
+
+  /** The kernel shows a listener's accept queue as its receive queue. */
+  private int unacceptedClients() throws IOException {
+    String sockets = "";
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      sockets += Files.exists(table) ? Files.readString(table) : "";
+    }
+    var listener =
+        Pattern.compile(":%04X 0+:0000 0A \\w+:(\\w+)".formatted(server.port())).matcher(sockets);
+    assertThat(listener.find()).isTrue();
+    return Integer.parseInt(listener.group(1), 16);
   }
 
   @Test
