@@ -1,11 +1,9 @@
 package dev.tern.input;
 
 import dev.tern.confirm.InstallStatus.Reporter;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Refuses changes while the lower layers are far behind the log: by more than they wrote in the
@@ -13,35 +11,31 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>It goes by how far each chassis shard has written its median switch, so dead switches and a
  * few slow ones refuse nothing. Nor does a shard with no loaded replica, which will load a snapshot
- * and needs no backlog. One thread calls {@link #update}, and any calls {@link #full}.
+ * and needs no backlog. One thread calls {@link #update}, and any calls {@link #holds}.
  */
 final class Backlog {
-  private static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private record Sample(long nanos, long work) {}
+  private record Allowance(long done, long ahead) {}
 
   private final GroupHistory history;
   private final long floor;
-  private final ArrayDeque<Sample> lastSecond = new ArrayDeque<>();
-  private volatile long allowedWork = Long.MAX_VALUE;
+  private final LastSecond lastSecond = new LastSecond();
+  private volatile Allowance allowed = new Allowance(0, Long.MAX_VALUE);
 
   Backlog(GroupHistory history, long floor) {
     this.history = history;
     this.floor = floor;
   }
 
-  boolean full() {
-    return history.work() > allowedWork;
+  /** Whether the backlog is past this many times its limit. */
+  boolean holds(int times) {
+    Allowance now = allowed;
+    return (history.work() - now.done) / times > now.ahead;
   }
 
   /** Takes the latest reports, and returns the work that is saved but not written. */
   long update(List<Reporter> reporters, long nowNanos) {
     long done = history.workThrough(written(reporters));
-    lastSecond.addLast(new Sample(nowNanos, done));
-    while (nowNanos - lastSecond.getFirst().nanos > WINDOW_NANOS) {
-      lastSecond.removeFirst();
-    }
-    allowedWork = done + Math.max(floor, done - lastSecond.getFirst().work);
+    allowed = new Allowance(done, Math.max(floor, lastSecond.growth(done, nowNanos)));
     return history.work() - done;
   }
 

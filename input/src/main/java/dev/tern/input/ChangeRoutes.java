@@ -28,7 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
 record ChangeRoutes(
     Configuration configuration,
     InstallWaits waits,
-    Backlog backlog,
+    Admission admission,
     FanOutLimits fanOut,
     Settler settler,
     Timeline timeline,
@@ -36,8 +36,6 @@ record ChangeRoutes(
   private static final String OPTIONS = "?wait&timeout&dry_run";
   private static final int SHORT_BODY_BYTES = 8 << 10;
   private static final int LONGEST_KEY = 255;
-  private static final Response BACKLOGGED =
-      Response.problem(429, "the controllers that compute rules are behind; retry shortly");
 
   void addTo(Routes routes) {
     routes.forTenants(
@@ -70,9 +68,9 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
-    if (!dryRun && backlog.full()) {
-      InputMetrics.BACKLOGGED.inc();
-      return completedFuture(BACKLOGGED);
+    Response refusal = dryRun ? null : admission.refusal(call.access().key());
+    if (refusal != null) {
+      return completedFuture(refusal);
     }
     byte[] body = call.request().body();
     Function<byte[], CompletableFuture<Response>> rest =
@@ -92,7 +90,7 @@ record ChangeRoutes(
     Command command = new Command.Submit(call.caller(), new Change(ops, idempotencyKey(call)));
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
-    CompletableFuture<Result> result = submit(command);
+    CompletableFuture<Result> result = admission.saving(submit(command));
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {

@@ -90,6 +90,7 @@ public final class InputController implements AutoCloseable {
 
       var configuration = new Configuration(machine, log);
       var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
+      var admission = new Admission(tuning, backlog, System.nanoTime());
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var limits = new TenantLimits(tuning, System::nanoTime);
@@ -100,12 +101,13 @@ public final class InputController implements AutoCloseable {
       loop.execute(
           () -> {
             monitor.start(loop, installs);
+            loop.every(LogQueue.TICK_NANOS, () -> admission.update(loop.nanoTime()));
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
             loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);
           });
 
-      new ChangeRoutes(configuration, waits, backlog, fanOut, settler, timeline, workers)
+      new ChangeRoutes(configuration, waits, admission, fanOut, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);

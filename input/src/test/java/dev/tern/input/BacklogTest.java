@@ -25,7 +25,7 @@ class BacklogTest {
 
   private boolean fullAt(long nanos, Reporter... reporters) {
     backlog.update(List.of(reporters), nanos);
-    return backlog.full();
+    return backlog.holds(1);
   }
 
   @Test

@@ -1,0 +1,62 @@
+package dev.tern.input;
+
+import dev.tern.node.Tuning;
+import dev.tern.node.http.Response;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether the cluster has room for a change, before its body is parsed. A refusal is a
+ * constant, so it costs little more than reading the request. Modest callers may fill each queue to
+ * twice its limit, so a flood is refused and they are not. One thread calls {@link #update}, and
+ * any calls the rest.
+ */
+final class Admission {
+  private static final Response LOG_FULL =
+      Response.problem(429, "too many changes are waiting to be saved; retry shortly");
+  private static final Response BACKLOGGED =
+      Response.problem(429, "too many saved changes have yet to reach the switches; retry shortly");
+
+  private final LogQueue log;
+  private final Backlog backlog;
+  private final FairShare shares;
+  private final AtomicBoolean refused = new AtomicBoolean();
+
+  Admission(Tuning tuning, Backlog backlog, long nowNanos) {
+    this.log = new LogQueue(tuning, nowNanos);
+    this.backlog = backlog;
+    this.shares = new FairShare(nowNanos);
+  }
+
+  /** The answer for a change from this tenant, or null if it may go ahead. */
+  @Nullable Response refusal(int caller) {
+    int times = shares.ask(caller) ? 2 : 1;
+    if (backlog.holds(times)) {
+      InputMetrics.BACKLOGGED.inc();
+      return refuse(BACKLOGGED);
+    }
+    if (log.holds(times)) {
+      InputMetrics.LOG_FULL.inc();
+      return refuse(LOG_FULL);
+    }
+    shares.admitted();
+    return null;
+  }
+
+  private Response refuse(Response refusal) {
+    refused.setRelease(true);
+    return refusal;
+  }
+
+  /** Counts a change as waiting for the log until it has an outcome. */
+  <T> CompletableFuture<T> saving(CompletableFuture<T> outcome) {
+    log.enter();
+    return outcome.whenComplete((_, failure) -> log.leave(failure == null));
+  }
+
+  void update(long nowNanos) {
+    log.update(nowNanos, refused.getAndSet(false));
+    shares.update(nowNanos);
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tern.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Tuning;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Callers at fixed rates meet a log of fixed speed, in steps of one millisecond. */
+class AdmissionTest {
+  private static final long MILLI = 1_000_000;
+
+  private static final class Caller {
+    final int key;
+    int perSecond;
+    int refused;
+    int saved;
+    long longestWaitMillis;
+
+    Caller(int key, int perSecond) {
+      this.key = key;
+      this.perSecond = perSecond;
+    }
+  }
+
+  private record Waiting(Caller caller, long sinceMillis, CompletableFuture<Boolean> outcome) {}
+
+  private final Backlog backlog = new Backlog(new Groups(1 << 20).history, 100);
+  private final Admission admission = new Admission(Tuning.DEFAULTS, backlog, 0);
+  private final ArrayDeque<Waiting> log = new ArrayDeque<>();
+  private long millis;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 3000, 10_000})
+  void fiveTimesTheLoadKeepsTheLogBusyAndTheWaitShort(int speed) {
+    var flood = new Caller(1, speed / 2);
+    run(3000, speed, flood);
+    flood.perSecond = 5 * speed;
+    run(3000, speed, flood);
+    assertThat(flood.longestWaitMillis).isLessThan(2000);
+    run(5000, speed, flood);
+    assertThat(flood.saved).isEqualTo(5 * speed);
+    assertThat(flood.longestWaitMillis).isLessThan(300);
+  }
+
+  @Test
+  void anElectionRefusesNothingThoughClientsTryEveryNodeAndAFloodCameBefore() {
+    var caller = new Caller(1, 15_000);
+    run(3000, 3000, caller);
+    caller.perSecond = 700;
+    run(4000, 3000, caller);
+    caller.perSecond = 2100;
+    run(950, 0, caller);
+    assertThat(caller.refused).isZero();
+    caller.perSecond = 700;
+    run(3000, 3000, caller);
+    assertThat(caller.refused).isZero();
+  }
+
+  @Test
+  void aQueueThatGrowsSlowlyIsCutToo() {
+    var caller = new Caller(1, 2200);
+    run(10_000, 2000, caller);
+    run(5000, 2000, caller);
+    assertThat(caller.saved).isEqualTo(10_000);
+    assertThat(caller.longestWaitMillis).isLessThan(300);
+  }
+
+  @Test
+  void onlyThoseThatFloodAreRefused() {
+    Caller[] callers = {
+      new Caller(1, 10_000), new Caller(2, 5000), new Caller(3, 200), new Caller(4, 1)
+    };
+    run(3000, 2000, callers);
+    run(5000, 2000, callers);
+    assertThat(callers).extracting(c -> c.refused > 0).containsExactly(true, true, false, false);
+    assertThat(callers).allMatch(caller -> caller.longestWaitMillis < 400);
+  }
+
+  /** The callers' counts start afresh. */
+  private void run(int forMillis, int speed, Caller... callers) {
+    for (Caller caller : callers) {
+      caller.refused = 0;
+      caller.saved = 0;
+      caller.longestWaitMillis = 0;
+    }
+    for (long end = millis + forMillis; millis < end; millis++) {
+      List.of(callers).forEach(this::send);
+      for (long i = dueNow(speed); i > 0 && !log.isEmpty(); i--) {
+        Waiting next = log.remove();
+        next.outcome.complete(true);
+        next.caller.saved++;
+        next.caller.longestWaitMillis =
+            Math.max(next.caller.longestWaitMillis, millis - next.sinceMillis);
+      }
+      if (millis * MILLI % LogQueue.TICK_NANOS == 0) {
+        admission.update(millis * MILLI);
+      }
+    }
+  }
+
+  private void send(Caller caller) {
+    for (long i = dueNow(caller.perSecond); i > 0; i--) {
+      if (admission.refusal(caller.key) == null) {
+        log.add(new Waiting(caller, millis, new CompletableFuture<>()));
+        admission.saving(log.getLast().outcome);
+      } else {
+        caller.refused++;
+      }
+    }
+  }
+
+  private long dueNow(int perSecond) {
+    return (millis + 1) * perSecond / 1000 - millis * perSecond / 1000;
+  }
+}
