@@ -65,9 +65,16 @@ final class Twin {
     return fit && connection != null && connection.serving.contains(switchKey);
   }
 
-  /** Whether this replica is purely a standby. */
+  /**
+   * Whether this replica is purely a standby, with nothing to add to its twin's reports. Every wait
+   * needs word from every shard, so a twin that misses a tick is spoken for long before a takeover.
+   */
   boolean servesAll() {
-    return fit && served.isEmpty() && connection != null && !connection.serving.isEmpty();
+    return fit
+        && served.isEmpty()
+        && connection != null
+        && connection.silentTicks <= 1
+        && !connection.serving.isEmpty();
   }
 
   boolean findsUsFit() {

@@ -43,6 +43,15 @@ class TakeoverTest {
   }
 
   @Test
+  void aChangeToOtherShardsDoesNotWaitForTheTakeover() {
+    primary.pause();
+    bed.world.run(ofMillis(20));
+    for (int ofport = 1; ofport < 6; ofport++) {
+      assertThat(bed.install(bed.plug(2, 1, ofport), 2)).isLessThan(ofMillis(15));
+    }
+  }
+
+  @Test
   void theStandbyTakesOverFromAPrimaryThatGetsNoGroups() {
     bed.world.cut("logical-0", "chassis-0");
     bed.world.cut("logical-1", "chassis-0");
