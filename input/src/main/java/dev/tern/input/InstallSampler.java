@@ -7,13 +7,14 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Times groups from saved to installed, whether or not a caller waits for them. At most one group
- * in each 10 ms is timed, so that the cost does not grow with the load. Runs on the apply thread.
+ * Times changes from saved to installed, whether or not a caller waits for them. At most one change
+ * in each 10 ms is timed, so that the cost does not grow with the load. A whole group would be no
+ * fair sample, as it is done only when its slowest change is. Runs on the apply thread.
  */
 final class InstallSampler implements Consumer<Group> {
   private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A group that takes longer is recorded as taking this long. */
+  /** A change that takes longer is recorded as taking this long. */
   private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Installs installs;
@@ -40,10 +41,8 @@ final class InstallSampler implements Consumer<Group> {
       return;
     }
     sampledNanos = saved;
-    Reach reach =
-        Reach.union(group.position().group(), group.answers().stream().map(Reach::of).toList());
     installs.await(
-        reach.awaited(),
+        Reach.of(group.answers().getFirst()).awaited(),
         LONGEST_NANOS,
         _ -> {
           long nanos = System.nanoTime() - saved;
