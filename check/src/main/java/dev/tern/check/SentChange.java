@@ -9,7 +9,8 @@ import tools.jackson.databind.JsonNode;
  * What a client knows of one change, cut down so that millions fit in memory.
  *
  * @param ops a hash of its operations
- * @param waitingSinceUs its first sending, or the last time that it was turned away before it saved
+ * @param waitingSinceUs its first sending, or the last time that it was turned away before it
+ *     saved; if no node could have had it then, the next sending
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
  * @param installedUs when an answer first said "installed", or {@link #NEVER}
@@ -72,12 +73,21 @@ record SentChange(
         exchange.path().contains("wait=installed"),
         exchange.scheduledUs(),
         firstSentUs,
-        waitingSinceUs,
+        nextInCluster(exchange, waitingSinceUs),
         answeredUs,
         group,
         resources,
         installedUs,
         mayBeApplied);
+  }
+
+  /** The first moment from then on at which some node had the change, or may have had it. */
+  private static long nextInCluster(Exchange exchange, long fromUs) {
+    return exchange.attempts().stream()
+        .filter(attempt -> !attempt.turnedAway() || attempt.answeredUs() > fromUs)
+        .mapToLong(attempt -> Math.max(fromUs, attempt.sentUs()))
+        .min()
+        .orElse(fromUs);
   }
 
   boolean acknowledged() {

@@ -203,6 +203,25 @@ class CheckTest {
   }
 
   @Test
+  void aClientsPauseAfterARefusalIsNoDelayUnlessANodeMayHaveHadTheChange() throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long earlierUs = attempts.getFirst().sentUs() - 11_000_000;
+    attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, 429, "{}"));
+    assertThat(broken()).isEmpty();
+    attempts.addFirst(new Attempt(2, earlierUs - 2000, earlierUs - 1000, 504, "{}"));
+    assertThat(broken()).contains(Promise.BOUNDED_DELAY);
+  }
+
+  @Test
+  void aSlowAnswerAfterARefusalIsLate() throws IOException {
+    answer(saved -> withAnswer(saved, 10_001_000, "", ""));
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long earlierUs = attempts.getFirst().sentUs() - 2000;
+    attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, 429, "{}"));
+    assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+  }
+
+  @Test
   void aDamagedLogLineIsFound() throws IOException {
     log.add(Map.of("from", 1));
     assertThat(broken()).containsExactly(Promise.EVIDENCE);
