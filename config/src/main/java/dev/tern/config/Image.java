@@ -18,8 +18,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,8 +41,7 @@ public final class Image {
   private static final int VERSION = 2;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
-  private static final Comparator<Resource> ORDER =
-      Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
+  private static final int PLACE_BITS = 28;
 
   /** Adjoining pages of answers. */
   public static final class Part {
@@ -104,14 +103,15 @@ public final class Image {
 
   /** Every resource and tombstone, by kind and then key. */
   public List<Resource> resources() {
-    return Stream.concat(live(), deletedSwitches.stream()).sorted(ORDER).toList();
+    return sorted(Stream.concat(live(), deletedSwitches.stream()));
   }
 
   /** The records that take a logical shard from nothing to this state. */
   public List<byte[]> records(Shard shard) {
-    return Stream.concat(live(), deletedSwitches.stream())
-        .filter(resource -> shard.owns(resource.tenant()))
-        .sorted(ORDER)
+    return sorted(
+            Stream.concat(live(), deletedSwitches.stream())
+                .filter(resource -> shard.owns(resource.tenant())))
+        .stream()
         .map(resource -> new ConfigRecord.Put(resource).encode())
         .toList();
   }
@@ -160,7 +160,7 @@ public final class Image {
             }));
     writeBlock(out, tombstones);
     writeBlock(out, successions);
-    List<Resource> sorted = live().sorted(ORDER).toList();
+    List<Resource> sorted = sorted(live());
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
     for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
       List<Resource> some =
@@ -217,6 +217,21 @@ public final class Image {
     blocks.parallelStream()
         .map(block -> Wire.readList(Unpooled.wrappedBuffer(block), ResourceCodec::read))
         .forEachOrdered(resources -> resources.forEach(store::add));
+  }
+
+  /**
+   * By kind and then key. It sorts numbers, where a comparator would miss the cache at each step.
+   */
+  private static List<Resource> sorted(Stream<Resource> some) {
+    List<Resource> resources = some.toList();
+    long[] order = new long[resources.size()];
+    for (int place = 0; place < order.length; place++) {
+      order[place] = Store.id(resources.get(place)) << PLACE_BITS | place;
+    }
+    Arrays.sort(order);
+    return Arrays.stream(order)
+        .mapToObj(entry -> resources.get((int) entry & ((1 << PLACE_BITS) - 1)))
+        .toList();
   }
 
   private Stream<Resource> live() {
