@@ -21,22 +21,26 @@ import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /**
- * Files written by version 0.1.0 must stay readable. The data folder is that of a sole input
+ * Files written by each release must stay readable. A data folder is that of a sole input
  * controller after both files in examples/ and a token: a snapshot, and log entries after it.
- * expected.json is what the API then listed. When a format changes, add a folder and keep this one.
+ * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
+ * idempotency keys, which lie in the snapshot's parts. When a format changes, add a folder with
+ * tools/make-fixture, and keep the others.
  */
 class StoredFormatTest {
-  private static final Path STORED = Cli.ROOT.resolve("system-tests/src/test/resources/format-1");
+  private static final Path RESOURCES = Cli.ROOT.resolve("system-tests/src/test/resources");
   private static final String TOKEN = "the-operator-token";
 
   @TempDir Path data;
 
   @ParameterizedTest
-  @ValueSource(strings = {"data", "backup"})
-  void stillGivesTheSameResources(String source) throws IOException {
+  @CsvSource({"1, data", "1, backup", "2, data", "2, backup"})
+  void stillGivesTheSameResources(int format, String source) throws IOException {
+    Path stored = RESOURCES.resolve("format-" + format);
     try (Ports ports = Ports.reserve(3 * Member.PORTS)) {
       var input = new Member("input-0", "127.0.0.1", ports.base());
       var cluster =
@@ -50,18 +54,29 @@ class StoredFormatTest {
               List.of(new Member("chassis-0", "127.0.0.1", ports.base() + 2 * Member.PORTS)),
               Tuning.DEFAULTS);
       if (source.equals("backup")) {
-        Backups.restore(STORED.resolve(source), cluster, input.name(), data);
+        Backups.restore(stored.resolve(source), cluster, input.name(), data);
       } else {
-        PathUtils.copyDirectory(STORED.resolve(source), data);
+        PathUtils.copyDirectory(stored.resolve(source), data);
       }
       Files.deleteIfExists(NoteFile.pathOf(input));
 
       try (var _ = InputController.start(cluster, input.name(), data, false);
           var client = new TernClient(Deployment.access(cluster, TOKEN), Duration.ofSeconds(60))) {
-        for (var kind : Json.MAPPER.readTree(STORED.resolve("expected.json")).properties()) {
+        for (var kind : Json.MAPPER.readTree(stored.resolve("expected.json")).properties()) {
           assertThat(client.get("/v1/tenants/shop/" + kind.getKey()).path("items"))
               .isNotEmpty()
               .isEqualTo(kind.getValue());
+        }
+        if (format >= 2) {
+          for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
+            JsonNode again =
+                client
+                    .send(
+                        "POST", "/v1/changes", earlier.path("body"), earlier.path("key").asString())
+                    .orThrow()
+                    .json();
+            assertThat(again.path("group")).isEqualTo(earlier.path("group"));
+          }
         }
         client.change(List.of(Ledger.create("newer")));
       }
