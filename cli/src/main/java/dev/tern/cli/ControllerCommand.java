@@ -47,6 +47,7 @@ abstract class ControllerCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws InterruptedException {
+    HeapTarget.start();
     ClusterFile cluster = clusterFile.read();
     Member self = cluster.member(name);
     if (!layer.apply(cluster).contains(self)) {
@@ -62,7 +63,7 @@ abstract class ControllerCommand implements Callable<Integer> {
   }
 
   /** Not the library's whole set: its thread metrics stop every thread at each scrape. */
-  private static void describeProcess() {
+  static void describeProcess() {
     JvmMemoryMetrics.builder().register();
     JvmBufferPoolMetrics.builder().register();
     JvmGarbageCollectorMetrics.builder().register();

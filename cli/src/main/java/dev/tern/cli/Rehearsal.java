@@ -52,6 +52,6 @@ public final class Rehearsal {
 
   private static void run(String... arguments) {
     var nowhere = new PrintWriter(Writer.nullWriter());
-    Tern.commandLine().setOut(nowhere).setErr(nowhere).execute(arguments);
+    Tern.commandLine(arguments).setOut(nowhere).setErr(nowhere).execute(arguments);
   }
 }

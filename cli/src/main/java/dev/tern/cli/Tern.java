@@ -78,6 +78,18 @@ public final class Tern {
     return commandLine(COMMANDS);
   }
 
+  /** Only what these arguments need: reading every command's options takes longer than most do. */
+  static CommandLine commandLine(String[] args) {
+    if (args.length == 0 || args[0].equals("completion")) {
+      return commandLine();
+    }
+    List<Class<?>> named =
+        COMMANDS.stream()
+            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
+            .toList();
+    return commandLine(named.isEmpty() && !args[0].equals("--version") ? COMMANDS : named);
+  }
+
   private static CommandLine commandLine(List<Class<?>> commands) {
     var tern = new CommandLine(new Tern());
     commands.forEach(tern::addSubcommand);
@@ -99,12 +111,6 @@ public final class Tern {
   }
 
   public static void main(String[] args) {
-    // Reading every command's options would take longer than most commands do.
-    List<Class<?>> named =
-        COMMANDS.stream()
-            .filter(type -> args.length > 0 && type != CompletionCommand.class)
-            .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
-            .toList();
-    System.exit(commandLine(named.isEmpty() ? COMMANDS : named).execute(args));
+    System.exit(commandLine(args).execute(args));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,12 @@ final class Installation {
     command.add(System.getProperty("java.home") + "/bin/java");
     command.add("@" + home() + "/jvm/common.options");
     command.add("@" + home() + "/jvm/" + profile + ".options");
+    Path cache = home().resolve("cache").resolve(profile + ".jsa");
+    if (Files.exists(cache)) {
+      command.add("-XX:SharedArchiveFile=" + cache);
+    }
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/*")));
+    command.addAll(List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/tern.jar")));
     command.add("dev.tern.cli.Tern");
     command.addAll(arguments);
     return command;

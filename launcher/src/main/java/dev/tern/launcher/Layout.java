@@ -1,10 +1,8 @@
 package dev.tern.launcher;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import dev.tern.node.Sha256;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,30 +98,12 @@ record Layout(Path dir, ClusterSpec spec) {
     if (spec.partitionable()) {
       command.addAll(namespaces().enter(node.name()));
     }
-    var jvmOptions = new ArrayList<String>();
-    List<String> given = spec.jvmOptions().getOrDefault(node.role(), List.of());
-    if (!spec.small() && given.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-      jvmOptions.add("-XX:SoftMaxHeapSize=" + softHeapMb(node.role()) + "m");
-    }
-    for (String option : given) {
-      jvmOptions.add(option.replace("{name}", node.name()));
-    }
+    List<String> jvmOptions =
+        spec.jvmOptions().getOrDefault(node.role(), List.of()).stream()
+            .map(option -> option.replace("{name}", node.name()))
+            .toList();
     command.addAll(Installation.tern(spec.small() ? "brief" : "controller", jvmOptions, arguments));
     return node.withCommand(command);
-  }
-
-  /**
-   * The heap that a controller tries to stay within, since all share one machine: about three times
-   * what it keeps under the benchmark's load. An input controller holds everything, and any other
-   * two shards of its layer.
-   */
-  private long softHeapMb(Role role) {
-    double share = role == Role.INPUT ? 1 : Math.min(1, 2.0 / spec.count(role));
-    long wanted =
-        Math.max(512, Math.round(share * spec.switches() * (role == Role.CHASSIS ? 0.3 : 0.2)));
-    // The JVM refuses a soft limit above its hard one, which is a quarter of the machine.
-    var machine = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
-    return Math.min(wanted, (machine.getTotalMemorySize() >> 20) / 5);
   }
 
   /** Writes the cluster file for these controllers, and the certificates that they lack. */

@@ -43,7 +43,8 @@ public record Tls(Path authority, Path certificate, Path key) {
 
   private SslContext build(SslContextBuilder builder) {
     try {
-      return builder.trustManager(authority.toFile()).build();
+      // The store never leaves memory, and the default kind takes long to encrypt the key.
+      return builder.keyStoreType("JKS").trustManager(authority.toFile()).build();
     } catch (SSLException e) {
       throw new UncheckedIOException("cannot use " + certificate, e);
     }
