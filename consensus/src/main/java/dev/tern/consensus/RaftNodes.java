@@ -87,6 +87,8 @@ final class RaftNodes {
     // A follower that catches up is fed from the loop, so keep each burst short.
     raft.setMaxEntriesSize(128);
     raft.setMaxReplicatorInflightMsgs(8);
+    // A snapshot is copied one round trip at a time.
+    raft.setMaxByteCountPerRpc(512 << 10);
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean started = node.init(options);
