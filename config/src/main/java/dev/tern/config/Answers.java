@@ -1,7 +1,6 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
-import dev.tern.node.Digests;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -47,6 +46,14 @@ final class Answers {
   /** Entries that no longer change, with the time of the last. */
   record Page(byte[] entries, long writtenAt) {}
 
+  /** The hashes of a caller with its idempotency key, and of the operations. */
+  record Key(int caller, long high, long low, long ops) {
+    static Key of(Access caller, String key, long ops) {
+      ByteBuffer hash = Sha256.of(caller.key() + " " + key);
+      return new Key(caller.key(), hash.getLong(), hash.getLong(), ops);
+    }
+  }
+
   /** All that a snapshot needs. The last page is the open one, and may be empty. */
   record Captured(long clock, long logTime, long openedAt, List<Page> pages) {}
 
@@ -84,11 +91,10 @@ final class Answers {
   /**
    * The answer that the key got before, or else a new one, which is remembered unless temporary.
    */
-  Result answer(Access caller, String key, List<Operation> ops, Supplier<Result> apply) {
-    ByteBuffer hash = Sha256.of(caller.key() + " " + key);
-    long high = hash.getLong();
-    long low = hash.getLong();
-    long body = Digests.of(Wire.toBytes(out -> Wire.writeList(out, ops, Operation::encode)));
+  Result answer(Access caller, Key key, List<Operation> ops, Supplier<Result> apply) {
+    long high = key.high;
+    long low = key.low;
+    long body = key.ops;
     long place = table(high).get(high);
     if (place != 0) {
       ByteBuf entry = page(place >>> Integer.SIZE).readerIndex((int) place + Long.BYTES);

@@ -29,7 +29,11 @@ public record Change(List<Operation> ops, @Nullable String idempotencyKey) imple
   }
 
   public static Change decode(ByteBuf in) {
-    return new Change(
-        Wire.readList(in, Operation::decode), in.readBoolean() ? Wire.readString(in) : null);
+    return decodeAfter(Wire.readList(in, Operation::decode), in);
+  }
+
+  /** Reads the rest of a change whose operations have been read. */
+  static Change decodeAfter(List<Operation> ops, ByteBuf in) {
+    return new Change(ops, in.readBoolean() ? Wire.readString(in) : null);
   }
 }

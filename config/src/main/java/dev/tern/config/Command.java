@@ -6,6 +6,7 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the replicated log holds. The first byte gives the type, and changes with its format. */
 public sealed interface Command {
@@ -52,12 +53,23 @@ public sealed interface Command {
         });
   }
 
+  /** Reads up to a submit's change, and gives its caller; or null for any other command. */
+  static @Nullable Caller readSubmitter(ByteBuf in) {
+    return switch (in.readByte()) {
+      case 1 -> Caller.OPERATOR;
+      case 2 -> new Token(in.readLong(), in.readLong());
+      default -> null;
+    };
+  }
+
   static Command decode(byte[] bytes) {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
-    int type = in.readByte();
+    Caller caller = readSubmitter(in);
+    if (caller != null) {
+      return new Submit(caller, Change.decode(in));
+    }
+    int type = bytes[0];
     return switch (type) {
-      case 1 -> new Submit(Caller.OPERATOR, Change.decode(in));
-      case 2 -> new Submit(new Token(in.readLong(), in.readLong()), Change.decode(in));
       case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));

@@ -75,7 +75,7 @@ public final class ConfigMachine {
     List<Result> results = new ArrayList<>(commands.size());
     for (byte[] command : commands) {
       try {
-        results.add(apply(Command.decode(command), group));
+        results.add(apply(new Logged(command), group));
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
       }
@@ -93,7 +93,7 @@ public final class ConfigMachine {
     state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
     List<Result> results =
-        changes.stream().map(change -> group.submit(Access.OPERATOR, change)).toList();
+        changes.stream().map(change -> group.submit(Access.OPERATOR, change, null)).toList();
     return new Applied(results, group.close());
   }
 
@@ -222,14 +222,15 @@ public final class ConfigMachine {
     showApplied();
   }
 
-  private Result apply(Command command, OpenGroup group) {
-    switch (command) {
+  private Result apply(Logged logged, OpenGroup group) {
+    switch (logged.command) {
       case Command.Submit(Caller caller, Change change) -> {
         Access access = authenticate(caller);
-        String key = change.idempotencyKey();
+        Answers.Key key = logged.key(access);
         return key == null
-            ? group.submit(access, change)
-            : state.answers.answer(access, key, change.ops(), () -> group.submit(access, change));
+            ? group.submit(access, change, logged)
+            : state.answers.answer(
+                access, key, change.ops(), () -> group.submit(access, change, logged));
       }
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));

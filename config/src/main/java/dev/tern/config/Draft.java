@@ -10,8 +10,8 @@ final class Draft {
   /** The resource before the change. */
   final @Nullable Resource before;
 
-  /** The fields so far, with references still by name. A deleted draft keeps its last ones. */
-  Fields fields;
+  private final Store store;
+  private @Nullable Fields fields;
 
   boolean live;
 
@@ -36,11 +36,26 @@ final class Draft {
   int key = Resource.NO_KEY;
   @Nullable Resource after;
 
-  Draft(ResourceName name, @Nullable Resource before, Fields fields) {
+  Draft(ResourceName name, @Nullable Resource before, Store store) {
     this.name = name;
     this.before = before;
-    this.fields = fields;
+    this.store = store;
     this.live = before != null;
+  }
+
+  /**
+   * The fields so far, with references still by name. A deleted draft keeps its last ones. The
+   * saved ones are read on first use, which must come before the store is touched.
+   */
+  Fields fields() {
+    if (fields == null) {
+      fields = before == null ? Fields.EMPTY : new Views(store).fields(before);
+    }
+    return fields;
+  }
+
+  void set(Fields replacement) {
+    fields = replacement;
   }
 
   /** The saved resource that this continues, with its key. */

@@ -8,11 +8,9 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,12 +28,17 @@ final class Drafts {
   private final Store store;
   private final Access access;
   private final long revision;
-  private final Map<ResourceName, Draft> byName = new LinkedHashMap<>();
+  private final Map<ResourceName, Draft> byName = new HashMap<>(4);
+  private final List<Draft> all = new ArrayList<>(2);
   private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
 
-  /** For each tenant, subnet and switch, the drafts that have named it at some point. */
+  /**
+   * For each tenant, subnet and switch, the drafts that have named it at some point. A change of
+   * one operation keeps none, since it takes another operation to ask.
+   */
   private final Map<ResourceName, List<Draft>> mentions = new HashMap<>();
 
+  private boolean lone;
   private int reached;
 
   Drafts(Store store, Access access, long revision) {
@@ -46,6 +49,7 @@ final class Drafts {
 
   /** Returns the operations as an operator would have to write them for the same effect. */
   List<Operation> take(List<Operation> ops) {
+    lone = ops.size() == 1;
     List<Operation> taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
@@ -56,11 +60,17 @@ final class Drafts {
       }
     }
     reachDependants();
+    for (Draft draft : all()) {
+      if (draft.live) {
+        var _ = draft.fields();
+      }
+    }
     return taken;
   }
 
-  Collection<Draft> all() {
-    return byName.values();
+  /** In the order in which they were reached. */
+  List<Draft> all() {
+    return all;
   }
 
   List<Draft> of(Kind kind) {
@@ -126,11 +136,11 @@ final class Drafts {
 
   /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
   private static Operation asOperator(Operation op, Draft draft) {
-    if (op.fields().mentions(Field.QUOTA) && !op.fields().sameIn(draft.fields, Field.QUOTA)) {
+    if (op.fields().mentions(Field.QUOTA) && !op.fields().sameIn(draft.fields(), Field.QUOTA)) {
       throw Access.operatorsOnly(Field.QUOTA);
     }
     return op.verb() == Verb.PUT && draft.live
-        ? op.withFields(op.fields().orFrom(draft.fields, Field.SWITCH))
+        ? op.withFields(op.fields().orFrom(draft.fields(), Field.SWITCH))
         : op;
   }
 
@@ -144,25 +154,26 @@ final class Drafts {
       if (draft.name.kind() == Kind.TENANT) {
         dependant.live = false;
         dependant.replaced = true;
-      } else if (draft.name.name().equals(dependant.fields.get(Field.SWITCH))) {
-        dependant.fields = dependant.fields.with(Field.SWITCH, null).with(Field.OFPORT, null);
+      } else if (draft.name.name().equals(dependant.fields().get(Field.SWITCH))) {
+        dependant.set(dependant.fields().with(Field.SWITCH, null).with(Field.OFPORT, null));
         dependant.revised = true;
       }
     }
   }
 
   private void write(Draft draft, Operation op) {
-    Fields last = draft.fields;
+    boolean fromScratch = op.verb() == Verb.PUT && op.target().kind() == Kind.SECURITY_GROUP;
+    Fields last = fromScratch ? Fields.EMPTY : draft.fields();
     Fields old = draft.live ? last : Fields.EMPTY;
     Fields given = op.fields();
-    draft.fields = (op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given);
+    draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
     switch (op.target().kind()) {
       case SWITCH -> keep(draft, old, given, Field.ADOPT_FROM);
       case TENANT -> keep(draft, old, given, Field.QUOTA);
       case SUBNET -> {
         keep(draft, old, given, Field.GATEWAY_IP);
-        if (last.get(Field.CIDR) != null && !last.sameIn(draft.fields, Field.CIDR)) {
+        if (last.get(Field.CIDR) != null && !last.sameIn(draft.fields(), Field.CIDR)) {
           move(draft, last.require(Field.CIDR), given);
         }
       }
@@ -173,7 +184,7 @@ final class Drafts {
 
   private static void keep(Draft draft, Fields old, Fields given, Field<?> field) {
     if (!given.mentions(field)) {
-      draft.fields = draft.fields.orFrom(old, field);
+      draft.set(draft.fields().orFrom(old, field));
     }
   }
 
@@ -182,13 +193,13 @@ final class Drafts {
     keepAllocated(port, old, given, Field.MAC, Field.SUBNET);
     keepAllocated(port, old, given, Field.OFPORT, Field.SWITCH);
     port.shifted &= given.get(Field.IP) == null;
-    String switchName = port.fields.get(Field.SWITCH);
+    String switchName = port.fields().get(Field.SWITCH);
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
     } else if (given.get(Field.OFPORT) == null) {
-      port.fields = port.fields.with(Field.OFPORT, null);
+      port.set(port.fields().with(Field.OFPORT, null));
     }
-    mention(port.name.referent(Kind.SUBNET, port.fields.require(Field.SUBNET)), port);
+    mention(port.name.referent(Kind.SUBNET, port.fields().require(Field.SUBNET)), port);
   }
 
   private static void keepAllocated(
@@ -196,19 +207,19 @@ final class Drafts {
     if (given.get(field) != null) {
       port.loose &= ~field.bit();
     } else {
-      port.fields = port.fields.orFrom(old, field);
-      port.loose |= old.sameIn(port.fields, scope) ? 0 : field.bit();
+      port.set(port.fields().orFrom(old, field));
+      port.loose |= old.sameIn(port.fields(), scope) ? 0 : field.bit();
     }
   }
 
   /** Gives the gateway and the ports the same offsets in the subnet's new range. */
   private void move(Draft subnet, Cidr from, Fields given) {
-    int distance = subnet.fields.require(Field.CIDR).base() - from.base();
+    int distance = subnet.fields().require(Field.CIDR).base() - from.base();
     if (!given.mentions(Field.GATEWAY_IP)) {
       shift(subnet, Field.GATEWAY_IP, from, distance, subnet);
     }
     for (Draft port : dependants(subnet)) {
-      if (port.live && subnet.name.name().equals(port.fields.get(Field.SUBNET))) {
+      if (port.live && subnet.name.name().equals(port.fields().get(Field.SUBNET))) {
         shift(port, Field.IP, from, distance, subnet);
       }
     }
@@ -216,9 +227,9 @@ final class Drafts {
 
   private static void shift(
       Draft draft, Field<Integer> field, Cidr from, int distance, Draft subnet) {
-    Integer ip = draft.fields.get(field);
+    Integer ip = draft.fields().get(field);
     if (ip != null && from.contains(ip)) {
-      draft.fields = draft.fields.with(field, ip + distance);
+      draft.set(draft.fields().with(field, ip + distance));
       draft.shifted = true;
       draft.revised = true;
       draft.blame = subnet.blame;
@@ -228,12 +239,14 @@ final class Drafts {
   /** Drafts the unnamed resources that hold a key or address which the change makes stale. */
   private void reachDependants() {
     for (Kind kind : Operation.KINDS) {
-      for (Draft draft : List.copyOf(of(kind))) {
+      List<Draft> drafts = of(kind);
+      for (int i = 0, count = drafts.size(); i < count; i++) {
+        Draft draft = drafts.get(i);
         if (kind != Kind.TENANT && draft.live && draft.before != null) {
           // Another datapath is another switch, and the old one needs its tombstone.
           draft.replaced |=
               draft.before instanceof Switch old
-                  && old.datapathId() != draft.fields.require(Field.DATAPATH_ID);
+                  && old.datapathId() != draft.fields().require(Field.DATAPATH_ID);
           if (draft.replaced || changesWhatPortsRepeat(draft, draft.before)) {
             dependants(draft);
           }
@@ -244,14 +257,14 @@ final class Drafts {
 
   private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
     if (before instanceof Switch old) {
-      return old.tunnelIp() != draft.fields.require(Field.TUNNEL_IP);
+      return old.tunnelIp() != draft.fields().require(Field.TUNNEL_IP);
     }
     if (before.kind() != Kind.SUBNET) {
       return false;
     }
-    Draft network = find(draft.name.referent(Kind.NETWORK, draft.fields.require(Field.NETWORK)));
+    Draft network = find(draft.name.referent(Kind.NETWORK, draft.fields().require(Field.NETWORK)));
     return (network != null && network.replaced)
-        || !draft.fields.sameIn(new Views(store).fields(before), Field.NETWORK);
+        || !draft.fields().sameIn(new Views(store).fields(before), Field.NETWORK);
   }
 
   /** Everything that refers, or did refer during the change, to the parent. */
@@ -286,10 +299,10 @@ final class Drafts {
   }
 
   private Draft add(ResourceName name, @Nullable Resource saved) {
-    Draft draft =
-        new Draft(name, saved, saved == null ? Fields.EMPTY : new Views(store).fields(saved));
+    Draft draft = new Draft(name, saved, store);
     byName.put(name, draft);
-    byKind.computeIfAbsent(name.kind(), _ -> new ArrayList<>()).add(draft);
+    all.add(draft);
+    byKind.computeIfAbsent(name.kind(), _ -> new ArrayList<>(2)).add(draft);
     if (saved == null && name.kind().inTenant()) {
       mention(ResourceName.ofTenant(name.tenant()), draft);
     }
@@ -297,6 +310,8 @@ final class Drafts {
   }
 
   private void mention(ResourceName parent, Draft draft) {
-    mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
+    if (!lone) {
+      mentions.computeIfAbsent(parent, _ -> new ArrayList<>()).add(draft);
+    }
   }
 }

@@ -33,6 +33,38 @@ public final class Fields {
     this.values = values;
   }
 
+  /** Collects fields, which must come in the order of their ids. */
+  static final class Builder {
+    private final Object[] values;
+    private long set;
+
+    Builder(int most) {
+      values = new Object[most];
+    }
+
+    /** Leaves the field out if the value is null. */
+    <T> Builder add(Field<T> field, @Nullable T value) {
+      if (set >= field.bit()) {
+        throw new IllegalArgumentException(field.name() + " is out of order");
+      }
+      if (value != null) {
+        values[Long.bitCount(set)] = value;
+        set |= field.bit();
+      }
+      return this;
+    }
+
+    Fields build() {
+      return clearing(0);
+    }
+
+    private Fields clearing(long cleared) {
+      int count = Long.bitCount(set);
+      return new Fields(
+          set, cleared, count == values.length ? values : Arrays.copyOf(values, count));
+    }
+  }
+
   /** Reads an object that has only these members, besides {@code others} which the caller reads. */
   static Fields parse(JsonNode node, List<Field<?>> members, List<String> others) {
     if (!node.isObject()) {
@@ -137,13 +169,17 @@ public final class Fields {
 
   /** What {@link #withChanges} needs to make {@code target} out of this. */
   Fields changesTo(Fields target) {
-    Fields changes = new Fields(0, set & ~target.set, EMPTY.values);
+    Builder changes = new Builder(target.values.length);
     for (long rest = target.set; rest != 0; rest &= rest - 1) {
       if (!sameIn(target, lowest(rest))) {
-        changes = changes.orFrom(target, lowest(rest));
+        target.copy(lowest(rest), changes);
       }
     }
-    return changes;
+    return changes.clearing(set & ~target.set);
+  }
+
+  private <T> void copy(Field<T> field, Builder to) {
+    to.add(field, get(field));
   }
 
   Fields withChanges(Fields changes) {

@@ -8,6 +8,7 @@ import java.util.List;
  * The accepted changes of one log entry.
  *
  * @param changes in order. Replayed as an operator's, they give the same resources
+ * @param encodedChanges each of {@code changes} as bytes
  * @param answers one for each change
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
@@ -15,6 +16,7 @@ import java.util.List;
 public record Group(
     Position position,
     List<Change> changes,
+    List<byte[]> encodedChanges,
     List<Result.Accepted> answers,
     List<ConfigRecord> records,
     List<byte[]> encoded) {}

@@ -5,6 +5,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.node.Digests;
+import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenGroup implements Transaction.Effects {
   private final State state;
   private final List<Change> changes = new ArrayList<>();
+  private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
@@ -22,10 +24,17 @@ final class OpenGroup implements Transaction.Effects {
     this.state = state;
   }
 
-  Result submit(Access access, Change change) {
+  /** Takes the command that holds the change, if there is one. */
+  Result submit(Access access, Change change, @Nullable Logged logged) {
     Transaction transaction = state.begin(access);
     try {
-      changes.add(new Change(transaction.run(change.ops()), change.idempotencyKey()));
+      List<Operation> taken = transaction.run(change.ops());
+      Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
+      changes.add(saved);
+      encodedChanges.add(
+          access.isOperator() && logged != null
+              ? logged.change()
+              : Wire.toBytes(out -> Change.encode(out, saved)));
     } catch (Refusal refusal) {
       return new Result.Refused(refusal.problem());
     }
@@ -79,6 +88,6 @@ final class OpenGroup implements Transaction.Effects {
       chain = Digests.chain(chain, encoded.getLast());
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
-    return new Group(state.position, changes, answers, records, encoded);
+    return new Group(state.position, changes, encodedChanges, answers, records, encoded);
   }
 }

@@ -30,10 +30,10 @@ final class PortAllocator {
 
   private final Store store;
   private final Numbers numbers;
-  private final Set<Claim> claimed = new HashSet<>();
+  private final Set<Claim> claimed = new HashSet<>(4);
 
   /** The ofports that the change's ports had before it, with their tenants. */
-  private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(2);
+  private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(1);
 
   private final Int2IntOpenHashMap lastOffsets = new Int2IntOpenHashMap(0);
   private final Int2IntOpenHashMap lastOfports = new Int2IntOpenHashMap(0);
@@ -43,10 +43,12 @@ final class PortAllocator {
     this.numbers = numbers;
   }
 
-  /** Notes a port's ofport, while the store is still as it was before the change. */
-  void vacate(Draft draft) {
-    if (draft.before instanceof Port old && old.binding() != null) {
-      vacated.put(slot(old.binding().switchKey(), old.binding().ofport()), old.tenant());
+  /** Notes the ports' ofports, while the store is still as it was before the change. */
+  void vacate(List<Draft> drafts) {
+    for (Draft draft : drafts) {
+      if (draft.before instanceof Port old && old.binding() != null) {
+        vacated.put(slot(old.binding().switchKey(), old.binding().ofport()), old.tenant());
+      }
     }
   }
 
@@ -54,7 +56,6 @@ final class PortAllocator {
   void allocate(List<Draft> drafts, Resolver resolver) {
     List<Placed> ports = new ArrayList<>(drafts.size());
     for (Draft draft : drafts) {
-
       try {
         if (draft.live) {
           ports.add(
@@ -106,18 +107,18 @@ final class PortAllocator {
 
   private void claimFirm(Placed port) {
     Draft draft = port.draft;
-    Integer ip = draft.fields.get(Field.IP);
+    Integer ip = draft.fields().get(Field.IP);
     if (ip != null && !draft.isLoose(Field.IP)) {
       if (!port.subnet.cidr().hasHost(ip)) {
         throw Resolver.outside(draft, Field.IP, port.subnet.cidr());
       }
       claimed.add(Claim.ip(port.subnet.key(), ip));
     }
-    Long mac = draft.fields.get(Field.MAC);
+    Long mac = draft.fields().get(Field.MAC);
     if (mac != null && !draft.isLoose(Field.MAC)) {
       claimed.add(Claim.mac(port.subnet.network(), mac));
     }
-    Integer ofport = draft.fields.get(Field.OFPORT);
+    Integer ofport = draft.fields().get(Field.OFPORT);
     if (ofport != null && port.switchKey == Resource.NO_KEY) {
       throw Refusal.invalid("needs a switch").in(Field.OFPORT);
     }
@@ -130,7 +131,7 @@ final class PortAllocator {
                 ofport + " passes from one tenant to another; release it in an earlier change")
             .in(Field.OFPORT);
       }
-      if (store.owner(claim) == null) {
+      if (!store.isTaken(claim)) {
         numbers.ofports.checkSettled(slot, port.tenant);
       }
       claimed.add(claim);
@@ -148,16 +149,16 @@ final class PortAllocator {
   }
 
   private static <T> void keepIf(Draft draft, Field<T> field, Predicate<T> take) {
-    T value = draft.fields.get(field);
+    T value = draft.fields().get(field);
     if (value != null && draft.isLoose(field) && !take.test(value)) {
-      draft.fields = draft.fields.with(field, null);
+      draft.set(draft.fields().with(field, null));
     }
   }
 
   private void claimNew(Placed port) {
     Draft draft = port.draft;
     Subnet subnet = port.subnet;
-    if (draft.fields.get(Field.IP) == null) {
+    if (draft.fields().get(Field.IP) == null) {
       Cidr cidr = subnet.cidr();
       int offset =
           next(
@@ -171,17 +172,17 @@ final class PortAllocator {
                 Code.EXHAUSTED, "subnet " + subnet.name() + " (" + cidr + ") has no free address")
             .in(Field.IP);
       }
-      draft.fields = draft.fields.with(Field.IP, cidr.base() + offset);
+      draft.set(draft.fields().with(Field.IP, cidr.base() + offset));
     }
-    if (draft.fields.get(Field.MAC) == null) {
+    if (draft.fields().get(Field.MAC) == null) {
       int low = draft.key;
       while (!take(Claim.mac(subnet.network(), MAC_PREFIX | Integer.toUnsignedLong(low)))) {
         // An odd stride visits every value, and leaves the next ports' own alone.
         low += 0x9e3779b1;
       }
-      draft.fields = draft.fields.with(Field.MAC, MAC_PREFIX | Integer.toUnsignedLong(low));
+      draft.set(draft.fields().with(Field.MAC, MAC_PREFIX | Integer.toUnsignedLong(low)));
     }
-    if (draft.fields.get(Field.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
+    if (draft.fields().get(Field.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
       int ofport =
           next(
               lastOfports,
@@ -192,7 +193,7 @@ final class PortAllocator {
       if (ofport == 0) {
         throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(Field.OFPORT);
       }
-      draft.fields = draft.fields.with(Field.OFPORT, ofport);
+      draft.set(draft.fields().with(Field.OFPORT, ofport));
     }
   }
 
@@ -218,7 +219,7 @@ final class PortAllocator {
   }
 
   private boolean take(Claim claim) {
-    return store.owner(claim) == null && claimed.add(claim);
+    return !store.isTaken(claim) && claimed.add(claim);
   }
 
   private boolean takeOfport(Placed port, int ofport) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
   Resource resolve(Draft draft) {
-    Fields fields = draft.fields;
+    Fields fields = draft.fields();
     String name = draft.name.name();
     Resource continued = draft.continued();
     long revision = draft.revised || continued == null ? nextRevision : continued.revision();
@@ -109,7 +109,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
 
   /** The refusal of an address that is not a host of its subnet. */
   static Refusal outside(Draft draft, Field<Integer> field, Cidr cidr) {
-    int ip = draft.fields.require(field);
+    int ip = draft.fields().require(field);
     if (draft.shifted) {
       return new Refusal(
               Code.CONFLICT,
@@ -128,8 +128,8 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
   }
 
   private Subnet subnet(Draft draft, int tenant, long revision) {
-    Cidr cidr = draft.fields.require(Field.CIDR);
-    int gateway = draft.fields.getOr(Field.GATEWAY_IP, cidr.base() + 1);
+    Cidr cidr = draft.fields().require(Field.CIDR);
+    int gateway = draft.fields().getOr(Field.GATEWAY_IP, cidr.base() + 1);
     if (!cidr.hasHost(gateway)) {
       throw outside(draft, Field.GATEWAY_IP, cidr);
     }
@@ -146,7 +146,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
 
   private List<Rule> rules(Draft draft) {
     List<Rule> rules = new ArrayList<>();
-    for (Fields rule : draft.fields.getOr(Field.RULES, List.of())) {
+    for (Fields rule : draft.fields().getOr(Field.RULES, List.of())) {
       String remote = rule.get(Field.REMOTE_GROUP);
       rules.add(
           new Rule(
@@ -167,8 +167,8 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
   }
 
   private List<Integer> groups(Draft port) {
-    List<Integer> keys = new ArrayList<>();
-    for (String name : port.fields.getOr(Field.SECURITY_GROUPS, List.of())) {
+    List<Integer> keys = new ArrayList<>(2);
+    for (String name : port.fields().getOr(Field.SECURITY_GROUPS, List.of())) {
       int key = key(port, Field.SECURITY_GROUPS.name(), Kind.SECURITY_GROUP, name);
       if (!keys.contains(key)) {
         keys.add(key);
@@ -184,7 +184,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
         : new Port.Binding(
             key,
             ((Switch) store.get(Kind.SWITCH, key)).tunnelIp(),
-            port.fields.require(Field.OFPORT));
+            port.fields().require(Field.OFPORT));
   }
 
   private static Quota quota(Fields fields) {
@@ -194,7 +194,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
   }
 
   private int key(Draft from, Field<String> field, Kind kind) {
-    String name = from.fields.get(field);
+    String name = from.fields().get(field);
     return name == null ? Resource.NO_KEY : key(from, field.name(), kind, name);
   }
 

@@ -8,7 +8,6 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 
@@ -18,10 +17,19 @@ public final class RuleEstimate {
   private static final int LOCAL_PER_PORT = 4;
   private static final int SHARED_PER_SUBNET = 5;
 
-  private final Int2IntOpenHashMap portsBySwitch = new Int2IntOpenHashMap(0);
-  private final Long2IntOpenHashMap membersByGroupAndSwitch = new Long2IntOpenHashMap(0);
-  private final Int2IntOpenHashMap switchesByGroup = new Int2IntOpenHashMap(0);
-  private final Int2IntOpenHashMap rulesByGroup = new Int2IntOpenHashMap(0);
+  /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
+  private static final int ANY_GROUP = 0;
+
+  private static final int SWITCHES = -1;
+  private static final int RULES = -2;
+
+  /**
+   * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
+   * cache misses than four.
+   */
+  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(8);
+
+  private int switches;
 
   /** On every switch of the tenant. */
   private long shared;
@@ -50,7 +58,7 @@ public final class RuleEstimate {
 
   /** What it could need on all its switches together. */
   public long inAll() {
-    return shared * portsBySwitch.size() + local + placedFilters;
+    return shared * switches + local + placedFilters;
   }
 
   /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
@@ -65,10 +73,13 @@ public final class RuleEstimate {
       case Subnet _ -> shared += (long) sign * SHARED_PER_SUBNET;
       case Router router -> shared += (long) sign * router.routes().size();
       case SecurityGroup group -> {
-        int rules = sign * group.rules().stream().mapToInt(RuleEstimate::masks).sum();
-        add(rulesByGroup, group.key(), rules);
+        int rules = 0;
+        for (SecurityGroup.Rule rule : group.rules()) {
+          rules += sign * masks(rule);
+        }
+        add(group.key(), RULES, rules);
         filters += rules;
-        placedFilters += (long) rules * switchesByGroup.get(group.key());
+        placedFilters += (long) rules * counts.get(place(group.key(), SWITCHES));
       }
       case Switch _, Tenant _, Network _ -> {}
     }
@@ -81,16 +92,13 @@ public final class RuleEstimate {
     }
     shared += (long) sign * SHARED_PER_PORT;
     local += (long) sign * LOCAL_PER_PORT;
-    add(portsBySwitch, binding.switchKey(), sign);
+    if (add(ANY_GROUP, binding.switchKey(), sign)) {
+      switches += sign;
+    }
     for (int group : port.securityGroups()) {
-      long place = (long) group << Integer.SIZE | binding.switchKey();
-      int before = membersByGroupAndSwitch.addTo(place, sign);
-      if (before + sign == 0) {
-        membersByGroupAndSwitch.remove(place);
-      }
-      if (before == 0 || before + sign == 0) {
-        add(switchesByGroup, group, sign);
-        placedFilters += (long) sign * rulesByGroup.get(group);
+      if (add(group, binding.switchKey(), sign)) {
+        add(group, SWITCHES, sign);
+        placedFilters += (long) sign * counts.get(place(group, RULES));
       }
     }
   }
@@ -105,9 +113,17 @@ public final class RuleEstimate {
         : Math.min(size, 2 * (Integer.SIZE - Integer.numberOfLeadingZeros(size)));
   }
 
-  private static void add(Int2IntOpenHashMap counts, int key, int amount) {
-    if (counts.addTo(key, amount) + amount == 0) {
-      counts.remove(key);
+  /** Returns whether the count was 0 before, or is now. */
+  private boolean add(int group, int switchKey, int amount) {
+    long place = place(group, switchKey);
+    int before = counts.addTo(place, amount);
+    if (before + amount == 0) {
+      counts.remove(place);
     }
+    return before == 0 || before + amount == 0;
+  }
+
+  private static long place(int group, int switchKey) {
+    return (long) group << Integer.SIZE | Integer.toUnsignedLong(switchKey);
   }
 }

@@ -17,7 +17,7 @@ final class SizeCheck {
 
   private final Store store;
   private final Collection<Draft> drafts;
-  private final Map<Counted, Integer> countsBefore = new HashMap<>();
+  private final Map<Counted, Integer> countsBefore = new HashMap<>(2);
 
   /** Made before the store is touched. */
   SizeCheck(Store store, Collection<Draft> drafts) {

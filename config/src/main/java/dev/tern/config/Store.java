@@ -2,7 +2,6 @@ package dev.tern.config;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
@@ -18,11 +17,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,22 +26,45 @@ import org.jspecify.annotations.Nullable;
  * indexes follow from the resources alone, so {@link #remove} undoes {@link #add} exactly. It
  * checks nothing, but a resource's tenant, and a port's subnet, must be present when it is added or
  * removed.
+ *
+ * <p>A look-up in a large store costs what its cache misses cost. So the indexes hold numbers
+ * rather than objects, and the resource of each kind that was used last is at hand without one.
  */
 final class Store {
   private static final Holdings NOTHING = new Holdings();
 
-  private final Map<Kind, Int2ObjectOpenHashMap<Resource>> byKey = new EnumMap<>(Kind.class);
+  /** Stands for a subnet as the owner of its gateway's address. */
+  private static final int GATEWAY = -1;
+
+  private final List<Int2ObjectOpenHashMap<Resource>> byKey =
+      Operation.KINDS.stream().map(_ -> new Int2ObjectOpenHashMap<Resource>()).toList();
+  private final Holdings system = new Holdings();
   private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * For networks, routers and groups. A subnet's ports are in its ips, a switch's in its ofports.
+   */
   private final Long2ObjectOpenHashMap<LongOpenHashSet> referrers = new Long2ObjectOpenHashMap<>();
 
-  private final Map<Claim, Resource> claims = new HashMap<>();
+  private final Claims ips = new Claims();
+  private final Claims macs = new Claims();
+  private final Claims ofports = new Claims();
+  private final Claims datapaths = new Claims();
+  private final Claims tunnelIps = new Claims();
 
-  /** Subnets by the key of their network or router, and then by first address. */
-  private final TreeMap<Long, Subnet> ranges = new TreeMap<>();
+  /** By kind, the key that was used last, and its resource or null if it has none. */
+  private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
+
+  private final int[] recentKeys = new int[recent.length];
+
+  @SuppressWarnings("EnumOrdinal")
+  static int index(Kind kind) {
+    return kind.ordinal();
+  }
 
   /** A number for a kind and key, which sorts by both. */
   static long id(Kind kind, int key) {
-    return (long) Operation.KINDS.indexOf(kind) << Integer.SIZE | key;
+    return (long) index(kind) << Integer.SIZE | key;
   }
 
   static long id(Resource resource) {
@@ -54,7 +72,7 @@ final class Store {
   }
 
   @Nullable Resource find(Kind kind, int key) {
-    return keyed(kind).get(key);
+    return recentKeys[index(kind)] == key ? recent[index(kind)] : keep(keyed(kind).get(key));
   }
 
   Resource get(Kind kind, int key) {
@@ -62,15 +80,27 @@ final class Store {
   }
 
   @Nullable Resource find(ResourceName name) {
-    return around(name).find(name.kind(), name.name());
+    return keep(around(name).find(name.kind(), name.name()));
+  }
+
+  private @Nullable Resource keep(@Nullable Resource resource) {
+    if (resource != null) {
+      int index = index(resource.kind());
+      recent[index] = resource;
+      recentKeys[index] = resource.key();
+    }
+    return resource;
   }
 
   /** The holdings that the name is, or would be, among. */
   Holdings around(ResourceName name) {
     if (!name.kind().inTenant()) {
-      return holdings(Resource.SYSTEM_TENANT);
+      return system;
     }
-    Resource tenant = holdings(Resource.SYSTEM_TENANT).find(Kind.TENANT, name.tenant());
+    Resource tenant =
+        recent[index(Kind.TENANT)] instanceof Tenant last && last.name().equals(name.tenant())
+            ? last
+            : keep(system.find(Kind.TENANT, name.tenant()));
     return tenant == null ? NOTHING : holdings(tenant.key());
   }
 
@@ -83,7 +113,7 @@ final class Store {
   }
 
   Holdings holdings(int tenant) {
-    return byTenant.getOrDefault(tenant, NOTHING);
+    return tenant == Resource.SYSTEM_TENANT ? system : byTenant.getOrDefault(tenant, NOTHING);
   }
 
   ResourceName nameOf(Resource resource) {
@@ -96,35 +126,52 @@ final class Store {
     if (resource instanceof Tenant) {
       return holdings(resource.key()).all();
     }
-    LongOpenHashSet ids = referrers.get(id(resource));
-    if (ids == null) {
-      return List.of();
-    }
-    long[] sorted = ids.toLongArray();
+    long[] sorted =
+        switch (resource) {
+          case Subnet _ -> portIds(ips, resource.key());
+          case Switch _ -> portIds(ofports, resource.key());
+          case Port _ -> new long[0];
+          default -> {
+            LongOpenHashSet ids = referrers.get(id(resource));
+            yield ids == null ? new long[0] : ids.toLongArray();
+          }
+        };
     Arrays.sort(sorted);
-    return Arrays.stream(sorted)
-        .mapToObj(id -> get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id))
-        .toList();
+    List<Resource> found = new ArrayList<>(sorted.length);
+    for (long id : sorted) {
+      found.add(get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id));
+    }
+    return found;
   }
 
-  /** Not for a tenant. */
+  private static long[] portIds(Claims claims, int scope) {
+    return claims
+        .owners(scope)
+        .intStream()
+        .filter(owner -> owner != GATEWAY)
+        .mapToLong(port -> id(Kind.PORT, port))
+        .toArray();
+  }
+
+  /** For a resource that is in the store and in a tenant. */
   int countReferrers(Resource resource) {
+    if (resource instanceof Subnet) {
+      return ips.owners(resource.key()).size() - 1;
+    }
     LongOpenHashSet ids = referrers.get(id(resource));
     return ids == null ? 0 : ids.size();
   }
 
-  @Nullable Resource owner(Claim claim) {
-    return claims.get(claim);
+  boolean isTaken(Claim claim) {
+    return claims(claim).owner(claim.scope(), claim.value()) != Resource.NO_KEY;
   }
 
-  /** A subnet of the network or router that overlaps the range. */
-  @Nullable Subnet overlapping(int parent, Cidr cidr) {
-    Map.Entry<Long, Subnet> last = ranges.floorEntry(range(parent, cidr.base() | ~cidr.mask()));
-    return last != null
-            && last.getKey() >>> Integer.SIZE == parent
-            && last.getValue().cidr().overlaps(cidr)
-        ? last.getValue()
-        : null;
+  /** Who has a claim that is taken. */
+  Resource owner(Claim claim) {
+    int owner = claims(claim).owner(claim.scope(), claim.value());
+    return owner == GATEWAY
+        ? get(Kind.SUBNET, claim.scope())
+        : get(claim.scope() == 0 ? Kind.SWITCH : Kind.PORT, owner);
   }
 
   List<Claim> claimsOf(Resource resource) {
@@ -149,19 +196,26 @@ final class Store {
   void add(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).put(resource.key(), resource);
-
-    byTenant.computeIfAbsent(holder(resource), _ -> new Holdings()).add(resource);
+    keep(resource);
+    int holder = holder(resource);
+    (holder == Resource.SYSTEM_TENANT
+            ? system
+            : byTenant.computeIfAbsent(holder, _ -> new Holdings()))
+        .add(resource);
     forEachReference(
-        resource, to -> referrers.computeIfAbsent(to, _ -> new LongOpenHashSet(2)).add(id));
-    claimsOf(resource).forEach(claim -> claims.put(claim, resource));
-    if (resource instanceof Subnet subnet) {
-      forEachRange(subnet, range -> ranges.put(range, subnet));
+        resource, to -> referrers.computeIfAbsent(to, _ -> new LongOpenHashSet(8)).add(id));
+    int owner = resource instanceof Subnet ? GATEWAY : resource.key();
+    for (Claim claim : claimsOf(resource)) {
+      claims(claim).add(claim.scope(), claim.value(), owner);
     }
   }
 
+  /** Takes out the very object that was added. */
   void remove(Resource resource) {
     long id = id(resource);
     keyed(resource.kind()).remove(resource.key());
+    recent[index(resource.kind())] = null;
+    recentKeys[index(resource.kind())] = resource.key();
 
     Holdings holdings = holdings(holder(resource));
     holdings.remove(resource);
@@ -176,36 +230,32 @@ final class Store {
             referrers.remove(to);
           }
         });
-    claimsOf(resource).forEach(claims::remove);
-    if (resource instanceof Subnet subnet) {
-      forEachRange(subnet, ranges::remove);
+    for (Claim claim : claimsOf(resource)) {
+      claims(claim).remove(claim.scope(), claim.value());
     }
   }
 
   /** Every resource, in no order. It costs two array copies for each kind. */
   List<Collection<Resource>> copy() {
     List<Collection<Resource>> copy = new ArrayList<>();
-    byKey.values().forEach(keyed -> copy.add(keyed.clone().values()));
+    byKey.forEach(keyed -> copy.add(keyed.clone().values()));
     return copy;
   }
 
   private Int2ObjectOpenHashMap<Resource> keyed(Kind kind) {
-    return byKey.computeIfAbsent(kind, _ -> new Int2ObjectOpenHashMap<>());
+    return byKey.get(index(kind));
+  }
+
+  private Claims claims(Claim claim) {
+    Field<?> field = claim.field();
+    if (claim.scope() == 0) {
+      return field == Field.DATAPATH_ID ? datapaths : tunnelIps;
+    }
+    return field == Field.IP ? ips : field == Field.MAC ? macs : ofports;
   }
 
   static int holder(Resource resource) {
     return resource.kind().inTenant() ? resource.tenant() : Resource.SYSTEM_TENANT;
-  }
-
-  private static long range(int parent, int ip) {
-    return (long) parent << Integer.SIZE | Integer.toUnsignedLong(ip);
-  }
-
-  private static void forEachRange(Subnet subnet, LongConsumer action) {
-    action.accept(range(subnet.network(), subnet.cidr().base()));
-    if (subnet.routed()) {
-      action.accept(range(subnet.router(), subnet.cidr().base()));
-    }
   }
 
   private static void forEachReference(Resource resource, LongConsumer action) {
@@ -224,10 +274,8 @@ final class Store {
         }
       }
       case Port port -> {
-        action.accept(id(Kind.SUBNET, port.subnet()));
-        port.securityGroups().forEach(group -> action.accept(id(Kind.SECURITY_GROUP, group)));
-        if (port.binding() != null) {
-          action.accept(id(Kind.SWITCH, port.binding().switchKey()));
+        for (int group : port.securityGroups()) {
+          action.accept(id(Kind.SECURITY_GROUP, group));
         }
       }
       case Switch _, Tenant _, Network _, Router _ -> {}

@@ -5,11 +5,11 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -25,9 +25,9 @@ final class Transaction {
   private final long revision;
   private final Drafts drafts;
   private final PortAllocator ports;
-  private final Map<KeySpace, Integer> lastKeys = new HashMap<>();
-  private final List<Resource> removed = new ArrayList<>();
-  private final List<Resource> added = new ArrayList<>();
+  private final Map<KeySpace, Integer> lastKeys = new Object2ObjectArrayMap<>();
+  private final List<Resource> removed = new ArrayList<>(2);
+  private final List<Resource> added = new ArrayList<>(2);
   private long filtersPlaced;
 
   Transaction(Store store, Numbers numbers, Access access, long group, long revision) {
@@ -49,13 +49,21 @@ final class Transaction {
   List<Operation> run(List<Operation> ops) {
     try {
       List<Operation> taken = drafts.take(ops);
-      drafts.all().forEach(this::assignKey);
+      for (Draft draft : drafts.all()) {
+        assignKey(draft);
+      }
       SizeCheck sizes = new SizeCheck(store, drafts.all());
-      drafts.of(Kind.PORT).forEach(ports::vacate);
-      Operation.KINDS.reversed().forEach(this::takeOut);
+      ports.vacate(drafts.of(Kind.PORT));
+      for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
+        takeOut(drafts.of(Operation.KINDS.get(kind)));
+      }
       Resolver resolver = new Resolver(store, drafts, group, revision);
-      Operation.KINDS.forEach(kind -> putIn(kind, resolver));
-      drafts.all().forEach(this::checkUnreferenced);
+      for (Kind kind : Operation.KINDS) {
+        putIn(kind, resolver);
+      }
+      for (Draft draft : drafts.all()) {
+        checkUnreferenced(draft);
+      }
       sizes.check(access);
       return taken;
     } catch (Refusal refusal) {
@@ -104,22 +112,32 @@ final class Transaction {
 
   /** The answer, while the store holds the change. */
   Result.Accepted answer() {
-    List<View> views = new ArrayList<>();
-    Collection<Integer> tenants = new TreeSet<>();
-    Collection<Integer> switches = new TreeSet<>();
+    List<View> views = new ArrayList<>(2);
     for (Draft draft : drafts.all()) {
       if (draft.after != null && draft.writtenBy >= 0) {
         views.add(
             new View(draft.name, revision, access.visible(new Views(store).fields(draft.after))));
       }
     }
-    for (List<Resource> resources : List.of(removed, added)) {
-      for (Resource resource : resources) {
-        (resource instanceof Switch ? switches : tenants)
-            .add(resource instanceof Switch ? resource.key() : resource.tenant());
+    return new Result.Accepted(group, views, reached(false), reached(true));
+  }
+
+  /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
+  private List<Integer> reached(boolean switches) {
+    Set<Integer> keys = null;
+    int last = Resource.NO_KEY;
+    for (int i = 0; i < removed.size() + added.size(); i++) {
+      Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
+      int key = switches ? resource.key() : resource.tenant();
+      if (resource instanceof Switch == switches && key != last) {
+        if (last != Resource.NO_KEY) {
+          keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
+          keys.add(key);
+        }
+        last = key;
       }
     }
-    return new Result.Accepted(group, views, List.copyOf(tenants), List.copyOf(switches));
+    return keys != null ? List.copyOf(keys) : last == Resource.NO_KEY ? List.of() : List.of(last);
   }
 
   private void assignKey(Draft draft) {
@@ -138,8 +156,9 @@ final class Transaction {
     }
   }
 
-  private void takeOut(Kind kind) {
-    for (Draft draft : drafts.of(kind)) {
+  private void takeOut(List<Draft> ofKind) {
+    for (int i = 0; i < ofKind.size(); i++) {
+      Draft draft = ofKind.get(i);
       if (draft.before != null) {
         store.remove(draft.before);
         removed.add(draft.before);
@@ -148,6 +167,9 @@ final class Transaction {
   }
 
   private void putIn(Kind kind, Resolver resolver) {
+    if (drafts.of(kind).isEmpty()) {
+      return;
+    }
     if (kind == Kind.PORT) {
       ports.allocate(drafts.of(kind), resolver);
     }
@@ -165,8 +187,8 @@ final class Transaction {
     try {
       Resource resource = resolver.resolve(draft);
       for (Claim claim : store.claimsOf(resource)) {
-        Resource owner = store.owner(claim);
-        if (owner != null) {
+        if (store.isTaken(claim)) {
+          Resource owner = store.owner(claim);
           String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
               .in(resource instanceof Subnet ? Field.GATEWAY_IP : claim.field());
@@ -188,7 +210,7 @@ final class Transaction {
   }
 
   private void checkOverlap(Subnet subnet, Kind kind, int parent) {
-    Subnet other = store.overlapping(parent, subnet.cidr());
+    Subnet other = store.holdings(subnet.tenant()).overlapping(parent, subnet.cidr());
     if (other != null) {
       throw new Refusal(
               Code.CONFLICT,

@@ -13,6 +13,7 @@ import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns saved resources back into the fields that would save them. */
@@ -42,11 +43,12 @@ record Views(Store store) {
                               .with(Field.NEXTHOP, route.nexthop()))
                   .toList());
       case Subnet subnet ->
-          EMPTY
-              .with(Field.NETWORK, name(Kind.NETWORK, subnet.network()))
-              .with(Field.CIDR, subnet.cidr())
-              .with(Field.GATEWAY_IP, subnet.gatewayIp())
-              .with(Field.ROUTER, name(Kind.ROUTER, subnet.router()));
+          new Fields.Builder(4)
+              .add(Field.NETWORK, name(Kind.NETWORK, subnet.network()))
+              .add(Field.CIDR, subnet.cidr())
+              .add(Field.GATEWAY_IP, subnet.gatewayIp())
+              .add(Field.ROUTER, name(Kind.ROUTER, subnet.router()))
+              .build();
       case SecurityGroup group ->
           EMPTY.with(Field.RULES, group.rules().stream().map(this::rule).toList());
       case Port port -> port(port);
@@ -54,39 +56,40 @@ record Views(Store store) {
   }
 
   private Fields port(Port port) {
-    Fields fields =
-        EMPTY
-            .with(Field.SUBNET, name(Kind.SUBNET, port.subnet()))
-            .with(Field.IP, port.ip())
-            .with(Field.MAC, port.mac());
+    Fields.Builder fields =
+        new Fields.Builder(8)
+            .add(Field.SUBNET, name(Kind.SUBNET, port.subnet()))
+            .add(Field.IP, port.ip())
+            .add(Field.MAC, port.mac());
     Port.Binding binding = port.binding();
     if (binding != null) {
-      fields =
-          fields
-              .with(Field.SWITCH, name(Kind.SWITCH, binding.switchKey()))
-              .with(Field.OFPORT, binding.ofport());
+      fields
+          .add(Field.SWITCH, name(Kind.SWITCH, binding.switchKey()))
+          .add(Field.OFPORT, binding.ofport());
+    }
+    String[] groups = new String[port.securityGroups().size()];
+    for (int i = 0; i < groups.length; i++) {
+      groups[i] = store.get(Kind.SECURITY_GROUP, port.securityGroups().get(i)).name();
     }
     return fields
-        .with(
-            Field.SECURITY_GROUPS,
-            port.securityGroups().stream()
-                .map(key -> store.get(Kind.SECURITY_GROUP, key).name())
-                .toList())
-        .with(Field.FILTERED, port.filtered())
-        .with(Field.ENABLED, port.enabled());
+        .add(Field.SECURITY_GROUPS, List.of(groups))
+        .add(Field.FILTERED, port.filtered())
+        .add(Field.ENABLED, port.enabled())
+        .build();
   }
 
   private Fields rule(SecurityGroup.Rule rule) {
-    Fields fields =
-        EMPTY
-            .with(Field.DIRECTION, rule.direction())
-            .with(Field.PROTOCOL, rule.protocol() == Protocol.ANY ? null : rule.protocol());
+    Fields.Builder fields =
+        new Fields.Builder(6)
+            .add(Field.DIRECTION, rule.direction())
+            .add(Field.PROTOCOL, rule.protocol() == Protocol.ANY ? null : rule.protocol());
     if (!rule.allPorts()) {
-      fields = fields.with(Field.PORT_MIN, rule.portMin()).with(Field.PORT_MAX, rule.portMax());
+      fields.add(Field.PORT_MIN, rule.portMin()).add(Field.PORT_MAX, rule.portMax());
     }
     return fields
-        .with(Field.REMOTE_CIDR, rule.remoteCidr())
-        .with(Field.REMOTE_GROUP, name(Kind.SECURITY_GROUP, rule.remoteGroup()));
+        .add(Field.REMOTE_CIDR, rule.remoteCidr())
+        .add(Field.REMOTE_GROUP, name(Kind.SECURITY_GROUP, rule.remoteGroup()))
+        .build();
   }
 
   private static @Nullable Fields quota(Quota quota) {

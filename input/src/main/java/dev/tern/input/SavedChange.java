@@ -17,14 +17,12 @@ record SavedChange(int index, Reach reach, long revision, ByteBuf encoded) {
     return Change.decode(encoded.duplicate());
   }
 
-  static void write(ByteBuf out, Change change, Result.Accepted answer) {
+  static void write(ByteBuf out, byte[] change, Result.Accepted answer) {
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeVarLong(
         out, answer.resources().isEmpty() ? 0 : answer.resources().getFirst().revision());
-    int lengthAt = out.writerIndex();
-    Change.encode(out.writeInt(0), change);
-    out.setInt(lengthAt, out.writerIndex() - lengthAt - Integer.BYTES);
+    out.writeInt(change.length).writeBytes(change);
   }
 
   static SavedChange read(ByteBuf in, long group, int index) {

@@ -9,6 +9,8 @@ import java.util.HexFormat;
 
 /** The hash for what a caller must not be able to forge: tokens, and others' idempotency keys. */
 public final class Sha256 {
+  private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Sha256::digest);
+
   private Sha256() {}
 
   public static String hex(String text) {
@@ -16,8 +18,12 @@ public final class Sha256 {
   }
 
   public static ByteBuffer of(String text) {
+    return ByteBuffer.wrap(DIGEST.get().digest(text.getBytes(UTF_8)));
+  }
+
+  private static MessageDigest digest() {
     try {
-      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has SHA-256", e);
     }

@@ -1,0 +1,49 @@
+package dev.tern.config;
+
+import dev.tern.node.Digests;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command of the log beside its bytes, so that nothing in it has to be encoded again. The methods
+ * that speak of a change are for a {@link Command.Submit} only.
+ */
+final class Logged {
+  final Command command;
+  private final byte[] bytes;
+  private final int changeFrom;
+  private final int opsUntil;
+  private Answers.@Nullable Key key;
+
+  Logged(byte[] bytes) {
+    this.bytes = bytes;
+    ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    Caller caller = Command.readSubmitter(in);
+    changeFrom = in.readerIndex();
+    List<Operation> ops = caller == null ? List.of() : Wire.readList(in, Operation::decode);
+    opsUntil = in.readerIndex();
+    command =
+        caller == null
+            ? Command.decode(bytes)
+            : new Command.Submit(caller, Change.decodeAfter(ops, in));
+  }
+
+  /** The change, as {@link Change#encode} writes it. */
+  byte[] change() {
+    return Arrays.copyOfRange(bytes, changeFrom, bytes.length);
+  }
+
+  /** What the change is remembered by, if this is its caller; or null if it has no key. */
+  Answers.@Nullable Key key(Access caller) {
+    String text = ((Command.Submit) command).change().idempotencyKey();
+    if (text != null && (key == null || key.caller() != caller.key())) {
+      long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
+      key = Answers.Key.of(caller, text, ops);
+    }
+    return key;
+  }
+}
