@@ -50,6 +50,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final String self;
   private final Settings settings;
   private final Loop loop;
+  private final GroupPace pace;
   private final Executor applyThread;
   private final DataFolder folder;
   private final NodeImpl node;
@@ -93,6 +94,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     patience = new Patience(self, settings.electionTimeoutMillis());
     loop = host.newLoop("raft");
     loop.execute(built::join);
+    pace = GroupPace.of(cluster, loop.nanoTime());
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
@@ -172,7 +174,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       LOG.info("{} leads term {}", next.name(), next.term());
       LEADERS.inc();
       if (next.name().equals(self)) {
-        sequencer = new Sequencer(loop, node, settings, next.term());
+        sequencer = new Sequencer(loop, node, settings, pace, next.term());
         sequencer.open();
       }
     }

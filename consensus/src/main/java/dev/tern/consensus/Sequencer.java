@@ -34,16 +34,18 @@ final class Sequencer {
   private final Loop loop;
   private final Node node;
   private final Settings settings;
+  private final GroupPace pace;
   private final Queue<Command> queue = new ArrayDeque<>();
   private final Map<Long, Long> lastNumberByProcess = new HashMap<>();
   private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
   private long queuedBytes;
   private boolean resting;
 
-  Sequencer(Loop loop, Node node, Settings settings, long term) {
+  Sequencer(Loop loop, Node node, Settings settings, GroupPace pace, long term) {
     this.loop = loop;
     this.node = node;
     this.settings = settings;
+    this.pace = pace;
     this.term = term;
   }
 
@@ -82,9 +84,10 @@ final class Sequencer {
         queuedBytes -= commands.getLast().size();
       }
       append(0, commands);
-      if (settings.batchIntervalNanos() > 0) {
+      long restNanos = pace.restNanos(commands.size(), !queue.isEmpty(), loop.nanoTime());
+      if (restNanos > 0) {
         resting = true;
-        loop.schedule(settings.batchIntervalNanos(), this::rested);
+        loop.schedule(restNanos, this::rested);
       }
     }
   }

@@ -9,7 +9,6 @@ record Settings(
     int maxPendingCommands,
     int maxBatchCommands,
     int batchesInFlight,
-    long batchIntervalNanos,
     long snapshotAfterBytes,
     int segmentBytes) {
   /** How long a proposal or a read barrier may take. */
@@ -21,7 +20,6 @@ record Settings(
         tuning.getInt(Tunable.MAX_PENDING_CHANGES),
         tuning.getInt(Tunable.MAX_GROUP_CHANGES),
         tuning.getInt(Tunable.GROUPS_IN_FLIGHT),
-        tuning.getInt(Tunable.MIN_GROUP_INTERVAL_US) * 1000L,
         tuning.getInt(Tunable.SNAPSHOT_AFTER_BYTES),
         tuning.getInt(Tunable.LOG_SEGMENT_BYTES));
   }

@@ -1,0 +1,54 @@
+package dev.tern.consensus;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Tunable;
+import dev.tern.node.Tuning;
+
+/**
+ * How long the leader rests after forming an entry. Every group costs a sync on each disk and a
+ * marker on each link, whatever it holds, so the rest grows with the load and with the shards. A
+ * small cluster under a light load never rests. A number in the cluster file replaces all this. One
+ * thread uses it.
+ */
+final class GroupPace {
+  private static final int FREE_SHARDS = 6;
+  private static final long MICROS_PER_SHARD = 125;
+  private static final long MOST_FOR_SHARDS_MICROS = 20_000;
+
+  private static final double FREE_RATE = 3000;
+  private static final double MICROS_PER_CHANGE_A_SECOND = 0.7;
+  private static final long MOST_FOR_LOAD_MICROS = 10_000;
+
+  /** Long enough that one burst of changes is not taken for a high rate. */
+  private static final double MEMORY_SECONDS = 0.5;
+
+  private final Tuning tuning;
+  private final long shardMicros;
+  private double rate;
+  private long lastNanos;
+
+  /** {@code shards} counts both lower layers. */
+  GroupPace(Tuning tuning, int shards, long nowNanos) {
+    this.tuning = tuning;
+    shardMicros = Math.clamp(MICROS_PER_SHARD * (shards - FREE_SHARDS), 0, MOST_FOR_SHARDS_MICROS);
+    lastNanos = nowNanos;
+  }
+
+  static GroupPace of(ClusterFile cluster, long nowNanos) {
+    int shards = cluster.logical().size() + cluster.chassis().size();
+    return new GroupPace(cluster.tuning(), shards, nowNanos);
+  }
+
+  /**
+   * {@code full} says that commands were left out of the entry, so waiting would gather nothing.
+   */
+  long restNanos(int commands, boolean full, long nowNanos) {
+    rate *= Math.exp((lastNanos - nowNanos) / 1e9 / MEMORY_SECONDS);
+    rate += commands / MEMORY_SECONDS;
+    lastNanos = nowNanos;
+    long loadMicros =
+        Math.min((long) ((rate - FREE_RATE) * MICROS_PER_CHANGE_A_SECOND), MOST_FOR_LOAD_MICROS);
+    long micros = full ? 0 : Math.max(shardMicros, loadMicros);
+    return 1000 * tuning.getAtLeastByDefault(Tunable.MIN_GROUP_INTERVAL_US, micros);
+  }
+}
