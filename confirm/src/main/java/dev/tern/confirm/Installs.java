@@ -92,6 +92,15 @@ public final class Installs {
         });
   }
 
+  /** Says whether the change is installed just now, which is cheaper than who holds it up. */
+  public void ask(Change change, Consumer<Boolean> answer) {
+    loop.execute(
+        () -> {
+          tiers.follow(log.get());
+          answer.accept(change.group() <= installedThrough || tiers.nonePending(change));
+        });
+  }
+
   /** How far the switches have moved on, however long a few of them stay away. */
   public void settled(Consumer<Settled> answer) {
     loop.execute(() -> answer.accept(tiers.settled()));

@@ -38,6 +38,10 @@ final class Tiers {
       return false;
     }
 
+    private boolean decided(Change change) {
+      return views().anyMatch(view -> view.promptSwitchesHave(change));
+    }
+
     private Stream<ReplicaView> views() {
       return links.stream().map(ChassisLink::view).filter(Tiers.this::holds);
     }
@@ -116,6 +120,17 @@ final class Tiers {
       }
       return false;
     }
+  }
+
+  /** Whether {@link #pending} would name nobody. It stops at a tier's first undecided shard. */
+  boolean nonePending(Change change) {
+    for (List<Replicas> tier : byShardCount.values()) {
+      if (tier.stream().allMatch(replicas -> replicas.decided(change))
+          && pending(tier, change).installed()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Who holds the change up, according to the tier that knows most. */

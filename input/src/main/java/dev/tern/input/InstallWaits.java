@@ -42,21 +42,19 @@ record InstallWaits(Installs installs, Configuration configuration) {
 
   /** Says whether the change is installed just now. */
   CompletableFuture<Boolean> installed(Reach reach) {
-    return reach.group() <= installs.installedThrough()
-        ? completedFuture(true)
-        : await(reach, 0).thenApply(Pending::installed);
+    if (reach.group() <= installs.installedThrough()) {
+      return completedFuture(true);
+    }
+    var installed = new CompletableFuture<Boolean>();
+    installs.ask(reach.awaited(), installed::complete);
+    return installed;
   }
 
   /** Completes when the change is installed, or at the deadline on {@link System#nanoTime}. */
   CompletableFuture<Standing> until(Reach reach, long deadline) {
-    return await(reach, Math.max(0, deadline - System.nanoTime()))
-        .thenCompose(pending -> standing(reach, pending));
-  }
-
-  private CompletableFuture<Pending> await(Reach reach, long nanos) {
     var pending = new CompletableFuture<Pending>();
-    installs.await(reach.awaited(), nanos, pending::complete);
-    return pending;
+    installs.await(reach.awaited(), Math.max(0, deadline - System.nanoTime()), pending::complete);
+    return pending.thenCompose(held -> standing(reach, held));
   }
 
   private CompletableFuture<Standing> standing(Reach reach, Pending pending) {
