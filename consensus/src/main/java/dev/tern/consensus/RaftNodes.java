@@ -71,7 +71,6 @@ final class RaftNodes {
     options.setServiceFactory(storage);
     options.setSnapshotUri("given by the storage");
     options.setSnapshotIntervalSecs(0);
-    options.setFilterBeforeCopyRemote(true);
     options.setFsm(applier);
     options.setElectionTimeoutMs(settings.electionTimeoutMillis());
 

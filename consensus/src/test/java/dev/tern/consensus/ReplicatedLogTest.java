@@ -145,6 +145,24 @@ class ReplicatedLogTest {
     assertThat(Files.isSameFile(kept, requireNonNull(firstPart("c")))).isTrue();
   }
 
+  @Test
+  void aCopyOfASnapshotThatLosesItsLeaderBeginsAgain() throws IOException {
+    found("a", "b", "c");
+    var load = new Load();
+    members.stop("c");
+    members.wipe("c");
+    members.await("compaction", () -> logStart("a") > 500 && logStart("b") > 500);
+    load.finishAndCheck();
+    members.slowDown(200_000);
+    members.stop("a", "b");
+    members.start("a", "b", "c");
+    members.await("a copy under way", () -> files("c", "snapshot/temp").count() > 5);
+    String leader = members.leader();
+    members.stop(leader);
+    members.start(leader);
+    assertThat(members.read("c")).isEqualTo(members.read("a"));
+  }
+
   private @Nullable Path firstPart(String name) {
     return files(name, "snapshot")
         .filter(folder -> folder.getName().startsWith("snapshot_"))
@@ -165,7 +183,8 @@ class ReplicatedLogTest {
   }
 
   private Stream<File> files(String name, String folder) {
-    return Stream.of(members.data(name).resolve(folder).toFile().listFiles());
+    return Stream.ofNullable(members.data(name).resolve(folder).toFile().listFiles())
+        .flatMap(Stream::of);
   }
 
   @Test

@@ -1,0 +1,156 @@
+package dev.tern.consensus.disk;
+
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
+import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotCopier;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import com.alipay.sofa.jraft.storage.snapshot.remote.RemoteFileCopier;
+import com.alipay.sofa.jraft.storage.snapshot.remote.Session;
+import com.alipay.sofa.jraft.util.ByteBufferCollector;
+import dev.tern.node.Fatal;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the leader's snapshot, a few files at a time, and links the parts that this member's own
+ * snapshot has. JRaft's copier syncs its list after each file, and lets a cancelled copy run on
+ * beside the next, which then fails for good. Here {@link #join} returns only once all has ended,
+ * and a copy that fails leaves nothing. The status and the reader may be read after that.
+ */
+final class SnapshotFetch extends SnapshotCopier {
+  private static final int FILES_AT_ONCE = 4;
+
+  private final SnapshotStorage storage;
+  private final RemoteFileCopier leader = new RemoteFileCopier();
+  private final LocalSnapshotMetaTable files;
+  private final Queue<Session> underWay = new ConcurrentLinkedQueue<>();
+  private final Thread thread =
+      Thread.ofPlatform().name("snapshot").daemon().unstarted(() -> Fatal.guard(this::run));
+  private volatile boolean cancelled;
+  private @Nullable SnapshotReader fetched;
+
+  private SnapshotFetch(SnapshotStorage storage, SnapshotCopierOptions options) {
+    this.storage = storage;
+    files = new LocalSnapshotMetaTable(options.getRaftOptions());
+  }
+
+  /** Returns null if the address makes no sense. */
+  static @Nullable SnapshotFetch begin(
+      SnapshotStorage storage, String uri, SnapshotCopierOptions options) {
+    var fetch = new SnapshotFetch(storage, options);
+    if (!fetch.leader.init(uri, null, options)) {
+      return null;
+    }
+    fetch.start();
+    return fetch;
+  }
+
+  @Override
+  public void start() {
+    thread.start();
+  }
+
+  private void run() {
+    try {
+      if (fetchList()) {
+        fetchFiles();
+      }
+    } catch (IOException | InterruptedException e) {
+      setError(RaftError.EIO, "cannot save the leader's snapshot: %s", e);
+    }
+  }
+
+  private boolean fetchList() throws IOException, InterruptedException {
+    var list = ByteBufferCollector.allocate(0);
+    try (Session session =
+        leader.startCopy2IoBuffer(Snapshot.JRAFT_SNAPSHOT_META_FILE, list, null)) {
+      await(session);
+      if (isOk()
+          && !(files.loadFromIoBufferAsRemote(list.getBuffer())
+              && files.hasMeta()
+              && files.listFiles().stream().allMatch(name -> name.matches("[\\w-]+")))) {
+        setError(RaftError.EINVAL, "the leader's list of files cannot be read");
+      }
+    }
+    return isOk();
+  }
+
+  private void fetchFiles() throws IOException, InterruptedException {
+    SnapshotWriter writer = storage.create();
+    if (writer == null) {
+      throw new IOException("its folder cannot be made");
+    }
+    try (SnapshotReader own = storage.open()) {
+      for (String name : files.listFiles()) {
+        LocalFileMeta wanted = files.getFileMeta(name);
+        Path file = Path.of(writer.getPath(), name);
+        if (own != null && wanted.hasChecksum() && wanted.equals(own.getFileMeta(name))) {
+          Files.createLink(file, Path.of(own.getPath(), name));
+        } else if (isOk()) {
+          Session session = leader.startCopyToFile(name, file.toString(), null);
+          watch(session);
+          awaitAllBut(FILES_AT_ONCE - 1);
+        }
+        writer.addFile(name, wanted);
+      }
+    }
+    awaitAllBut(0);
+    writer.saveMeta(files.getMeta());
+    writer.setError(getCode(), "%s", getErrorMsg());
+    writer.close();
+    fetched = isOk() ? storage.open() : null;
+  }
+
+  private void watch(Session session) {
+    underWay.add(session);
+    if (cancelled) {
+      session.cancel();
+    }
+  }
+
+  private void await(Session session) throws InterruptedException {
+    watch(session);
+    awaitAllBut(0);
+  }
+
+  private void awaitAllBut(int left) throws InterruptedException {
+    while (underWay.size() > left) {
+      Session oldest = underWay.element();
+      oldest.join();
+      underWay.remove();
+      if (isOk() && !oldest.status().isOk()) {
+        setError(oldest.status().getCode(), "%s", oldest.status().getErrorMsg());
+        cancel();
+      }
+    }
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    underWay.forEach(Session::cancel);
+  }
+
+  @Override
+  public void join() throws InterruptedException {
+    thread.join();
+  }
+
+  @Override
+  public @Nullable SnapshotReader getReader() {
+    return fetched;
+  }
+
+  /** JRaft calls this only after {@link #join}. */
+  @Override
+  public void close() {}
+}
