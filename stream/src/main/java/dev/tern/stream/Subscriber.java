@@ -18,6 +18,9 @@ final class Subscriber implements LinkHandler {
   /** The most that one turn writes, so that a snapshot does not hold up live groups. */
   private static final int TURN_BYTES = 128 << 10;
 
+  /** A snapshot's records are made as they are written, the first time on cold code. */
+  private static final long TURN_NANOS = 500_000;
+
   private final StreamSender sender;
   private final Loop loop;
   private final SnapshotSource snapshots;
@@ -137,11 +140,14 @@ final class Subscriber implements LinkHandler {
       return;
     }
     ByteBuf out = link.buffer(1024);
+    long start = loop.nanoTime();
     boolean more = true;
     while (more && writer != null && out.readableBytes() < TURN_BYTES) {
       if (writer.writeFrame(out)) {
         writer = null;
         more = nextGroup();
+      } else if (loop.nanoTime() - start > TURN_NANOS) {
+        break;
       }
     }
     StreamMetrics.BYTES_SENT.inc(out.readableBytes());
