@@ -5,6 +5,7 @@ usage: outages.py TERN DIR SECONDS SECOND:FAULT...
 
 DIR is a stopped cluster that ./fill made. FAULT is 'power' (all three, and
 their notes), 'leader', 'follower' or 'wipe' (a follower and its folder); '+N' keeps it down N s.
+The first must come after 20 s; until then it measures what snapshots cost.
 Prints the slowest install among the changes due in each second. Needs at least 24 cores.
 THREADS=1 also shows where a restarted controller and the generator spend their time.
 """
@@ -15,7 +16,7 @@ tern, folder, seconds = sys.argv[1], sys.argv[2], int(sys.argv[3])
 cores = sorted(os.sched_getaffinity(0))
 nodes = [n for n in json.load(open(f"{folder}/cluster.json"))["nodes"] if n["role"] == "input"]
 tls = ssl.create_default_context(cafile=f"{folder}/tls/ca.pem")
-running = {}
+running, calm = {}, {}
 
 
 def pinned(some, *command, **options):
@@ -84,6 +85,14 @@ def busiest_threads(pid, seconds):
     print(*[f"    {second} {row}" for second, row in enumerate(rows)][1:], "", sep="\n", flush=True)
 
 
+def watch_snapshots(until):
+    """Notes each hundredth of a second in which some member writes a snapshot."""
+    while time.time() < until:
+        now = int(time.time() * 100)
+        calm[now] = calm.get(now) or any(os.path.exists(n["data"] + "/snapshot/temp") for n in nodes)
+        time.sleep(0.004)
+
+
 def background(task, *arguments):
     threading.Thread(target=task, args=arguments, daemon=True).start()
 
@@ -121,6 +130,11 @@ try:
         stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     next(line for line in load.stdout if line.startswith("measuring"))
     began = time.time() - 5
+    time.sleep(10)
+    disk = lambda: int(re.search(r"\nwrite_bytes: (\d+)", open(f"/proc/{running[0].pid}/io").read())[1])
+    before, since = disk(), time.time()
+    watch_snapshots(began + float(sys.argv[4].split(":")[0]) - 1)
+    print(f"input-0 writes {(disk() - before) / 1e6 / (time.time() - since):.1f} MB/s")
     for step in sys.argv[4:]:
         second, fault = step.split(":")
         time.sleep(max(0, began + float(second) - time.time()))
@@ -132,11 +146,16 @@ finally:
         process.kill()
     subprocess.run([tern, "down", "--dir", folder])
 
-slowest = collections.Counter()
+slowest, times = collections.Counter(), collections.defaultdict(list)
 for line in open(f"{folder}/record/client-0.jsonl"):
     change = json.loads(line)
     saved = [a["answered_us"] for a in change.get("attempts", []) if a["status"] == 200]
     if saved and change.get("key") and change["scheduled_us"] / 1e6 >= began:
         second = int(change["scheduled_us"] / 1e6 - began)
-        slowest[second] = max(slowest[second], (min(saved) - change["scheduled_us"]) // 1000)
+        millis = (min(saved) - change["scheduled_us"]) // 1000
+        slowest[second] = max(slowest[second], millis)
+        times[calm.get(change["scheduled_us"] // 10_000)].append(millis)
+for label, some in ("during snapshots", sorted(times[True])), ("between them", sorted(times[False])):
+    if some:
+        print(f"{label}: {len(some)} changes, p50 {some[len(some) // 2]}, p99 {some[len(some) * 99 // 100]} ms")
 print("slowest, in ms:", *[f"{second}:{ms}" for second, ms in sorted(slowest.items())])
