@@ -31,7 +31,7 @@ final class HeapTarget {
 
   private static final long LEAST_BYTES = 320 << 20;
   private static final double LEAST_SECONDS_BETWEEN_COLLECTIONS = 2;
-  private static final double MOST_SHARE_COLLECTING = 0.2;
+  private static final double MOST_SHARE_COLLECTING = 0.1;
 
   private HeapTarget() {}
 
