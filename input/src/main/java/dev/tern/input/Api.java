@@ -30,6 +30,7 @@ final class Api implements RequestHandler {
   private final Configuration configuration;
   private final Routes routes;
   private final TenantLimits limits;
+  private final RefusalPace pace;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
 
@@ -38,6 +39,7 @@ final class Api implements RequestHandler {
       Configuration configuration,
       Routes routes,
       TenantLimits limits,
+      RefusalPace pace,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
@@ -49,6 +51,7 @@ final class Api implements RequestHandler {
     this.configuration = configuration;
     this.routes = routes;
     this.limits = limits;
+    this.pace = pace;
     this.admin = admin;
   }
 
@@ -86,7 +89,7 @@ final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(respond);
+          .thenAccept(response -> pace.send(request.thread(), response, respond));
     } else {
       admin.handle(request, respond);
     }

@@ -91,6 +91,7 @@ public final class InputController implements AutoCloseable {
       var configuration = new Configuration(machine, log);
       var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
       var admission = new Admission(tuning, backlog, System.nanoTime());
+      var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var limits = new TenantLimits(tuning, System::nanoTime);
@@ -101,6 +102,7 @@ public final class InputController implements AutoCloseable {
       loop.execute(
           () -> {
             monitor.start(loop, installs);
+            loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(LogQueue.TICK_NANOS, () -> admission.update(loop.nanoTime()));
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
@@ -125,7 +127,7 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.HTTP),
               tls == null ? null : tls.server(ClientAuth.NONE),
               HttpLimits.api(tuning),
-              new Api(cluster.operatorTokenSha256(), configuration, routes, limits, admin));
+              new Api(cluster.operatorTokenSha256(), configuration, routes, limits, pace, admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
       close();

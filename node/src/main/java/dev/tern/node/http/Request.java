@@ -4,7 +4,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +22,7 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     long arrivedNanos,
-    Executor thread,
+    ScheduledExecutorService thread,
     CompletableFuture<Boolean> over) {
 
   public @Nullable String header(CharSequence name) {
