@@ -1,8 +1,11 @@
 package dev.tern.input;
 
+import dev.tern.consensus.Refusal;
+import dev.tern.consensus.RefusedException;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +55,21 @@ final class Admission {
   /** Counts a change as waiting for the log until it has an outcome. */
   <T> CompletableFuture<T> saving(CompletableFuture<T> outcome) {
     log.enter();
-    return outcome.whenComplete((_, failure) -> log.leave(failure == null));
+    return outcome.whenComplete(
+        (_, failure) -> {
+          log.leave(failure == null);
+          if (failure != null && refusedByLog(failure)) {
+            InputMetrics.LOG_FULL.inc();
+            refused.setRelease(true);
+          }
+        });
+  }
+
+  /** The log has bounds of its own, and a slow one reaches them before the loose limit. */
+  private static boolean refusedByLog(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause instanceof RefusedException refused
+        && refused.refusal().kind() == Refusal.Kind.OVERLOADED;
   }
 
   void update(long nowNanos) {

@@ -45,6 +45,7 @@ final class LogQueue {
   private long savedBefore;
   private long usualRate;
   private long stalledNanos;
+  private long longestStallNanos;
   private long stoodNanos;
   private long tightUntilNanos;
 
@@ -83,23 +84,24 @@ final class LogQueue {
 
     long rate = lastSecond.growth(savedNow, nowNanos);
     long tight = Math.max(LEAST_TIGHT, (long) (rate * targetSeconds));
-    long burst = BURST * tight;
     long waiting = waiting();
+    stalledNanos = saving || waiting <= tight ? 0 : stalledNanos + elapsedNanos;
     if (waiting <= tight) {
       usualRate = rate;
-      stalledNanos = 0;
-    } else if (!saving) {
-      stalledNanos += elapsedNanos;
+      longestStallNanos = 0;
     }
-    if (waiting < burst) {
+    longestStallNanos = Math.max(longestStallNanos, stalledNanos);
+    if (waiting < Math.max(BURST * LEAST_TIGHT, 2 * tight)) {
       stoodNanos = 0;
-    } else if (saving) {
+    } else if (saving || stoodNanos > 0) {
       stoodNanos += elapsedNanos;
     }
-    if (refusing || stoodNanos >= STANDING_NANOS) {
+    boolean wasTight = nowNanos - tightUntilNanos < 0;
+    // Refusals while nothing is saved are no sign of a flood.
+    if ((refusing && (rate > 0 || wasTight)) || stoodNanos >= STANDING_NANOS) {
       tightUntilNanos = nowNanos + QUIET_NANOS;
     }
-    long loose = burst + (long) (usualRate * COPIES * (stalledNanos / 1e9));
+    long loose = BURST * tight + (long) (usualRate * COPIES * (longestStallNanos / 1e9));
     // The log itself refuses past its most, whoever asks. Under a flood, half is for modest
     // callers.
     limit =

@@ -2,6 +2,8 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.consensus.Refusal;
+import dev.tern.consensus.RefusedException;
 import dev.tern.node.Tuning;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -33,6 +35,7 @@ class AdmissionTest {
   private final Admission admission = new Admission(Tuning.DEFAULTS, backlog, 0);
   private final ArrayDeque<Waiting> log = new ArrayDeque<>();
   private long millis;
+  private int groupMillis = 1;
 
   @ParameterizedTest
   @ValueSource(ints = {1000, 3000, 10_000})
@@ -71,6 +74,17 @@ class AdmissionTest {
   }
 
   @Test
+  void aLogThatSavesInRareLargeGroupsIsNotTakenForAnElection() {
+    var caller = new Caller(1, 1000);
+    run(3000, 2000, caller);
+    groupMillis = 150;
+    caller.perSecond = 3000;
+    run(5000, 2000, caller);
+    run(5000, 2000, caller);
+    assertThat(caller.longestWaitMillis).isLessThan(500);
+  }
+
+  @Test
   void onlyThoseThatFloodAreRefused() {
     Caller[] callers = {
       new Caller(1, 10_000), new Caller(2, 5000), new Caller(3, 200), new Caller(4, 1)
@@ -90,7 +104,8 @@ class AdmissionTest {
     }
     for (long end = millis + forMillis; millis < end; millis++) {
       List.of(callers).forEach(this::send);
-      for (long i = dueNow(speed); i > 0 && !log.isEmpty(); i--) {
+      long group = millis % groupMillis == 0 ? dueNow(speed * groupMillis) : 0;
+      for (long i = group; i > 0 && !log.isEmpty(); i--) {
         Waiting next = log.remove();
         next.outcome.complete(true);
         next.caller.saved++;
@@ -105,11 +120,15 @@ class AdmissionTest {
 
   private void send(Caller caller) {
     for (long i = dueNow(caller.perSecond); i > 0; i--) {
-      if (admission.refusal(caller.key) == null) {
+      if (admission.refusal(caller.key) != null) {
+        caller.refused++;
+      } else if (log.size() > 256 && millis - log.getFirst().sinceMillis > 1000) {
+        var refusal = new Refusal(Refusal.Kind.OVERLOADED, "the log's own bound");
+        admission.saving(CompletableFuture.failedFuture(new RefusedException(refusal)));
+        caller.refused++;
+      } else {
         log.add(new Waiting(caller, millis, new CompletableFuture<>()));
         admission.saving(log.getLast().outcome);
-      } else {
-        caller.refused++;
       }
     }
   }
