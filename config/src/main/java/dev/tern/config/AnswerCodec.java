@@ -57,8 +57,9 @@ final class AnswerCodec {
   }
 
   private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {
+    // What no later operation wrote was written by the first; most changes have only that one.
     Map<ResourceName, Integer> lastWrite = HashMap.newHashMap(ops.size());
-    for (int i = 0; i < ops.size(); i++) {
+    for (int i = 1; i < ops.size(); i++) {
       lastWrite.put(ops.get(i).target(), i);
     }
     Wire.writeVarLong(out, accepted.group());
@@ -66,7 +67,7 @@ final class AnswerCodec {
         out,
         accepted.resources(),
         (to, view) -> {
-          int index = Objects.requireNonNull(lastWrite.get(view.id()));
+          int index = lastWrite.isEmpty() ? 0 : lastWrite.getOrDefault(view.id(), 0);
           Wire.writeVarLong(to, index);
           Wire.writeVarLong(to, view.revision());
           ops.get(index).fields().changesTo(view.fields()).encode(to);

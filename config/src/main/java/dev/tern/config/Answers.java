@@ -58,13 +58,14 @@ final class Answers {
   record Captured(long clock, long logTime, long openedAt, List<Page> pages) {}
 
   /** From the first eight bytes of an entry to its page's number and its offset there. */
-  private final List<Long2LongOpenHashMap> tables =
-      Stream.generate(() -> new Long2LongOpenHashMap(0)).limit(1 << TABLE_BITS).toList();
+  private final List<Tables.LongToLong> tables =
+      Stream.generate(Tables.LongToLong::new).limit(1 << TABLE_BITS).toList();
 
   private final ArrayDeque<Page> closed = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<byte[]> closedByNumber = new Long2ObjectOpenHashMap<>();
   private final Int2LongOpenHashMap bytesByTenant = new Int2LongOpenHashMap();
   private final ByteBuf open = Unpooled.buffer(PAGE_BYTES);
+  private final ByteBuf scratch = Unpooled.buffer();
   private long openNumber = 1;
   private long openedAt;
   private long writtenAt;
@@ -84,7 +85,7 @@ final class Answers {
         i++) {
       long number = openNumber - closed.size();
       closedByNumber.remove(number);
-      index(Unpooled.wrappedBuffer(closed.removeFirst().entries), 0, number, -1);
+      count(closed.removeFirst(), number, -1, (high, place) -> table(high).remove(high, place));
     }
   }
 
@@ -110,10 +111,15 @@ final class Answers {
     checkRoom(caller);
     Result result = apply.get();
     if (!(result instanceof Result.Refused(Problem problem) && problem.temporary())) {
-      append(
-          high, low, body, caller.key(), Wire.toBytes(out -> AnswerCodec.write(out, ops, result)));
+      AnswerCodec.write(scratch.clear(), ops, result);
+      append(high, low, body, caller.key(), scratch);
     }
     return result;
+  }
+
+  /** For {@link Lookahead}. */
+  int touch(Key key) {
+    return table(key.high).touch(key.high);
   }
 
   long bytes() {
@@ -135,8 +141,7 @@ final class Answers {
     for (int i = 0; i < captured.pages.size(); i++) {
       Page page = captured.pages.get(i);
       count(
-          Unpooled.wrappedBuffer(page.entries),
-          0,
+          page,
           openNumber,
           1,
           (high, place) -> {
@@ -178,15 +183,17 @@ final class Answers {
     }
   }
 
-  private void append(long high, long low, long body, int tenant, byte[] answer) {
+  private void append(long high, long low, long body, int tenant, ByteBuf answer) {
     int start = open.writerIndex();
     if (start == 0) {
       openedAt = clock;
     }
     writtenAt = clock;
     Wire.writeVarLong(open.writeLong(high).writeLong(low).writeLong(body), tenant);
-    Wire.writeBytes(open, answer);
-    index(open, start, openNumber, 1);
+    Wire.writeVarLong(open, answer.readableBytes());
+    open.writeBytes(answer);
+    charge(tenant, open.writerIndex() - start);
+    table(high).put(high, openNumber << Integer.SIZE | start);
     if (open.writerIndex() >= PAGE_BYTES) {
       closePage();
     }
@@ -206,31 +213,22 @@ final class Answers {
     return new Page(Arrays.copyOf(open.array(), open.writerIndex()), writtenAt);
   }
 
-  /** Adds the page's entries from an offset on if {@code sign} is 1, and drops them if it is -1. */
-  private void index(ByteBuf page, int from, long number, int sign) {
-    count(
-        page,
-        from,
-        number,
-        sign,
-        sign > 0
-            ? (high, place) -> table(high).put(high, place)
-            : (high, place) -> table(high).remove(high, place));
-  }
-
   /** Accounts for the entries' bytes, and gives each one's first eight bytes and place. */
-  private void count(ByteBuf page, int from, long number, int sign, LongLongBiConsumer each) {
-    ByteBuf in = page.duplicate().readerIndex(from);
+  private void count(Page page, long number, int sign, LongLongBiConsumer each) {
+    ByteBuf in = Unpooled.wrappedBuffer(page.entries);
     while (in.isReadable()) {
       int start = in.readerIndex();
       long high = in.getLong(start);
       int tenant = Wire.readVarInt(in.skipBytes(HASH_BYTES));
-      long size = (long) sign * (in.skipBytes(Wire.readCount(in)).readerIndex() - start);
-      bytes += size;
-      if (bytesByTenant.addTo(tenant, size) + size == 0) {
-        bytesByTenant.remove(tenant);
-      }
+      charge(tenant, (long) sign * (in.skipBytes(Wire.readCount(in)).readerIndex() - start));
       each.accept(high, number << Integer.SIZE | start);
+    }
+  }
+
+  private void charge(int tenant, long size) {
+    bytes += size;
+    if (bytesByTenant.addTo(tenant, size) + size == 0) {
+      bytesByTenant.remove(tenant);
     }
   }
 
@@ -240,7 +238,7 @@ final class Answers {
         : Unpooled.wrappedBuffer(closedByNumber.get(number));
   }
 
-  private Long2LongOpenHashMap table(long high) {
+  private Tables.LongToLong table(long high) {
     return tables.get(tableNumber(high));
   }
 

@@ -78,7 +78,7 @@ final class Drafts {
   }
 
   @Nullable Draft find(ResourceName name) {
-    return byName.get(name);
+    return byKind.containsKey(name.kind()) ? byName.get(name) : null;
   }
 
   /** The refusal for a name that stands for nothing, with the nearest that does. */

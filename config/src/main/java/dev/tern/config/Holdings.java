@@ -74,6 +74,11 @@ final class Holdings {
     return estimate;
   }
 
+  /** For {@link Lookahead}. */
+  int touch() {
+    return many.slots() + few.slots() + counts[0] + estimate.touch();
+  }
+
   boolean isEmpty() {
     return many.isEmpty() && few.isEmpty();
   }
@@ -100,7 +105,7 @@ final class Holdings {
     }
   }
 
-  private NameTable table(Kind kind) {
+  NameTable table(Kind kind) {
     return kind == Kind.PORT || kind == Kind.SWITCH ? many : few;
   }
 

@@ -41,6 +41,27 @@ final class NameTable {
     return null;
   }
 
+  /** For {@link Lookahead}: reads the slot, without a branch on what is there. */
+  @SuppressWarnings("ReferenceEquality")
+  int touch(int tag) {
+    int slot = home(tag);
+    return tags[slot] + ((Object) resources[slot] == this ? 1 : 0);
+  }
+
+  /** For {@link Lookahead}: a resource with the tag, which is not read. */
+  @Nullable Resource guess(int tag) {
+    for (int slot = home(tag); tags[slot] != 0; slot = after(slot)) {
+      if (tags[slot] == tag) {
+        return resources[slot];
+      }
+    }
+    return null;
+  }
+
+  int slots() {
+    return tags.length;
+  }
+
   Stream<Resource> of(Kind kind) {
     return IntStream.range(0, tags.length)
         .filter(slot -> (tags[slot] & KIND_MASK) == number(kind))
@@ -115,7 +136,7 @@ final class NameTable {
     return (slot + 1) & (tags.length - 1);
   }
 
-  private static int tag(Kind kind, String name) {
+  static int tag(Kind kind, String name) {
     return (int) HASHER.hashCharsToLong(name) << KIND_BITS | number(kind);
   }
 

@@ -17,25 +17,25 @@ final class Numbers {
   private static final int LAST_VNI = (1 << 24) - 1;
 
   /** By subnet, the offset of the address last given out. */
-  final Int2IntOpenHashMap lastOffsets;
+  final Tables.IntToInt lastOffsets;
 
   /** By switch. */
-  final Int2IntOpenHashMap lastOfports;
+  final Tables.IntToInt lastOfports;
 
   final ReleasedOfports ofports;
   private final List<KeySpace> spaces;
 
   Numbers() {
     this(
-        new Int2IntOpenHashMap(),
-        new Int2IntOpenHashMap(),
+        new Tables.IntToInt(),
+        new Tables.IntToInt(),
         new ReleasedOfports(),
         List.of(wide(), wide(), new KeySpace(LAST_VNI), wide(), wide(), wide()));
   }
 
   private Numbers(
-      Int2IntOpenHashMap lastOffsets,
-      Int2IntOpenHashMap lastOfports,
+      Tables.IntToInt lastOffsets,
+      Tables.IntToInt lastOfports,
       ReleasedOfports ofports,
       List<KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
@@ -76,8 +76,8 @@ final class Numbers {
 
   Numbers copy() {
     return new Numbers(
-        lastOffsets.clone(),
-        lastOfports.clone(),
+        (Tables.IntToInt) lastOffsets.clone(),
+        (Tables.IntToInt) lastOfports.clone(),
         ofports.copy(),
         spaces.stream().map(KeySpace::copy).toList());
   }

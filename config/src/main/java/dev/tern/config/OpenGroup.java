@@ -7,6 +7,9 @@ import dev.tern.model.Tenant;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,10 +84,12 @@ final class OpenGroup implements Transaction.Effects {
     state.tombstones.removeSettled().forEach(effect::deleted);
     List<ConfigRecord> records = effect.records();
     List<byte[]> encoded = new ArrayList<>(records.size());
+    ByteBuf scratch = Unpooled.buffer(128);
     Position last = state.position;
     long chain = Digests.HASH.hashLongLongToLong(last.chain(), last.group());
     for (ConfigRecord record : records) {
-      encoded.add(record.encode());
+      record.writeTo(scratch.clear());
+      encoded.add(ByteBufUtil.getBytes(scratch));
       chain = Digests.chain(chain, encoded.getLast());
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);

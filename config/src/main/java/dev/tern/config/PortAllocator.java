@@ -176,11 +176,11 @@ final class PortAllocator {
     }
     if (draft.fields().get(Field.MAC) == null) {
       int low = draft.key;
-      while (!take(Claim.mac(subnet.network(), MAC_PREFIX | Integer.toUnsignedLong(low)))) {
+      while (!take(Claim.mac(subnet.network(), mac(low)))) {
         // An odd stride visits every value, and leaves the next ports' own alone.
         low += 0x9e3779b1;
       }
-      draft.set(draft.fields().with(Field.MAC, MAC_PREFIX | Integer.toUnsignedLong(low)));
+      draft.set(draft.fields().with(Field.MAC, mac(low)));
     }
     if (draft.fields().get(Field.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
       int ofport =
@@ -216,6 +216,11 @@ final class PortAllocator {
       }
     }
     return 0;
+  }
+
+  /** The MAC that a port with this key gets, unless it is taken. */
+  static long mac(int key) {
+    return MAC_PREFIX | Integer.toUnsignedLong(key);
   }
 
   private boolean take(Claim claim) {

@@ -8,7 +8,6 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 
 /** A running upper bound on the rules that one tenant compiles to. */
@@ -27,7 +26,7 @@ public final class RuleEstimate {
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
    * cache misses than four.
    */
-  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(8);
+  private final Tables.LongToInt counts = new Tables.LongToInt(8);
 
   private int switches;
 
@@ -64,6 +63,19 @@ public final class RuleEstimate {
   /** The part of {@link #inAll} that is security groups' rules. Each is a record of its own. */
   long placedFilters() {
     return placedFilters;
+  }
+
+  /** For {@link Lookahead}. */
+  int touch() {
+    return counts.size();
+  }
+
+  /** For {@link Lookahead}. */
+  int touch(int group, int switchKey) {
+    return counts.touch(place(ANY_GROUP, switchKey))
+        + counts.touch(place(group, switchKey))
+        + counts.touch(place(group, SWITCHES))
+        + counts.touch(place(group, RULES));
   }
 
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */

@@ -16,6 +16,7 @@ final class State {
   final Successions successions = new Successions();
   final Tokens tokens = new Tokens();
   final Answers answers = new Answers();
+  final Lookahead lookahead = new Lookahead(this);
   Position position = new Position(0, 0, 0);
 
   /** The count of accepted changes. */

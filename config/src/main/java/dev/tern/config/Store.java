@@ -11,14 +11,10 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,23 +28,28 @@ import org.jspecify.annotations.Nullable;
  */
 final class Store {
   private static final Holdings NOTHING = new Holdings();
+  private static final Claims NO_CLAIMS = new Claims();
 
   /** Stands for a subnet as the owner of its gateway's address. */
   private static final int GATEWAY = -1;
 
-  private final List<Int2ObjectOpenHashMap<Resource>> byKey =
-      Operation.KINDS.stream().map(_ -> new Int2ObjectOpenHashMap<Resource>()).toList();
+  private final List<Tables.IntTo<Resource>> byKey =
+      Operation.KINDS.stream().map(_ -> new Tables.IntTo<Resource>()).toList();
   private final Holdings system = new Holdings();
-  private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
+  private final Tables.IntTo<Holdings> byTenant = new Tables.IntTo<>();
 
-  /**
-   * For networks, routers and groups. A subnet's ports are in its ips, a switch's in its ofports.
-   */
-  private final Long2ObjectOpenHashMap<LongOpenHashSet> referrers = new Long2ObjectOpenHashMap<>();
+  /** These also say which ports are in a subnet, and which on a switch. */
+  final Claims ips = new Claims();
 
-  private final Claims ips = new Claims();
-  private final Claims macs = new Claims();
-  private final Claims ofports = new Claims();
+  final Claims ofports = new Claims();
+  final Claims macs = new Claims();
+
+  /** By network or router, the keys of its subnets. */
+  private final Claims subnets = new Claims();
+
+  /** By group, the keys of its ports, and the negated keys of the groups whose rules name it. */
+  final Claims groupUsers = new Claims();
+
   private final Claims datapaths = new Claims();
   private final Claims tunnelIps = new Claims();
 
@@ -56,6 +57,7 @@ final class Store {
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
 
   private final int[] recentKeys = new int[recent.length];
+  private final int[] recentHolders = new int[recent.length];
 
   @SuppressWarnings("EnumOrdinal")
   static int index(Kind kind) {
@@ -80,7 +82,18 @@ final class Store {
   }
 
   @Nullable Resource find(ResourceName name) {
-    return keep(around(name).find(name.kind(), name.name()));
+    if (!name.kind().inTenant()) {
+      return find(Resource.SYSTEM_TENANT, name.kind(), name.name());
+    }
+    Resource tenant = find(Resource.SYSTEM_TENANT, Kind.TENANT, name.tenant());
+    return tenant == null ? null : find(tenant.key(), name.kind(), name.name());
+  }
+
+  private @Nullable Resource find(int holder, Kind kind, String name) {
+    Resource last = recent[index(kind)];
+    return last != null && recentHolders[index(kind)] == holder && last.name().equals(name)
+        ? last
+        : keep(holdings(holder).find(kind, name));
   }
 
   private @Nullable Resource keep(@Nullable Resource resource) {
@@ -88,6 +101,7 @@ final class Store {
       int index = index(resource.kind());
       recent[index] = resource;
       recentKeys[index] = resource.key();
+      recentHolders[index] = holder(resource);
     }
     return resource;
   }
@@ -97,10 +111,7 @@ final class Store {
     if (!name.kind().inTenant()) {
       return system;
     }
-    Resource tenant =
-        recent[index(Kind.TENANT)] instanceof Tenant last && last.name().equals(name.tenant())
-            ? last
-            : keep(system.find(Kind.TENANT, name.tenant()));
+    Resource tenant = find(Resource.SYSTEM_TENANT, Kind.TENANT, name.tenant());
     return tenant == null ? NOTHING : holdings(tenant.key());
   }
 
@@ -116,6 +127,11 @@ final class Store {
     return tenant == Resource.SYSTEM_TENANT ? system : byTenant.getOrDefault(tenant, NOTHING);
   }
 
+  /** For {@link Lookahead}. */
+  int touchHoldings(int tenant) {
+    return byTenant.touch(tenant);
+  }
+
   ResourceName nameOf(Resource resource) {
     String tenant = resource.kind().inTenant() ? get(Kind.TENANT, resource.tenant()).name() : "";
     return new ResourceName(resource.kind(), tenant, resource.name());
@@ -126,16 +142,16 @@ final class Store {
     if (resource instanceof Tenant) {
       return holdings(resource.key()).all();
     }
+    if (referring(resource).count(resource.key()) == 0) {
+      return List.of();
+    }
     long[] sorted =
-        switch (resource) {
-          case Subnet _ -> portIds(ips, resource.key());
-          case Switch _ -> portIds(ofports, resource.key());
-          case Port _ -> new long[0];
-          default -> {
-            LongOpenHashSet ids = referrers.get(id(resource));
-            yield ids == null ? new long[0] : ids.toLongArray();
-          }
-        };
+        referring(resource)
+            .owners(resource.key())
+            .intStream()
+            .filter(owner -> !(resource instanceof Subnet && owner == GATEWAY))
+            .mapToLong(owner -> referrer(resource, owner))
+            .toArray();
     Arrays.sort(sorted);
     List<Resource> found = new ArrayList<>(sorted.length);
     for (long id : sorted) {
@@ -144,22 +160,26 @@ final class Store {
     return found;
   }
 
-  private static long[] portIds(Claims claims, int scope) {
-    return claims
-        .owners(scope)
-        .intStream()
-        .filter(owner -> owner != GATEWAY)
-        .mapToLong(port -> id(Kind.PORT, port))
-        .toArray();
+  private static long referrer(Resource to, int owner) {
+    if (to instanceof Network || to instanceof Router) {
+      return id(Kind.SUBNET, owner);
+    }
+    return owner < 0 ? id(Kind.SECURITY_GROUP, -owner) : id(Kind.PORT, owner);
   }
 
-  /** For a resource that is in the store and in a tenant. */
+  /** For a resource that is in the store, and not a tenant. */
   int countReferrers(Resource resource) {
-    if (resource instanceof Subnet) {
-      return ips.owners(resource.key()).size() - 1;
-    }
-    LongOpenHashSet ids = referrers.get(id(resource));
-    return ids == null ? 0 : ids.size();
+    return referring(resource).count(resource.key()) - (resource instanceof Subnet ? 1 : 0);
+  }
+
+  private Claims referring(Resource resource) {
+    return switch (resource.kind()) {
+      case SWITCH -> ofports;
+      case NETWORK, ROUTER -> subnets;
+      case SUBNET -> ips;
+      case SECURITY_GROUP -> groupUsers;
+      case TENANT, PORT -> NO_CLAIMS;
+    };
   }
 
   boolean isTaken(Claim claim) {
@@ -194,7 +214,6 @@ final class Store {
   }
 
   void add(Resource resource) {
-    long id = id(resource);
     keyed(resource.kind()).put(resource.key(), resource);
     keep(resource);
     int holder = holder(resource);
@@ -202,17 +221,11 @@ final class Store {
             ? system
             : byTenant.computeIfAbsent(holder, _ -> new Holdings()))
         .add(resource);
-    forEachReference(
-        resource, to -> referrers.computeIfAbsent(to, _ -> new LongOpenHashSet(8)).add(id));
-    int owner = resource instanceof Subnet ? GATEWAY : resource.key();
-    for (Claim claim : claimsOf(resource)) {
-      claims(claim).add(claim.scope(), claim.value(), owner);
-    }
+    link(resource, true);
   }
 
   /** Takes out the very object that was added. */
   void remove(Resource resource) {
-    long id = id(resource);
     keyed(resource.kind()).remove(resource.key());
     recent[index(resource.kind())] = null;
     recentKeys[index(resource.kind())] = resource.key();
@@ -222,17 +235,7 @@ final class Store {
     if (holdings.isEmpty()) {
       byTenant.remove(holder(resource));
     }
-    forEachReference(
-        resource,
-        to -> {
-          LongOpenHashSet ids = referrers.get(to);
-          if (ids != null && ids.remove(id) && ids.isEmpty()) {
-            referrers.remove(to);
-          }
-        });
-    for (Claim claim : claimsOf(resource)) {
-      claims(claim).remove(claim.scope(), claim.value());
-    }
+    link(resource, false);
   }
 
   /** Every resource, in no order. It costs two array copies for each kind. */
@@ -242,7 +245,7 @@ final class Store {
     return copy;
   }
 
-  private Int2ObjectOpenHashMap<Resource> keyed(Kind kind) {
+  Tables.IntTo<Resource> keyed(Kind kind) {
     return byKey.get(index(kind));
   }
 
@@ -258,24 +261,30 @@ final class Store {
     return resource.kind().inTenant() ? resource.tenant() : Resource.SYSTEM_TENANT;
   }
 
-  private static void forEachReference(Resource resource, LongConsumer action) {
+  /** Enters the resource's claims and references, or takes them out. */
+  private void link(Resource resource, boolean present) {
+    int key = resource.key();
+    for (Claim claim : claimsOf(resource)) {
+      int owner = resource instanceof Subnet ? GATEWAY : key;
+      claims(claim).set(claim.scope(), claim.value(), owner, present);
+    }
     switch (resource) {
       case Subnet subnet -> {
-        action.accept(id(Kind.NETWORK, subnet.network()));
+        subnets.set(subnet.network(), key, key, present);
         if (subnet.routed()) {
-          action.accept(id(Kind.ROUTER, subnet.router()));
+          subnets.set(subnet.router(), key, key, present);
         }
       }
       case SecurityGroup group -> {
         for (SecurityGroup.Rule rule : group.rules()) {
           if (rule.remoteGroup() != Resource.NO_KEY) {
-            action.accept(id(Kind.SECURITY_GROUP, rule.remoteGroup()));
+            groupUsers.set(rule.remoteGroup(), -key, -key, present);
           }
         }
       }
       case Port port -> {
         for (int group : port.securityGroups()) {
-          action.accept(id(Kind.SECURITY_GROUP, group));
+          groupUsers.set(group, key, key, present);
         }
       }
       case Switch _, Tenant _, Network _, Router _ -> {}

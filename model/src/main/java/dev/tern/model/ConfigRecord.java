@@ -48,14 +48,15 @@ public sealed interface ConfigRecord {
   record Delete(Kind kind, int tenant, int key) implements ConfigRecord {}
 
   default byte[] encode() {
-    return Wire.toBytes(
-        out -> {
-          switch (this) {
-            case Put(Resource resource) -> ResourceCodec.write(out.writeByte(PUT_V1), resource);
-            case Delete _ ->
-                ResourceCodec.writeIdentity(out.writeByte(DELETE_V1), kind(), tenant(), key());
-          }
-        });
+    return Wire.toBytes(this::writeTo);
+  }
+
+  default void writeTo(ByteBuf out) {
+    switch (this) {
+      case Put(Resource resource) -> ResourceCodec.write(out.writeByte(PUT_V1), resource);
+      case Delete _ ->
+          ResourceCodec.writeIdentity(out.writeByte(DELETE_V1), kind(), tenant(), key());
+    }
   }
 
   /**
