@@ -6,7 +6,6 @@ import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 
 import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
-import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.Messages;
@@ -16,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends one bundle up to its barrier: the compare-and-swap, the deletions, the additions. A small
  * bundle is one write. A large one goes in chunks, encoded only as fast as the switch reads them.
+ * The first add opens the bundle: a request to open would only cost the switch a reply.
  */
 final class BundleWriter {
   /** A connection has one bundle at a time, so all have the same id. */
@@ -49,7 +49,6 @@ final class BundleWriter {
       ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
       if (!opened) {
         opened = true;
-        Messages.bundleControl(out, xid, BUNDLE, BundleControl.OPEN);
         compareAndSwap(out);
       }
       int deletes = delta.deletes().size();

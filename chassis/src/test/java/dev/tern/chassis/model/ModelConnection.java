@@ -1,6 +1,9 @@
 package dev.tern.chassis.model;
 
 import dev.tern.chassis.model.ModelSwitch.FlowMod;
+import dev.tern.chassis.session.Version;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -25,10 +28,12 @@ final class ModelConnection implements LinkHandler {
   private static final int BARRIER = 20;
   private static final int BUNDLE_CONTROL = 33;
   private static final int BUNDLE_ADD = 34;
-  private static final int OPEN = 0;
   private static final int COMMIT = 4;
   private static final int RULES_PER_PART = 20;
   private static final ErrorCode BAD_ACTION = new ErrorCode(2, 0);
+
+  /** Every bundle starts by adding this. */
+  private static final EncodedRule GUARD = Rule.of(Version.TABLE, 1, Match.ANY).encode();
 
   private final ModelSwitch model;
   private final Loop loop;
@@ -70,13 +75,7 @@ final class ModelConnection implements LinkHandler {
   private void control(int xid, int id, int request) {
     List<FlowMod> staged = bundle;
     bundle = null;
-    if (request == OPEN) {
-      if (staged != null) {
-        throw new AssertionError("a bundle was left open");
-      }
-      bundle = new ArrayList<>();
-      bundleUsedAt = loop.nanoTime();
-    } else if (staged == null) {
+    if (staged == null) {
       fail(xid, ErrorCode.UNKNOWN_BUNDLE);
       return;
     } else if (request == COMMIT && !model.commit(staged)) {
@@ -94,6 +93,8 @@ final class ModelConnection implements LinkHandler {
     }
     if (bundle == null) {
       bundle = new ArrayList<>();
+    } else if (mod.add() && mod.rule().equals(GUARD)) {
+      throw new AssertionError("a bundle was left open");
     }
     bundle.add(mod);
     bundleUsedAt = loop.nanoTime();
