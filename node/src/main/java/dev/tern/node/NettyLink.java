@@ -2,12 +2,15 @@ package dev.tern.node;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /** A {@link Link} on a Netty channel. With TLS it opens only after the handshake. */
 final class NettyLink extends ByteToMessageDecoder implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
+
+  /** The least time after which the kernel gives up delaying an acknowledgement. */
+  private static final long DELAYED_ACK_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
 
   private final Loop loop;
   private final Framing framing;
@@ -24,6 +30,7 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
   private @Nullable ChannelHandlerContext open;
 
   private boolean ended;
+  private long sentAt;
 
   NettyLink(Loop loop, Framing framing, LinkHandler handler) {
     this.loop = loop;
@@ -126,8 +133,24 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
     if (open == null) {
       frames.release();
     } else {
+      if (framing == Framing.OPENFLOW) {
+        keepAcksDelayed(open.channel());
+      }
       open.writeAndFlush(frames, open.voidPromise());
     }
+  }
+
+  /**
+   * After a pause, Linux acknowledges the next reply in a packet of its own, though the request
+   * that follows could carry that. Links between controllers are left alone: their senders do not
+   * wait for an answer, and would stall on a full congestion window.
+   */
+  private void keepAcksDelayed(Channel channel) {
+    long now = loop.nanoTime();
+    if (now - sentAt > DELAYED_ACK_NANOS) {
+      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    }
+    sentAt = now;
   }
 
   @Override

@@ -2,15 +2,15 @@ package dev.tern.chassis.model;
 
 import dev.tern.chassis.model.ModelSwitch.FlowMod;
 import dev.tern.chassis.session.Version;
-import dev.tern.openflow.Match;
-import dev.tern.openflow.Rule;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Wire;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ErrorCode;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.Rule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
