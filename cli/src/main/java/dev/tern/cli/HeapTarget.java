@@ -6,6 +6,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption.Origin;
 import dev.tern.launcher.Waiting;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
@@ -50,6 +51,11 @@ final class HeapTarget {
 
   private static void steer() {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    GaugeWithCallback.builder()
+        .name("tern_heap_target_bytes")
+        .help("The size within which the collector tries to keep the heap.")
+        .callback(gauge -> gauge.call(Double.parseDouble(jvm.getVMOption(SOFT_LIMIT).getValue())))
+        .register();
     Map<String, GarbageCollectorMXBean> collectors =
         ManagementFactory.getPlatformMXBeans(GarbageCollectorMXBean.class).stream()
             .collect(Collectors.toMap(GarbageCollectorMXBean::getName, collector -> collector));
