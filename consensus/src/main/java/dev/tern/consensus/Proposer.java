@@ -22,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * <p>A command is sent for one term, and can only be appended in that term. So once this member has
  * applied an entry of a later term without meeting the command, it knows that the command never
  * will be applied, and may send it again or refuse it. Within a term the leader drops repeats.
+ *
+ * <p>What was sent cannot be taken back, so only a window of about half a second's work is. The
+ * rest waits here, and is refused if it waits too long. So a burst of any size is served if the log
+ * is quick enough, and no guess at the log's speed can make an accepted change late.
  */
 final class Proposer<R> {
   /** The way to the leader. */
@@ -35,7 +39,14 @@ final class Proposer<R> {
   // A queue that is long in time is full too, however slowly the log drains it. A short one may be
   // waiting for an election or behind one large change.
   private static final int SHORT_QUEUE = 256;
-  private static final long LONG_WAIT_NANOS = 1_000_000_000L;
+  private static final long LONG_WAIT_NANOS = 2_000_000_000L;
+
+  private static final String NO_MAJORITY =
+      "a majority of input controllers did not answer in time";
+  private static final int LEAST_WINDOW = 1024;
+  private static final long WINDOW_NANOS = 500_000_000L;
+  private static final Refusal FULL =
+      new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");
 
   private static final class Proposal<R> {
     final byte[] bytes;
@@ -66,6 +77,12 @@ final class Proposer<R> {
   /** By number. Whoever removes a proposal gives its outcome. */
   private final ConcurrentNavigableMap<Long, Proposal<R>> pending = new ConcurrentSkipListMap<>();
 
+  private final AtomicInteger inWindow = new AtomicInteger();
+  private final AtomicInteger appliedLately = new AtomicInteger();
+  private int window = LEAST_WINDOW;
+  private long windowSetNanos;
+  private long followedNanos;
+
   private @Nullable Leader leader;
   private long appliedTerm;
   private long lastNumber;
@@ -77,6 +94,7 @@ final class Proposer<R> {
     this.process = process;
     this.maxPending = maxPending;
     this.route = route;
+    windowSetNanos = clockNanos.getAsLong();
   }
 
   /** May be called from any thread. */
@@ -86,12 +104,15 @@ final class Proposer<R> {
     if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES
         || count > maxPending
         || (count > SHORT_QUEUE && oldestWaitedLong(proposal))) {
-      var refusal = new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");
-      finish(proposal, new Outcome.Refused<>(refusal));
+      finish(proposal, new Outcome.Refused<>(FULL));
       return;
     }
     admitted.add(proposal);
-    if (wakeQueued.compareAndSet(false, true)) {
+    wakeSoon();
+  }
+
+  private void wakeSoon() {
+    if (!admitted.isEmpty() && wakeQueued.compareAndSet(false, true)) {
       loop.execute(this::wake);
     }
   }
@@ -105,11 +126,21 @@ final class Proposer<R> {
   /** Called on the apply thread, for every command. */
   void applied(Command command, R result) {
     if (command.process() == process) {
-      Proposal<R> proposal = pending.remove(command.number());
+      Proposal<R> proposal = remove(command.number());
       if (proposal != null) {
+        appliedLately.incrementAndGet();
         finish(proposal, new Outcome.Applied<>(result));
       }
     }
+  }
+
+  private @Nullable Proposal<R> remove(long number) {
+    Proposal<R> proposal = pending.remove(number);
+    if (proposal != null) {
+      inWindow.decrementAndGet();
+      wakeSoon();
+    }
+    return proposal;
   }
 
   private void finish(Proposal<R> proposal, Outcome<R> outcome) {
@@ -120,15 +151,31 @@ final class Proposer<R> {
 
   private void wake() {
     wakeQueued.set(false);
-    for (Proposal<R> next; (next = admitted.poll()) != null; ) {
+    refuseStale(clockNanos.getAsLong());
+    for (Proposal<R> next; inWindow.get() < window && (next = admitted.poll()) != null; ) {
+      inWindow.incrementAndGet();
       pending.put(++lastNumber, next);
     }
     send();
   }
 
+  /** A wait for a leader is no sign of overload, so only the deadline ends it. */
+  private void refuseStale(long nowNanos) {
+    boolean led = leader != null && nowNanos - followedNanos > LONG_WAIT_NANOS;
+    for (Proposal<R> oldest; (oldest = admitted.peek()) != null; ) {
+      long waitedNanos = nowNanos - oldest.deadlineNanos + Settings.DEADLINE_NANOS;
+      if (waitedNanos <= (led ? LONG_WAIT_NANOS : Settings.DEADLINE_NANOS)) {
+        return;
+      }
+      Refusal refusal = led ? FULL : new Refusal(Kind.UNAVAILABLE, NO_MAJORITY);
+      finish(admitted.remove(), new Outcome.Refused<>(refusal));
+    }
+  }
+
   /** The leader, or the link to it, has changed: what was sent may have been lost. */
   void follow(@Nullable Leader leader) {
     this.leader = leader;
+    followedNanos = clockNanos.getAsLong();
     lastSent = 0;
     send();
   }
@@ -174,19 +221,28 @@ final class Proposer<R> {
   }
 
   void expire(long nowNanos) {
+    refuseStale(nowNanos);
+    if (nowNanos - windowSetNanos >= WINDOW_NANOS) {
+      long applied = appliedLately.getAndSet(0) * WINDOW_NANOS / (nowNanos - windowSetNanos);
+      window = Math.max(LEAST_WINDOW, (int) applied);
+      windowSetNanos = nowNanos;
+    }
     Map.Entry<Long, Proposal<R>> oldest;
     while ((oldest = pending.firstEntry()) != null
         && nowNanos - oldest.getValue().deadlineNanos > 0) {
-      giveUp(oldest.getKey(), "a majority of input controllers did not answer in time");
+      giveUp(oldest.getKey(), NO_MAJORITY);
     }
   }
 
   void giveUpAll(String reason) {
+    for (Proposal<R> unsent; (unsent = admitted.poll()) != null; ) {
+      finish(unsent, new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+    }
     pending.keySet().forEach(number -> giveUp(number, reason));
   }
 
   private void giveUp(long number, String reason) {
-    Proposal<R> proposal = pending.remove(number);
+    Proposal<R> proposal = remove(number);
     if (proposal != null) {
       finish(
           proposal,

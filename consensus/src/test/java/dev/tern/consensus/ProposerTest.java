@@ -32,16 +32,43 @@ class ProposerTest {
   }
 
   @Test
-  void aLongQueueRefusesMoreOnceItsOldestHasWaitedASecond() {
+  void aLongQueueRefusesMoreOnceItsOldestHasWaitedTwoSeconds() {
     long[] nowNanos = {0};
     var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
     for (int i = 0; i < 300; i++) {
       slow.propose(new byte[1], outcomes::add);
     }
     assertThat(outcomes).isEmpty();
-    nowNanos[0] = 1_100_000_000;
+    nowNanos[0] = 2_100_000_000;
     slow.propose(new byte[1], outcomes::add);
     assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
+  }
+
+  @Test
+  void aBurstIsSentAWindowAtATimeAndWhatWaitsTooLongIsRefusedUnsent() {
+    long[] nowNanos = {0};
+    var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
+    slow.follow(new Leader("a", 1));
+    slow.reached(1);
+    sent.clear();
+    for (int i = 0; i < 4096; i++) {
+      slow.propose(new byte[1], outcomes::add);
+    }
+    assertThat(outcomes).isEmpty();
+    assertThat(sent).hasSize(1024);
+    slow.applied(new Command(PROCESS, 1, new byte[1]), "saved");
+    assertThat(sent).hasSize(1025);
+
+    // An election restarts the wait.
+    nowNanos[0] = 1_500_000_000;
+    slow.follow(new Leader("b", 2));
+    nowNanos[0] = 3_000_000_000L;
+    slow.expire(nowNanos[0]);
+    assertThat(outcomes).hasSize(1);
+    nowNanos[0] = 3_600_000_000L;
+    slow.expire(nowNanos[0]);
+    assertThat(outcomes).filteredOn(Outcome.Refused.class::isInstance).hasSize(4096 - 1025);
+    assertThat(sent).hasSize(1025);
   }
 
   @Test

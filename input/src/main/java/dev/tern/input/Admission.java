@@ -7,6 +7,7 @@ import dev.tern.node.http.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,14 @@ final class Admission {
   private final LogQueue log;
   private final Backlog backlog;
   private final FairShare shares;
-  private final AtomicBoolean refused = new AtomicBoolean();
+  private final AtomicBoolean flooded = new AtomicBoolean();
+  private final LongSupplier nanoTime;
 
-  Admission(Tuning tuning, Backlog backlog, long nowNanos) {
-    this.log = new LogQueue(tuning, nowNanos);
+  Admission(Tuning tuning, Backlog backlog, LongSupplier nanoTime) {
+    this.log = new LogQueue(tuning, nanoTime.getAsLong());
     this.backlog = backlog;
-    this.shares = new FairShare(nowNanos);
+    this.shares = new FairShare(nanoTime.getAsLong());
+    this.nanoTime = nanoTime;
   }
 
   /** The answer for a change from this tenant, or null if it may go ahead. */
@@ -48,32 +51,36 @@ final class Admission {
   }
 
   private Response refuse(Response refusal) {
-    refused.setRelease(true);
+    flooded.setRelease(true);
     return refusal;
   }
 
   /** Counts a change as waiting for the log until it has an outcome. */
   <T> CompletableFuture<T> saving(CompletableFuture<T> outcome) {
+    long sinceNanos = nanoTime.getAsLong();
     log.enter();
     return outcome.whenComplete(
         (_, failure) -> {
           log.leave(failure == null);
           if (failure != null && refusedByLog(failure)) {
             InputMetrics.LOG_FULL.inc();
-            refused.setRelease(true);
+            flooded.setRelease(true);
+          } else if (log.slow(nanoTime.getAsLong() - sinceNanos)) {
+            flooded.setRelease(true);
           }
         });
   }
 
-  /** The log has bounds of its own, and a slow one reaches them before the loose limit. */
+  /** The log has bounds of its own, which a sudden flood meets first. */
   private static boolean refusedByLog(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     return cause instanceof RefusedException refused
         && refused.refusal().kind() == Refusal.Kind.OVERLOADED;
   }
 
-  void update(long nowNanos) {
-    log.update(nowNanos, refused.getAndSet(false));
+  void update() {
+    long nowNanos = nanoTime.getAsLong();
+    log.update(nowNanos, flooded.getAndSet(false));
     shares.update(nowNanos);
   }
 }

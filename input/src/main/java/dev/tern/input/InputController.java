@@ -90,7 +90,7 @@ public final class InputController implements AutoCloseable {
 
       var configuration = new Configuration(machine, log);
       var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
-      var admission = new Admission(tuning, backlog, System.nanoTime());
+      var admission = new Admission(tuning, backlog, System::nanoTime);
       var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
@@ -103,7 +103,7 @@ public final class InputController implements AutoCloseable {
           () -> {
             monitor.start(loop, installs);
             loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
-            loop.every(LogQueue.TICK_NANOS, () -> admission.update(loop.nanoTime()));
+            loop.every(LogQueue.TICK_NANOS, admission::update);
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
             loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);

@@ -8,39 +8,39 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
- * Keeps refusing from using up the CPU. Clients that ask again as soon as they are refused go as
- * fast as the answers come, so in such a storm each 429 is held back. That costs nothing here, and
- * occupies the client's connection. The limit on connections bounds what is held. One thread calls
- * {@link #update}, and any calls {@link #send}.
+ * Keeps refusing from using up the CPU and the network. Clients that ask again as soon as they are
+ * refused go as fast as the answers come, so in such a storm each 429 is held back. That costs
+ * nothing here, and occupies the client's connection. The limit on connections bounds what is held.
+ * One thread calls {@link #update}, and any calls {@link #send}.
  */
 final class RefusalPace {
-  private static final long HOLD_MILLIS = 500;
+  /** A storm has over this many refusals a second, and more refusals than other answers. */
+  private static final int FEW = 1000;
 
-  /**
-   * A storm has over this many refusals a second, and over {@link #RATIO} for each other answer.
-   */
-  private static final int FEW = 2000;
+  /** The hold for each refusal that there is to one other answer. */
+  private static final long STEP_MILLIS = 50;
 
-  private static final int RATIO = 5;
+  private static final long LONGEST_MILLIS = 500;
 
   private final LongAdder refused = new LongAdder();
   private final LongAdder served = new LongAdder();
   private final LastSecond refusedLately = new LastSecond();
   private final LastSecond servedLately = new LastSecond();
-  private volatile boolean storm;
+  private volatile long holdMillis;
 
   void send(ScheduledExecutorService thread, Response response, Consumer<Response> respond) {
     boolean refusal = response.status() == 429;
     (refusal ? refused : served).increment();
-    if (refusal && storm) {
-      thread.schedule(() -> respond.accept(response), HOLD_MILLIS, MILLISECONDS);
+    if (refusal && holdMillis > 0) {
+      thread.schedule(() -> respond.accept(response), holdMillis, MILLISECONDS);
     } else {
       respond.accept(response);
     }
   }
 
   void update(long nowNanos) {
-    long allowed = Math.max(FEW, RATIO * servedLately.growth(served.sum(), nowNanos));
-    storm = refusedLately.growth(refused.sum(), nowNanos) > allowed;
+    long others = Math.max(FEW, servedLately.growth(served.sum(), nowNanos));
+    long refusals = refusedLately.growth(refused.sum(), nowNanos);
+    holdMillis = refusals > others ? Math.min(STEP_MILLIS * refusals / others, LONGEST_MILLIS) : 0;
   }
 }

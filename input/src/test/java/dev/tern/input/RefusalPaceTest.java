@@ -31,7 +31,7 @@ class RefusalPaceTest {
   @Test
   void onlyRefusalsAfterAStormOfThemAreHeld() {
     assertThat(heldOf(0, 1000)).isZero();
-    assertThat(heldOf(2000, 8000)).isZero();
+    assertThat(heldOf(8000, 8000)).isZero();
     assertThat(heldOf(1000, 9000)).isZero();
     assertThat(heldOf(1000, 500)).isEqualTo(500);
     assertThat(heldOf(1000, 500)).isZero();

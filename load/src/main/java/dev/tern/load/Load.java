@@ -64,7 +64,7 @@ public final class Load implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             laneCount, new DefaultThreadFactory("load", true), EpollIoHandler.newFactory());
     // With three nodes, enough that requests queue here only once answers take most of a second.
-    // The top is above the 4,096 changes that a node queues, or no overload would ever be refused.
+    // The top keeps three nodes' connections within a limit of 20,000 open files.
     int connectionsPerNode = (int) Math.clamp(options.rate() / options.parts / 4, 1000, 5500);
     String run = Long.toString(WallClock.micros(), Character.MAX_RADIX);
     for (int i = 0; i < laneCount; i++) {
