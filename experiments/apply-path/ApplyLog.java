@@ -1,10 +1,15 @@
 package dev.tern.input;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.sun.management.ThreadMXBean;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.Image;
 import dev.tern.config.LogFile;
 import dev.tern.config.Result;
+import dev.tern.config.RuleEstimate;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.Loop;
 import dev.tern.node.Tuning;
 import java.io.IOException;
@@ -60,6 +65,11 @@ public final class ApplyLog {
               refused,
               machine.count(Kind.PORT));
           if (Boolean.getBoolean("heap")) {
+            long captured = System.nanoTime();
+            Image image = machine.capture();
+            System.out.printf("; capture %.1f ms", (System.nanoTime() - captured) / 1e6);
+            System.out.printf("; at most %d rules", rules(image));
+            image = null;
             System.gc();
             System.out.printf(
                 "; heap %d MB, answers %d MB",
@@ -91,5 +101,11 @@ public final class ApplyLog {
       }
     }
     System.out.println(machine.position());
+  }
+
+  private static long rules(Image image) {
+    return image.resources().stream().collect(groupingBy(Resource::tenant)).values().stream()
+        .mapToLong(owned -> RuleEstimate.of(owned).inAll())
+        .sum();
   }
 }

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * The state at one moment. Capturing it copies a few arrays; sorting and encoding are left to the
+ * The state at one moment. Capturing it copies little; sorting and encoding are left to the
  * methods, which belong on another thread. Equal states give equal bytes:
  *
  * <pre>

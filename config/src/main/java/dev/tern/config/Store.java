@@ -33,8 +33,7 @@ final class Store {
   /** Stands for a subnet as the owner of its gateway's address. */
   private static final int GATEWAY = -1;
 
-  private final List<Tables.IntTo<Resource>> byKey =
-      Operation.KINDS.stream().map(_ -> new Tables.IntTo<Resource>()).toList();
+  private final List<KeyTable> byKey = Operation.KINDS.stream().map(_ -> new KeyTable()).toList();
   private final Holdings system = new Holdings();
   private final Tables.IntTo<Holdings> byTenant = new Tables.IntTo<>();
 
@@ -214,7 +213,7 @@ final class Store {
   }
 
   void add(Resource resource) {
-    keyed(resource.kind()).put(resource.key(), resource);
+    keyed(resource.kind()).add(resource);
     keep(resource);
     int holder = holder(resource);
     (holder == Resource.SYSTEM_TENANT
@@ -238,14 +237,14 @@ final class Store {
     link(resource, false);
   }
 
-  /** Every resource, in no order. It costs two array copies for each kind. */
+  /** Every resource, in no order. Later changes leave the collections alone. */
   List<Collection<Resource>> copy() {
     List<Collection<Resource>> copy = new ArrayList<>();
-    byKey.forEach(keyed -> copy.add(keyed.clone().values()));
+    byKey.forEach(keyed -> copy.addAll(keyed.capture()));
     return copy;
   }
 
-  Tables.IntTo<Resource> keyed(Kind kind) {
+  KeyTable keyed(Kind kind) {
     return byKey.get(index(kind));
   }
 
