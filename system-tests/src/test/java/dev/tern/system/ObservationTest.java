@@ -170,7 +170,8 @@ class ObservationTest {
       assertThat(++saved).isLessThan(1000);
       reply = api.change("", port("flood/p" + saved, "hv-0"));
     }
-    assertThat(reply.expect(429).get("detail").asString()).contains("behind");
+    assertThat(reply.expect(429).get("detail").asString())
+        .contains("have yet to reach the switches");
     assertThat(api.get("/v1/tenants/flood/ports").ok().get("items")).hasSize(saved);
     cluster.chaos().mend(paused);
     await(() -> api.change(WAIT, port("flood/last", "hv-0")).text().contains("\"installed\":true"));
