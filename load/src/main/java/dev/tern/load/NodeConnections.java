@@ -23,14 +23,17 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** One lane's keep-alive connections to one input controller, each with one request at a time. */
@@ -43,7 +46,7 @@ final class NodeConnections {
   private final int node;
   private final URI address;
   private final String authorization;
-  private final @Nullable SSLContext tls;
+  private final @Nullable SslContext tls;
   private final int limit;
   private final Bootstrap bootstrap;
   private final BiConsumer<Request, Attempt> onAnswer;
@@ -61,13 +64,25 @@ final class NodeConnections {
     this.onAnswer = onAnswer;
     address = target.api().get(node);
     authorization = "Bearer " + target.token();
-    tls = address.getScheme().equals("https") ? target.sslContext() : null;
+    tls = address.getScheme().equals("https") ? trusting(target.ca()) : null;
     bootstrap =
         new Bootstrap()
             .group(loop)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.TCP_NODELAY, true)
             .remoteAddress(address.getHost(), port());
+  }
+
+  /** One thread stands for thousands of clients. The JDK's handshakes would hold it for seconds. */
+  private static SslContext trusting(@Nullable String authority) {
+    try {
+      return SslContextBuilder.forClient()
+          .trustManager(authority == null ? null : new File(authority))
+          .endpointIdentificationAlgorithm("HTTPS")
+          .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException("cannot trust " + authority, e);
+    }
   }
 
   private int port() {
@@ -195,12 +210,7 @@ final class NodeConnections {
     @Override
     protected void initChannel(Channel channel) {
       if (tls != null) {
-        var engine = tls.createSSLEngine(address.getHost(), port());
-        engine.setUseClientMode(true);
-        var parameters = engine.getSSLParameters();
-        parameters.setEndpointIdentificationAlgorithm("HTTPS");
-        engine.setSSLParameters(parameters);
-        channel.pipeline().addLast(new SslHandler(engine));
+        channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.getHost(), port()));
       }
       channel
           .pipeline()
