@@ -131,10 +131,7 @@ try:
     next(line for line in load.stdout if line.startswith("measuring"))
     began = time.time() - 5
     time.sleep(10)
-    disk = lambda: int(re.search(r"\nwrite_bytes: (\d+)", open(f"/proc/{running[0].pid}/io").read())[1])
-    before, since = disk(), time.time()
     watch_snapshots(began + float(sys.argv[4].split(":")[0]) - 1)
-    print(f"input-0 writes {(disk() - before) / 1e6 / (time.time() - since):.1f} MB/s")
     for step in sys.argv[4:]:
         second, fault = step.split(":")
         time.sleep(max(0, began + float(second) - time.time()))

@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Whether this member takes requests, decided on the loop and read from anywhere. It starts to once
- * the gate is open and it has caught up, which it must do again if it is sent a snapshot. After
+ * the gate is open and it has caught up, which it must do again whenever it falls behind. After
  * that, requests wait out an election, but are refused at once when none can succeed, so that
  * clients turn to another member.
  */
@@ -63,6 +63,9 @@ final class Availability {
     leaderlessTicks = leader == null ? leaderlessTicks + 1 : 0;
     logged = leader == null ? logged : null;
     update(leader);
+    if (leader == null && refusal != null) {
+      catchUp.fellBehind();
+    }
     if (leaderlessTicks % patienceTicks == patienceTicks - 1
         && refusal != null
         && !Objects.equals(refusal, logged)) {

@@ -9,10 +9,16 @@ import org.jspecify.annotations.Nullable;
  * Finds out when a member has drawn level with the leader, on the loop. One read barrier does not
  * show it: while a long replay reaches that barrier, the log grows, and clients' changes would wait
  * behind the new entries. So barriers follow each other until one passes quickly.
+ *
+ * <p>A member loses that standing when it was paused, or trails the leader for a second. Clients
+ * are then better served by a refusal, which sends them to another.
  */
 final class CatchUp {
   /** What counts as quick grows by this fraction of the time spent, so a slow member joins too. */
   private static final int LENIENCE = 32;
+
+  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000L;
+  private static final long LONGEST_LAG_NANOS = 1_000_000_000L;
 
   private final Supplier<CompletableFuture<Void>> barriers;
   private final LongSupplier clockNanos;
@@ -23,11 +29,37 @@ final class CatchUp {
 
   private long beganNanos;
   private boolean level;
+  private long tickedNanos;
+
+  /** An entry that the leader had applied by some time, and this member has not; or 0. */
+  private long awaitedIndex;
+
+  private long awaitedSinceNanos;
 
   CatchUp(Supplier<CompletableFuture<Void>> barriers, LongSupplier clockNanos, long quickNanos) {
     this.barriers = barriers;
     this.clockNanos = clockNanos;
     this.quickNanos = quickNanos;
+  }
+
+  /** The leader announces an entry as it turns to it, so it has applied all those before. */
+  void announced(long index) {
+    if (awaitedIndex == 0) {
+      awaitedIndex = index - 1;
+      awaitedSinceNanos = clockNanos.getAsLong();
+    }
+  }
+
+  void tick(long appliedIndex) {
+    long now = clockNanos.getAsLong();
+    if (appliedIndex >= awaitedIndex) {
+      awaitedIndex = 0;
+    }
+    if (now - tickedNanos > LONGEST_PAUSE_NANOS
+        || (awaitedIndex != 0 && now - awaitedSinceNanos > LONGEST_LAG_NANOS)) {
+      fellBehind();
+    }
+    tickedNanos = now;
   }
 
   void fellBehind() {

@@ -229,14 +229,15 @@ final class RaftCalls {
     }
   }
 
-  /** JRaft checks, as for any heartbeat, that the log has that very entry. */
-  void commitAnnounced(PeerLink from, ByteBuf in) {
+  /** JRaft checks, as for any heartbeat, that the log has that very entry. Returns its index. */
+  long commitAnnounced(PeerLink from, ByteBuf in) {
     long term = in.readLong();
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
       earlyCommit = heartbeat(new Leader(from.name(), term), term, index);
       applyCommit();
     }
+    return index;
   }
 
   /** A leader's heartbeats are queued behind its long entry, whose bytes must stand in for them. */

@@ -152,6 +152,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     peers.tick(
         (long) TICKS_PER_ELECTION_TIMEOUT * timeoutMillis / settings.electionTimeoutMillis());
     doorkeeper.tick();
+    catchUp.tick(applier.appliedIndex());
     String reason = availability.tick(leader);
     if (reason != null) {
       proposer.giveUpAll(reason);
@@ -331,7 +332,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       }
       switch (type) {
         case COMMANDS -> accept(body.readLong(), Wire.readList(body, Command::read));
-        case COMMITTED -> calls.commitAnnounced(from, body);
+        case COMMITTED -> catchUp.announced(calls.commitAnnounced(from, body));
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);
         default -> throw new IllegalArgumentException(type + " is handled by the link");

@@ -45,6 +45,25 @@ class CatchingUpTest {
   }
 
   @Test
+  void aMemberFallsBehindByTrailingTheLeaderOrByAPause() {
+    assertThat(levelAfterBarrierOf(10)).isTrue();
+    catchUp.announced(8);
+    assertThat(levelAfterTickIn(1500, 7)).as("both work on one long entry").isTrue();
+    catchUp.announced(20);
+    assertThat(levelAfterTickIn(900, 10)).isTrue();
+    assertThat(levelAfterTickIn(200, 11)).isFalse();
+    assertThat(levelAfterBarrierOf(10)).isTrue();
+    assertThat(levelAfterTickIn(25, 20)).isTrue();
+    assertThat(levelAfterTickIn(3000, 20)).isFalse();
+  }
+
+  private boolean levelAfterTickIn(long millis, long appliedIndex) {
+    now += millis;
+    catchUp.tick(appliedIndex);
+    return catchUp.wasLevel();
+  }
+
+  @Test
   void aMemberThatIsAlwaysSlowJoinsInTheEnd() {
     for (int round = 0; !levelAfterBarrierOf(500); round++) {
       assertThat(round).isLessThan(32);
