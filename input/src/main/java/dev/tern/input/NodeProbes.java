@@ -5,7 +5,6 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
-import io.netty.handler.ssl.JdkSslContext;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -42,7 +41,7 @@ final class NodeProbes implements AutoCloseable {
             .version(HttpClient.Version.HTTP_1_1)
             .proxy(HttpClient.Builder.NO_PROXY);
     if (tls != null) {
-      builder.sslContext(((JdkSslContext) tls.client()).context());
+      builder.sslContext(tls.jdkClient());
     }
     return builder.build();
   }

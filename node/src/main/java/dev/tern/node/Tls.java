@@ -1,10 +1,13 @@
 package dev.tern.node;
 
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,11 @@ public record Tls(Path authority, Path certificate, Path key) {
   /** For dialing a controller, whose certificate must name its host. */
   public SslContext client() {
     return build(dialer().endpointIdentificationAlgorithm("HTTPS"));
+  }
+
+  /** The same for the JDK's HTTP client, which checks the host itself. */
+  public SSLContext jdkClient() {
+    return ((JdkSslContext) build(dialer().sslProvider(SslProvider.JDK))).context();
   }
 
   /** For dialing a switch, which is known by its datapath id and not by a host name. */
