@@ -2,6 +2,7 @@ package dev.tern.node;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -12,7 +13,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
@@ -112,10 +113,6 @@ final class NettyLoop implements Loop {
   }
 
   private void dial(Endpoint remote, InetAddress address, Framing framing, NettyLink link) {
-    SslContext context =
-        !remote.tls() || tls == null
-            ? null
-            : framing == Framing.TERN ? tls.toController() : tls.toSwitch();
     ChannelFuture dial =
         new Bootstrap()
             .group(thread)
@@ -123,7 +120,7 @@ final class NettyLoop implements Loop {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             // A local port left in TIME_WAIT must not keep a restarted node from listening on it.
             .option(ChannelOption.SO_REUSEADDR, true)
-            .handler(pipeline(context, remote, () -> link))
+            .handler(pipeline(() -> dialingTls(remote, framing), () -> link))
             .connect(address, remote.port());
     dial.addListener(
         done -> {
@@ -133,19 +130,36 @@ final class NettyLoop implements Loop {
         });
   }
 
+  /**
+   * A switch is dialed without its address, under which a session would be kept and offered again.
+   * Open vSwitch hands out session tickets, and fails every handshake that brings one back.
+   */
+  private @Nullable SslHandler dialingTls(Endpoint remote, Framing framing) {
+    if (!remote.tls() || tls == null) {
+      return null;
+    }
+    return framing == Framing.TERN
+        ? tls.toController().newHandler(ByteBufAllocator.DEFAULT, remote.host(), remote.port())
+        : tls.toSwitch().newHandler(ByteBufAllocator.DEFAULT);
+  }
+
+  private @Nullable SslHandler listeningTls(Endpoint local) {
+    return local.tls() && tls != null ? tls.listening().newHandler(ByteBufAllocator.DEFAULT) : null;
+  }
+
   @Override
   public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> handlers) {
     if (local.tls() && tls == null) {
       throw new IllegalStateException("no certificate to listen with on " + local);
     }
-    SslContext context = local.tls() && tls != null ? tls.listening() : null;
     ChannelFuture bound =
         new ServerBootstrap()
             .group(thread)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                pipeline(context, local, () -> new NettyLink(this, framing, handlers.get())))
+                pipeline(
+                    () -> listeningTls(local), () -> new NettyLink(this, framing, handlers.get())))
             .bind(local.host(), local.port());
     bound.addListener(
         done -> {
@@ -160,18 +174,14 @@ final class NettyLoop implements Loop {
   }
 
   private static ChannelInitializer<Channel> pipeline(
-      @Nullable SslContext context, Endpoint server, Supplier<NettyLink> links) {
+      Supplier<@Nullable SslHandler> encryption, Supplier<NettyLink> links) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setWriteBufferWaterMark(QUEUE);
-        if (context != null) {
-          channel
-              .pipeline()
-              .addLast(
-                  context.isClient()
-                      ? context.newHandler(channel.alloc(), server.host(), server.port())
-                      : context.newHandler(channel.alloc()));
+        SslHandler encrypting = encryption.get();
+        if (encrypting != null) {
+          channel.pipeline().addLast(encrypting);
         }
         channel.pipeline().addLast(links.get());
       }

@@ -139,6 +139,20 @@ class RealSwitchFaultTest {
   }
 
   @Test
+  void aSwitchThatHangsUpTakesTheNextHandshake() throws IOException {
+    server.appctl("bridge/reconnect");
+    assertThat(moveRover("hv-2", "60s").path("installed").asBoolean()).isTrue();
+    assertThat(Files.readString(Path.of(server.node().output())))
+        .contains("br-int<->ssl:")
+        .doesNotContain("session id context");
+  }
+
+  @Test
+  void statusReachesEveryControllerOverTls() {
+    await(() -> !cluster.cli("status").ok().out().contains("unreachable"));
+  }
+
+  @Test
   void theAuditUndoesEditsByHand() {
     List<String> before = rules(server);
     for (List<String> edit :
