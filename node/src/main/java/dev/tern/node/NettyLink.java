@@ -147,7 +147,8 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
    */
   private void keepAcksDelayed(Channel channel) {
     long now = loop.nanoTime();
-    if (now - sentAt > DELAYED_ACK_NANOS) {
+    // A socket closes before the link is told, and then takes no option.
+    if (now - sentAt > DELAYED_ACK_NANOS && channel.isOpen()) {
       channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
     }
     sentAt = now;

@@ -6,11 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.UnknownHostException;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class NettyLoopTest {
+  private static final byte[] HELLO = {6, 0, 0, 8, 0, 0, 0, 0};
+
   @Test
   void aNameThatIsSlowToLookUpHoldsUpNoOtherLink() throws Exception {
     var nameServerGivesUp = new CompletableFuture<Void>();
@@ -34,6 +38,61 @@ class NettyLoopTest {
       nameServerGivesUp.complete(null);
       loop.stop();
     }
+  }
+
+  /** The loop closes a socket at once, and tells the link only after the others' input. */
+  @Test
+  void aSwitchThatHasJustHungUpCanStillBeSentTo() throws Exception {
+    var loop = new NettyLoop("test", null, InetAddress::getByName);
+    try (var server = new ServerSocket(0, 2, InetAddress.getLoopbackAddress())) {
+      var remote = new Endpoint("127.0.0.1", server.getLocalPort(), false);
+      Link toSwitch = open(loop, remote, () -> {});
+      Socket hangingUp = server.accept();
+      var sent = new CompletableFuture<Void>();
+      open(loop, remote, () -> sent.completeAsync(() -> hello(toSwitch), Runnable::run));
+      try (Socket speaking = server.accept()) {
+        var held = new CompletableFuture<Void>();
+        var bothArrived = new CompletableFuture<Void>();
+        loop.execute(
+            () -> {
+              held.complete(null);
+              bothArrived.join();
+            });
+        held.get(30, SECONDS);
+        hangingUp.close();
+        speaking.getOutputStream().write(HELLO);
+        bothArrived.complete(null);
+        assertThat(sent).succeedsWithin(30, SECONDS);
+      }
+    } finally {
+      loop.stop();
+    }
+  }
+
+  private static @Nullable Void hello(Link link) {
+    link.send(link.buffer(HELLO.length).writeBytes(HELLO));
+    return null;
+  }
+
+  private static Link open(Loop loop, Endpoint remote, Runnable onFrame) throws Exception {
+    var opened = new CompletableFuture<Link>();
+    var handler =
+        new LinkHandler() {
+          @Override
+          public void opened(Link link) {
+            opened.complete(link);
+          }
+
+          @Override
+          public void frame(ByteBuf frame) {
+            onFrame.run();
+          }
+
+          @Override
+          public void closed(String reason) {}
+        };
+    loop.execute(() -> loop.connect(remote, Framing.OPENFLOW, handler));
+    return opened.get(30, SECONDS);
   }
 
   /** Gives "opened", or why the dial failed. */
