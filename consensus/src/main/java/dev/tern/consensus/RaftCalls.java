@@ -29,6 +29,8 @@ import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ProtocolException;
 import io.netty.buffer.ByteBuf;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,9 @@ final class RaftCalls {
   private final Gate gate;
   private final RightOfWay rightOfWay;
   private final Ballot ballot = new Ballot();
+
+  /** Requests to take a snapshot that are not answered yet. JRaft answers on its own threads. */
+  private final Set<RpcRequestClosure> installs = ConcurrentHashMap.newKeySet();
 
   /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
   private @Nullable AppendEntriesRequest earlyCommit;
@@ -167,13 +172,28 @@ final class RaftCalls {
               done, vote.getPreVote() ? preVote(from, vote) : node.handleRequestVoteRequest(vote));
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
-      case InstallSnapshotRequest install ->
-          answerOffLoop(done, () -> node.handleInstallSnapshot(install, done));
+      case InstallSnapshotRequest install -> install(install, done);
       case GetFileRequest get ->
           answerOffLoop(done, () -> FileService.getInstance().handleGetFile(get, done));
       case PingRequest _ -> done.run(Status.OK());
       default -> throw new ProtocolException("not a request: " + request.getClass().getName());
     }
+  }
+
+  private void install(InstallSnapshotRequest request, RpcRequestClosure reply) {
+    installs.add(reply);
+    RpcRequestClosure done =
+        closure(
+            response -> {
+              installs.remove(reply);
+              reply.sendResponse(response);
+            });
+    answerOffLoop(done, () -> node.handleInstallSnapshot(request, done));
+  }
+
+  /** Whether this member is copying or loading the leader's snapshot. */
+  boolean installing() {
+    return !installs.isEmpty();
   }
 
   private boolean admits(Message request) {

@@ -4,7 +4,6 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
@@ -39,6 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RaftMember<R> implements ReplicatedLog<R> {
   static final int TICKS_PER_ELECTION_TIMEOUT = 6;
+  private static final int TRANSFER_TIMEOUT_MILLIS = 2000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
   private static final Counter LEADERS =
@@ -148,11 +148,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     int timeoutMillis = patience.timeoutMillis(leader, doorkeeper.members());
-    RaftNodes.setTimeouts(node, settings, timeoutMillis, peers.congested());
+    // JRaft gives up a snapshot's transfer, at either end, when a heartbeat is a timeout late.
+    boolean transferring = calls.installing() || (sequencer != null && laggards.any());
+    int leastMillis = transferring ? TRANSFER_TIMEOUT_MILLIS : 0;
+    RaftNodes.setTimeouts(node, settings, Math.max(leastMillis, timeoutMillis), peers.congested());
     peers.tick(
         (long) TICKS_PER_ELECTION_TIMEOUT * timeoutMillis / settings.electionTimeoutMillis());
     doorkeeper.tick();
     catchUp.tick(applier.appliedIndex());
+    if (calls.installing()) {
+      catchUp.fellBehind();
+    }
     String reason = availability.tick(leader);
     if (reason != null) {
       proposer.giveUpAll(reason);
@@ -314,9 +320,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void called(PeerLink from, Message request, Consumer<Message> reply) {
       if (closed) {
         return;
-      }
-      if (request instanceof InstallSnapshotRequest) {
-        catchUp.fellBehind();
       }
       if (request instanceof ChangePeersRequest change) {
         membership.step(change, RaftCalls.closure(reply));

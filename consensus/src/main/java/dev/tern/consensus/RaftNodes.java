@@ -12,9 +12,13 @@ import java.util.List;
 
 /** How JRaft is set up. */
 final class RaftNodes {
+  private static final int SNAPSHOT_PIECE_BYTES = 128 << 10;
+
   static {
     // JRaft sizes its pools for hundreds of groups on the whole machine; Tern has one.
     System.setProperty("jraft.available_processors", "2");
+    // It reads a piece of a snapshot into a buffer that grows by this much, copying it each time.
+    System.setProperty("jraft.byte_buf.size", Integer.toString(SNAPSHOT_PIECE_BYTES));
     loadKeepingSignal();
   }
 
@@ -86,8 +90,7 @@ final class RaftNodes {
     // A follower that catches up is fed from the loop, so keep each burst short.
     raft.setMaxEntriesSize(128);
     raft.setMaxReplicatorInflightMsgs(8);
-    // A snapshot is copied one round trip at a time.
-    raft.setMaxByteCountPerRpc(512 << 10);
+    raft.setMaxByteCountPerRpc(SNAPSHOT_PIECE_BYTES);
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
     boolean started = node.init(options);
