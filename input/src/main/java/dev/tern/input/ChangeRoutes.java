@@ -68,7 +68,9 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
-    Response refusal = dryRun ? null : admission.refusal(call.access().key());
+    // A node that is not ready lets the log say so: a 503 sends the client to another.
+    Response refusal =
+        dryRun || !configuration.ready() ? null : admission.refusal(call.access().key());
     if (refusal != null) {
       return completedFuture(refusal);
     }

@@ -30,6 +30,11 @@ final class Configuration {
     return machine.accessOf(caller);
   }
 
+  /** Whether the log takes commands here just now. */
+  boolean ready() {
+    return log.ready();
+  }
+
   /** Completes once this node has applied every change that was acknowledged before the call. */
   CompletableFuture<Void> caughtUp() {
     return log.readBarrier();
