@@ -68,6 +68,7 @@ public final class ControllerRehearsal {
   }
 
   private void play() throws IOException, InterruptedException {
+    System.setProperty("tern.notes", dir.resolve("notes").toString());
     Tern.commandLine(new String[] {"input"}).parseArgs("input", "--help");
     HeapTarget.start();
     ControllerCommand.describeProcess();
