@@ -7,7 +7,7 @@ import dev.tern.launcher.Node;
 import dev.tern.launcher.RandomFaults;
 import dev.tern.launcher.Resize;
 import dev.tern.launcher.Targets;
-import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
@@ -28,11 +28,11 @@ public record Disturbance(Scenario scenario, List<String> targets, Duration hold
               .run(cluster, chaos, measured.minus(hold));
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
-        Waiting.sleep(measured.dividedBy(10));
+        Pause.sleep(measured.dividedBy(10));
         Resize.run(cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1);
       }
       default -> {
-        Waiting.sleep(measured.dividedBy(4));
+        Pause.sleep(measured.dividedBy(4));
         List<Node> nodes = choose(cluster);
         Fault fault = scenario.fault;
         if (fault == null) {

@@ -5,7 +5,7 @@ import com.sun.management.GcInfo;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.ThreadMXBean;
 import com.sun.management.VMOption.Origin;
-import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
@@ -84,7 +84,7 @@ final class HeapTarget {
               perSecond,
               young == null ? 0 : young.getDuration() / 1e3);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.clamp(target, least, most)));
-      Waiting.sleep(PERIOD);
+      Pause.sleep(PERIOD);
     }
   }
 

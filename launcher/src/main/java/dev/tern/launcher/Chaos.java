@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.util.stream.Collectors.joining;
 
 import dev.tern.node.Json;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ public final class Chaos {
   public void hold(Runnable harm, List<Node> nodes, Duration time) {
     try (var _ = new Cleanup(() -> mend(nodes))) {
       harm.run();
-      Waiting.sleep(time);
+      Pause.sleep(time);
     }
   }
 
@@ -127,7 +128,7 @@ public final class Chaos {
         "kill -s STOP%1$s 2>&1 || :\nsleep 0.09\nkill -s CONT%1$s 2>&1 || :".formatted(pids);
     for (long end = System.nanoTime() + time.toNanos(); System.nanoTime() - end < 0; ) {
       Shell.run(round);
-      Waiting.sleep(Duration.ofMillis(8));
+      Pause.sleep(Duration.ofMillis(8));
     }
   }
 

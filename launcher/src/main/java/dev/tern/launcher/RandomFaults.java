@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ public record RandomFaults(long seed, List<Fault> faults, Duration gap) {
       }
       chaos.inflict(fault, targets.select(chosen), aboutOneGap(random));
       cluster.awaitReady(cluster.controllers());
-      Waiting.sleep(aboutOneGap(random));
+      Pause.sleep(aboutOneGap(random));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.launcher;
 
+import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
@@ -16,16 +17,8 @@ public final class Waiting {
       if (System.nanoTime() - deadline > 0) {
         return false;
       }
-      sleep(Duration.ofMillis(gap));
+      Pause.sleep(Duration.ofMillis(gap));
     }
     return true;
-  }
-
-  public static void sleep(Duration time) {
-    try {
-      Thread.sleep(time);
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("interrupted", e);
-    }
   }
 }

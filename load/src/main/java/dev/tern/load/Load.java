@@ -3,6 +3,7 @@ package dev.tern.load;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
+import dev.tern.node.Pause;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -171,7 +172,7 @@ public final class Load implements AutoCloseable {
       if (System.nanoTime() - deadline > 0) {
         return false;
       }
-      Pause.millis(100);
+      Pause.sleep(Duration.ofMillis(100));
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.tern.load;
 
 import dev.tern.load.Exchange.Attempt;
+import dev.tern.node.Pause;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Map;
@@ -37,7 +39,7 @@ final class Recorder {
 
   void add(Exchange exchange) {
     while (!queue.offer(exchange) && !written.isDone()) {
-      Pause.millis(1);
+      Pause.sleep(Duration.ofMillis(1));
     }
   }
 
@@ -66,7 +68,7 @@ final class Recorder {
       var batch = new ArrayList<Exchange>();
       while (!finishing || !queue.isEmpty()) {
         // Polling spares the lanes a wake-up call for every exchange.
-        Pause.millis(10);
+        Pause.sleep(Duration.ofMillis(10));
         queue.drainTo(batch);
         for (Exchange exchange : batch) {
           RecordFolder.append(out, exchange);

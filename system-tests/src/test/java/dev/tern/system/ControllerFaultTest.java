@@ -7,6 +7,7 @@ import dev.tern.launcher.Fault;
 import dev.tern.launcher.Namespaces;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -73,7 +74,7 @@ class ControllerFaultTest {
           () -> {
             List<Node> leader = run.cluster.select("leader");
             run.cluster.chaos().cutBetween(leader, run.cluster.select("follower:all"));
-            Waiting.sleep(OUTAGE);
+            Pause.sleep(OUTAGE);
             run.mend(leader);
           });
     }
@@ -98,7 +99,7 @@ class ControllerFaultTest {
             run.cluster.chaos().inflict(Fault.PAUSE, sleeper);
             run.mend(switches);
             run.awaitProgress();
-            Waiting.sleep(Duration.ofSeconds(seconds));
+            Pause.sleep(Duration.ofSeconds(seconds));
             run.mend(sleeper);
             run.awaitProgress();
             assertThat(run.metric(sleeper, overtaken))

@@ -3,7 +3,7 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
-import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,7 @@ final class Ledger {
             () -> {
               while (!done.get()) {
                 write(1);
-                Waiting.sleep(Duration.ofMillis(5));
+                Pause.sleep(Duration.ofMillis(5));
               }
             },
             Thread.ofPlatform()::start);

@@ -7,6 +7,7 @@ import dev.tern.client.Answer;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -52,7 +53,7 @@ class MajorityAndRetryTest {
               HttpResponse<String> refusal = post(run, survivor, "refused");
               assertThat(refusal.statusCode()).isEqualTo(503);
               assertThat(refusal.headers().firstValue("Retry-After")).isPresent();
-              Waiting.sleep(Duration.ofMillis(50));
+              Pause.sleep(Duration.ofMillis(50));
             }
             assertThat(run.logSizes()).isEqualTo(logs);
 

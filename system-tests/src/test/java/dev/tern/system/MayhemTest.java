@@ -6,7 +6,7 @@ import dev.tern.launcher.Fault;
 import dev.tern.launcher.Namespaces;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Role;
-import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,7 +91,7 @@ class MayhemTest {
         run.cluster.chaos().inflict(fault, List.of(node));
         harmed.add(node);
       }
-      Waiting.sleep(Duration.ofMillis(random.nextInt(1000)));
+      Pause.sleep(Duration.ofMillis(random.nextInt(1000)));
     }
     run.cluster.chaos().mend(harmed);
     run.cluster.local().awaitReady(controllers);

@@ -9,6 +9,7 @@ import dev.tern.launcher.Fault;
 import dev.tern.launcher.Namespaces;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,11 +139,11 @@ class SwitchFaultTest {
             List<Node> sleeper = run.cluster.select("chassis-0");
             List<Node> others = run.cluster.select("chassis-1", "logical:all");
             run.cluster.chaos().inflict(Fault.PAUSE, sleeper);
-            Waiting.sleep(Duration.ofSeconds(4));
+            Pause.sleep(Duration.ofSeconds(4));
             run.cluster.chaos().inflict(Fault.PAUSE, others);
             run.cluster.chaos().restart(run.cluster.select("switch:all"));
             run.cluster.chaos().mend(sleeper);
-            Waiting.sleep(Duration.ofSeconds(5));
+            Pause.sleep(Duration.ofSeconds(5));
             run.mend(others);
           });
     }
@@ -191,7 +192,7 @@ class SwitchFaultTest {
       second.client().change(tenant("new", "hv-0", "hv-1"));
       assertThat(Waiting.until(LoadedCluster.EVENTUALLY, () -> foreign(second) == switches.size()))
           .isTrue();
-      Waiting.sleep(Duration.ofSeconds(3));
+      Pause.sleep(Duration.ofSeconds(3));
       assertThat(run.logSizes()).isEqualTo(logs);
     }
   }
