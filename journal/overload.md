@@ -82,6 +82,4 @@ of 40 to 75, which flatters the comparison:
 | `OverloadTest` | 57% | none | install p99 3.7 s, worst 7.3 s |
 | the same `tern bench` | 96% | 1 (10.05 s) | 429s took 44 ms at the median and 621 ms at p99 |
 
-The second still fails the checker, and saved only about 3,300 changes a second while the input controllers
-used 12 cores. An earlier, longer run at that rate had saved 14,000 once warm. Cold JVMs and 16,500 new
-connections are the likely cause; that was not confirmed. None of this has run on a quiet machine.
+The second still failed the checker, and saved only about 3,300 changes a second. [flood.md](flood.md) finds out why.

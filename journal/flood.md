@@ -1,0 +1,80 @@
+# What a flood does to the input controllers
+
+## Problem
+
+Two runs broke the 10 s bound, and the causes were only guessed ([overload.md](overload.md)):
+
+- **A**: `tern bench --rate 10000 --duration 10s` on 10 or 12 cores. Refused changes are retried for 30 s.
+- **B**: `tern bench --rate 50000 --retry-for 0 --warm-up 2s --duration 6s`.
+
+Unless said, figures are single runs on 12 cores of a busy machine (load average 40 to 90), which the
+generator and 4,000 switches share. Only runs made side by side can be compared closely.
+
+## Where the time went
+
+The client record has every attempt's times, and `experiments/flood/attempts.py` lays them out by second.
+Threads' waits come from `/proc/PID/task/*/schedstat`, and CPU from async-profiler.
+
+| place | evidence | |
+| --- | --- | --- |
+| The generator, between a 429 and the next sending | In A at `885e60b`, 16,406 changes took over 10 s to their acknowledgement. This gap was 15.7 s of it at the median. The attempt that was saved took 0.6 s, and 2.7 s at worst | Nearly all of A's late changes |
+| The accept queue | In the first second of A, 429s took 5.8 s at the median and saved attempts up to 11.4 s; a second later, 429s took 38 ms. Netty accepts 16 connections a turn, and the listener shared a loop with thousands of busy ones. An accepting thread brought that median to about 1 s | Late changes at a flood's start |
+| The log's queue, at a flood's start | 10,900 changes were admitted in B's first second and took up to 9.3 s. The apply thread ran 14% of the time and waited for a core the rest | The same |
+| The log's queue, later | 1 to 2 s. Clients send a copy elsewhere after 1 s, so 25,640 of A's changes were saved twice | Lost throughput |
+| Cold JVMs | In B, compiling took 50% of the input controllers' CPU, HTTP 17% and applying 9% | Lost throughput |
+
+Parsing before refusing, which had been a suspect, was 7% of the HTTP threads' time in B once most
+refusals came before it. Writing the answers to sockets was 30%.
+
+The generator gives a freed connection to a change that was never sent, so a retry can starve. The checker
+counted that wait, though no node had the change. It now leaves out a client's pause after a refusal,
+unless some attempt was open or had an unknown outcome. **By the old rule A still fails**: 15,275 changes
+at `dffb935`, whose saved attempts took 1.7 s at worst. `TernClient` cannot starve a retry: each call
+retries on its caller's thread, after `Retry-After`, with no limit on connections.
+
+## Options for the log's queue
+
+| option | result |
+| --- | --- |
+| 4,096 a node, and refuse all once the oldest has waited 1 s (`885e60b`) | The queue swings between empty and seconds long, and every tenant is refused alike |
+| Limit it to 200 ms of the last second's throughput, once a long queue has stood for 1 s | Saved attempts took 0.3 to 0.5 s, and double saves fell to 4,381. But the first second admitted 9 s of work |
+| The same, with a burst of only 1,024 and extra room while the log stalls (`923a590`) | It refused 356 changes in a cold start at 2,000 a second (an early form). At ten times the size, a cold start drew 429s, the retries rose to 93,000 a second and filled the network, and the cluster never recovered |
+| Take any burst, send the leader half a second's work at a time, and refuse what has waited 2 s unsent. Then limit the queue to 500 ms | In B the slowest saved attempt took 5.8 s, and after the first two seconds 0.3 to 0.9 s at the median. Chosen |
+
+The first three must guess the log's speed before they know it, and a cold start looks just like a flood.
+The last needs no guess, because a change that was never sent can still be refused for certain. The 500 ms
+is under the 1 s after which clients send a copy. With 200 and 600 ms side by side, A saved 87,754 and
+89,723 changes, so a longer queue buys nothing.
+
+The collapse at ten times had a second cause: one group of at most 1,024 changes in flight, at 45 ms a
+commit, is 22,700 a second, hardly above the load. Groups now hold 4,096.
+
+## Quick refusals made things worse
+
+With a short queue, A saved 44,221 and 76,747 changes in two runs, against 98,313 before. The long queue had
+been holding the generator's connections. Freed, they made 50,000 refused attempts a second instead of 15,000.
+
+| option | result |
+| --- | --- |
+| Lower the priority of the HTTP and compiler threads (nice 10, set from outside) | Worse: 2,843 late changes in B. The queue moves into the kernel's sockets, where nothing can refuse it |
+| Make refusing cheaper | It is already a constant answer, and most of its cost is the kernel's |
+| Hold each 429 for 500 ms in a storm | Side by side in A: 98,363 saved against 89,923, with 356,375 refusals against 484,079 |
+| Hold it 50 ms for each refusal to one other answer, up to 500 ms | Chosen. The fixed hold began at five to one, and the storm at ten times was 4.4 to one |
+
+The cost: at five times the load a 429 takes 200 ms, and a client with few connections falls behind
+instead of being refused.
+
+## Fairness
+
+Counting a tenant's unanswered changes fails when the switches are the bottleneck, since even the flood is
+acknowledged at once. So each second's admissions are divided max-min, and callers under their share may fill
+both queues to twice the limit. This is tested only against a model of the log (`AdmissionTest`): the
+generator sends everything as the operator. In a flood's first seconds, the log's own bounds refuse anybody.
+
+## What I got wrong
+
+- I expected the late changes to be inside Tern. The client record showed that most were not.
+- Room for elections was first given for every 50 ms without progress. Gaps between large groups added up,
+  and one node of three never limited its queue. The totals hid it; a table by node showed it.
+- I tuned the first limit on a starved machine, where early refusal looked free. It was the large cluster,
+  short of network and not of CPU, that showed its price.
