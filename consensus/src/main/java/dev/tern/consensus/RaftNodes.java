@@ -14,12 +14,12 @@ import java.util.List;
 final class RaftNodes {
   private static final int SNAPSHOT_PIECE_BYTES = 128 << 10;
 
-  static {
+  /** JRaft reads these once, so call this before anything uses it, the data folder included. */
+  static void setProperties() {
     // JRaft sizes its pools for hundreds of groups on the whole machine; Tern has one.
     System.setProperty("jraft.available_processors", "2");
     // It reads a piece of a snapshot into a buffer that grows by this much, copying it each time.
     System.setProperty("jraft.byte_buf.size", Integer.toString(SNAPSHOT_PIECE_BYTES));
-    loadKeepingSignal();
   }
 
   private RaftNodes() {}
@@ -54,7 +54,8 @@ final class RaftNodes {
     node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
   }
 
-  static NodeImpl create(String name) {
+  static synchronized NodeImpl create(String name) {
+    loadKeepingSignal();
     return new NodeImpl("tern", PeerNames.id(name));
   }
 

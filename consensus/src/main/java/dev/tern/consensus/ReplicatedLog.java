@@ -31,6 +31,7 @@ public interface ReplicatedLog<R> extends AutoCloseable {
       Path data,
       boolean found,
       StateMachine<R> machine) {
+    RaftNodes.setProperties();
     try {
       return new RaftMember<>(host, cluster, cluster.member(name), data, found, machine);
     } catch (IOException e) {
