@@ -95,7 +95,9 @@ collections' time, whichever is longer. The hard limit stays, so a burst never w
 
 A first version began at 256 MB and collected 45 times in an input controller's first 27 s, so the
 estimate of the allocation rate now starts high. At ten times the size, five collections' time cost each
-input controller 0.6 cores, hence ten.
+input controller 0.6 cores, hence ten. That let the nine controllers reach 20 GB under overload on 12 cores,
+where collections are slow for lack of CPU, not of room. So garbage may take twice the live heap or
+700 MB at most, and what is allocated during a collection does not count as live.
 
 ## Wrong guesses
 

@@ -8,9 +8,9 @@ import com.sun.management.VMOption.Origin;
 import dev.tern.node.Pause;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /**
@@ -34,6 +34,11 @@ final class HeapTarget {
   private static final double LEAST_SECONDS_BETWEEN_COLLECTIONS = 2;
   private static final double MOST_SHARE_COLLECTING = 0.1;
 
+  /** On starved cores collections are slow however much room they get, so the room has a bound. */
+  private static final double MOST_GARBAGE_PER_LIVE_BYTE = 2;
+
+  private static final double GARBAGE_ALWAYS_ALLOWED = 700e6;
+
   private HeapTarget() {}
 
   /** Steers until the process ends, unless the operator has chosen a soft limit or a collector. */
@@ -46,7 +51,8 @@ final class HeapTarget {
       long liveBytes, double allocatedPerSecond, double secondsPerCollection) {
     double seconds =
         Math.max(LEAST_SECONDS_BETWEEN_COLLECTIONS, secondsPerCollection / MOST_SHARE_COLLECTING);
-    return Math.round(1.5 * liveBytes + seconds * allocatedPerSecond);
+    double mostGarbage = Math.max(GARBAGE_ALWAYS_ALLOWED, MOST_GARBAGE_PER_LIVE_BYTE * liveBytes);
+    return Math.round(1.5 * liveBytes + Math.min(mostGarbage, seconds * allocatedPerSecond));
   }
 
   private static void steer() {
@@ -80,7 +86,7 @@ final class HeapTarget {
       GcInfo young = minor.getLastGcInfo();
       long target =
           bytes(
-              whole == null ? 0 : heapAfter(whole),
+              whole == null ? 0 : liveAfter(whole, perSecond),
               perSecond,
               young == null ? 0 : young.getDuration() / 1e3);
       jvm.setVMOption(SOFT_LIMIT, Long.toString(Math.clamp(target, least, most)));
@@ -88,11 +94,14 @@ final class HeapTarget {
     }
   }
 
-  private static long heapAfter(GcInfo collection) {
-    return collection.getMemoryUsageAfterGc().entrySet().stream()
-        .filter(pool -> pool.getKey().startsWith("ZGC"))
-        .map(Map.Entry::getValue)
-        .mapToLong(MemoryUsage::getUsed)
-        .sum();
+  /** What a collection left, less what was allocated while it ran. */
+  private static long liveAfter(GcInfo collection, double allocatedPerSecond) {
+    long meanwhile = Math.round(allocatedPerSecond * collection.getDuration() / 1e3);
+    return usedAfter(collection, "ZGC Old Generation")
+        + Math.max(0, usedAfter(collection, "ZGC Young Generation") - meanwhile);
+  }
+
+  private static long usedAfter(GcInfo collection, String pool) {
+    return Objects.requireNonNull(collection.getMemoryUsageAfterGc().get(pool)).getUsed();
   }
 }
