@@ -3,6 +3,8 @@ package dev.tern.chassis;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Rations the work that competes with live updates: resyncs, audits, hand-backs and chores. */
@@ -18,8 +20,7 @@ final class Allowance {
   private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
 
   private final Pace pace;
-  private final BundleWindow window;
-  private final Line resyncLine = new Line(this::hasResyncRoom);
+  private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
   private int resyncs;
   private int chores;
   private int handBacks;
@@ -33,15 +34,9 @@ final class Allowance {
 
   Allowance(Pace pace) {
     this.pace = pace;
-    this.window = new BundleWindow(pace.bundles());
-  }
-
-  BundleWindow window() {
-    return window;
   }
 
   void tick() {
-    window.tick();
     chores = CHORES_PER_TICK;
     handBacks = HAND_BACKS_PER_TICK;
     double earned = (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(1);
@@ -77,7 +72,7 @@ final class Allowance {
   }
 
   boolean mayAudit() {
-    return auditRules > 0 && !yielding && resyncs == 0 && resyncLine.isEmpty();
+    return auditRules > 0 && !yielding && resyncs == 0 && waiting.isEmpty();
   }
 
   void audited(int rules) {
@@ -86,22 +81,25 @@ final class Allowance {
 
   /** Takes room for a resync, or puts the switch in line for it. */
   boolean takeResync(SwitchControl control) {
-    boolean admitted = resyncLine.admit(control);
-    resyncs += admitted ? 1 : 0;
-    return admitted;
+    if (hasRoom()) {
+      waiting.remove(control);
+      resyncs++;
+      return true;
+    }
+    waiting.add(control);
+    return false;
   }
 
   void resyncEnded() {
     resyncs--;
   }
 
-  /** A switch that waits for a resync or a place in the window, if there is room for it now. */
+  /** A switch that waits for a resync, if there is room for it now. */
   @Nullable SwitchControl nextInLine() {
-    SwitchControl next = resyncLine.call();
-    return next != null ? next : window.nextInLine();
+    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
   }
 
-  private boolean hasResyncRoom() {
+  private boolean hasRoom() {
     return resyncs < (yielding ? Math.max(1, pace.resyncs() / 4) : pace.resyncs());
   }
 }

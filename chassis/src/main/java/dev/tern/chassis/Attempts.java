@@ -4,9 +4,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.chassis.session.Job;
+import dev.tern.chassis.session.Version;
 import org.jspecify.annotations.Nullable;
 
-/** One switch's running job: whether it is stuck, and after a refusal when the next may start. */
+/**
+ * One switch's running job: whether it is stuck, and after a refusal when the next may start. An
+ * advance that has been extended runs until the switch has reached its last target.
+ */
 final class Attempts {
   private static final long FIRST_BACKOFF_NANOS = MILLISECONDS.toNanos(50);
   private static final long LAST_BACKOFF_NANOS = SECONDS.toNanos(5);
@@ -20,10 +24,10 @@ final class Attempts {
   private @Nullable Job job;
   private long startedAt;
   private int rules;
-  private int ticksLeft;
+  private int ticks;
+  private boolean stuck;
   private boolean waitingForDriver;
   private boolean holdsResyncRoom;
-  private BundleWindow.@Nullable Cohort place;
   private String refusal = "";
   private long backoffNanos;
   private long refusedAt;
@@ -37,7 +41,7 @@ final class Attempts {
   }
 
   boolean stuck() {
-    return job != null && ticksLeft <= 0;
+    return stuck;
   }
 
   boolean mayStart(long now) {
@@ -60,20 +64,52 @@ final class Attempts {
   /** A resync that is not an audit has taken room from the allowance, which this gives back. */
   void start(Job next, int ruleCount, long now) {
     job = next;
-    rules = ruleCount;
-    startedAt = now;
-    waitingForDriver = next.bulky();
-    ticksLeft = allowance.patienceTicks() + ruleCount / RULES_PER_TICK;
+    restart(ruleCount, now);
     holdsResyncRoom = next instanceof Job.Resync resync && !resync.audit();
   }
 
-  void began() {
+  private void restart(int ruleCount, long now) {
+    rules = ruleCount;
+    startedAt = now;
+    ticks = 0;
+    stuck = false;
     waitingForDriver = false;
   }
 
+  /** Where the running job will leave the switch, if it is an advance that may be extended. */
+  @Nullable Version heading() {
+    return job instanceof Job.Advance advance && !stuck && !refused() ? advance.to() : null;
+  }
+
+  void extend(Job.Advance next) {
+    job = next;
+    rules += next.rules();
+  }
+
+  void waitingForDriver(boolean waiting) {
+    waitingForDriver = waiting;
+  }
+
   void tick() {
-    if (job != null && !waitingForDriver && ticksLeft > 0 && --ticksLeft == 0) {
+    if (job != null
+        && !waitingForDriver
+        && !stuck
+        && ++ticks >= allowance.patienceTicks() + rules / RULES_PER_TICK) {
+      stuck = true;
       releaseResyncRoom();
+    }
+  }
+
+  /** A bundle of so many rules has taken the switch to the version. */
+  void advanced(Version reached, int ruleCount, long now) {
+    if (rules <= SMALL_BUNDLE) {
+      allowance.liveBundleTook(now - startedAt);
+    }
+    forgetRefusal();
+    if (job instanceof Job.Advance last && !last.to().equals(reached)) {
+      restart(rules - ruleCount, now);
+    } else {
+      end();
     }
   }
 
@@ -100,16 +136,7 @@ final class Attempts {
   private void end() {
     job = null;
     releaseResyncRoom();
-    if (place != null) {
-      place.giveBack();
-      place = null;
-    }
-  }
-
-  /** Takes a place in the window for the job that starts next, or puts the switch in line. */
-  boolean takePlace(SwitchControl control) {
-    place = allowance.window().take(control);
-    return place != null;
+    stuck = false;
   }
 
   void forgetRefusal() {

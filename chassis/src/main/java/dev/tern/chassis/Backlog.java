@@ -1,5 +1,7 @@
 package dev.tern.chassis;
 
+import dev.tern.chassis.session.Job;
+import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.Edit;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.Lack;
@@ -28,6 +30,13 @@ final class Backlog {
   private boolean lacksChanged;
   private int rules;
 
+  // Of the first and last entry. Every tick asks for these, and the entries have left the cache.
+  private long firstGroup = Long.MAX_VALUE;
+  private long firstAddedAt;
+  private int firstTenant;
+  private long firstSlackNanos;
+  private long newestGroup;
+
   /** The last group that may have touched the switch and has no entry, or 0. */
   private long unlistedThrough;
 
@@ -37,11 +46,11 @@ final class Backlog {
   private long lastConfirmed;
 
   boolean isEmpty() {
-    return entries.isEmpty() && unlistedThrough == 0;
+    return !hasUpdates() && unlistedThrough == 0;
   }
 
   boolean hasUpdates() {
-    return !entries.isEmpty();
+    return firstGroup != Long.MAX_VALUE;
   }
 
   boolean lagging() {
@@ -53,19 +62,16 @@ final class Backlog {
   }
 
   long firstInFlight() {
-    return lacks != null || entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().update.group();
+    return lacks != null ? Long.MAX_VALUE : firstGroup;
   }
 
   /** The oldest group that waits here, or {@link Long#MAX_VALUE}. */
   long oldestGroup() {
-    if (unlistedThrough != 0) {
-      return unlistedFrom;
-    }
-    return entries.isEmpty() ? Long.MAX_VALUE : entries.getFirst().update.group();
+    return unlistedThrough != 0 ? unlistedFrom : firstGroup;
   }
 
   long age(long now) {
-    return entries.isEmpty() ? 0 : now - entries.getFirst().addedAt;
+    return hasUpdates() ? now - firstAddedAt : 0;
   }
 
   /** The switch's version is known to have reached this group. */
@@ -73,18 +79,41 @@ final class Backlog {
     return lastConfirmed;
   }
 
-  /** The digest of the table to which {@link #edits} apply, given that of the desired table. */
+  /** The digest of the table to which the updates apply, given that of the desired table. */
   long startDigest(long desiredDigest) {
     return entries.isEmpty() ? desiredDigest : entries.getFirst().update.digestBefore();
   }
 
-  List<Edit> edits() {
-    var edits = new ArrayList<Edit>(2 * entries.size());
-    for (Entry entry : entries) {
+  /** The last group that has an update here, or 0. */
+  long newestGroup() {
+    return hasUpdates() ? newestGroup : 0;
+  }
+
+  /** The job that brings the updates after a version, or null if they do not fit its digest. */
+  Job.@Nullable Advance advance(Version from, Version to) {
+    var edits = new ArrayList<Edit>(2);
+    long digest = to.digest();
+    int size = 0;
+    long slack = Long.MAX_VALUE;
+    for (Entry entry : (Iterable<Entry>) entries::descendingIterator) {
+      if (entry.update.group() <= from.group()) {
+        break;
+      }
       edits.add(entry.update.shared());
       edits.add(entry.update.local());
+      digest = entry.update.digestBefore();
+      size += entry.update.size();
+      slack = Math.min(slack, slackNanos(entry.update));
     }
-    return edits;
+    return digest == from.digest()
+        ? new Job.Advance(from, to, edits, size, edits.isEmpty() ? 0 : slack)
+        : null;
+  }
+
+  /** A tenant's later change is no reason to hurry its own large one. */
+  private long slackNanos(Update update) {
+    long own = Job.Advance.slackNanos(update.width(), update.size());
+    return update.tenant() == firstTenant ? Math.max(own, firstSlackNanos) : own;
   }
 
   /** A replica that loaded a snapshot cannot know which earlier groups touched the switch. */
@@ -105,6 +134,20 @@ final class Backlog {
       lacksChanged |= lacks.add(update.tenant(), update.group(), update.leaves());
     }
     rules += update.size();
+    newestGroup = update.group();
+    if (!hasUpdates()) {
+      noteFirst();
+    }
+  }
+
+  private void noteFirst() {
+    Entry first = entries.peekFirst();
+    firstGroup = first == null ? Long.MAX_VALUE : first.update.group();
+    if (first != null) {
+      firstAddedAt = first.addedAt;
+      firstTenant = first.update.tenant();
+      firstSlackNanos = Job.Advance.slackNanos(first.update.width(), first.update.size());
+    }
   }
 
   /** Moves the switch's updates from the count in flight to its own list. */
@@ -128,6 +171,7 @@ final class Backlog {
       unlistedFrom = oldestGroup();
       unlistedThrough = entries.getLast().update.group();
       entries.clear();
+      noteFirst();
       rules = 0;
     }
   }
@@ -144,8 +188,9 @@ final class Backlog {
       lastConfirmed = unlistedThrough;
       unlistedThrough = 0;
     }
-    while (!entries.isEmpty() && entries.getFirst().update.group() <= group) {
+    while (hasUpdates() && firstGroup <= group) {
       Entry entry = entries.removeFirst();
+      noteFirst();
       rules -= entry.update.size();
       lastConfirmed = entry.update.group();
       if (lacks == null && entry.step != null && entry.step.release()) {

@@ -77,9 +77,10 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
     twin = new Twin(replica.shard(), pace, lagging, this::twinLost);
     inputs = new InputLinks(loop, replica.member().name(), replica.shard(), this);
     reports = new Reports(loop, inputs, pace.reportNanos());
+    int places = Math.ceilDiv(pace.bundles(), driverLoops.size());
     var drivers =
         driverLoops.stream()
-            .map(each -> new Driver(each, loop, pace.gatherNanos(), this::idle))
+            .map(each -> new Driver(each, loop, places, pace.gatherNanos(), this::idle))
             .toList();
     context =
         new Fleet.Context(

@@ -11,7 +11,7 @@ import dev.tern.node.Tuning;
  * to write.
  *
  * @param takeoverTicks how long a twin or a switch may be silent before the other replica steps in
- * @param bundles how many live bundles may be on their way at once
+ * @param bundles how many small bundles to near switches may be on their way at once
  * @param resyncs how many whole tables may be on their way at once
  * @param auditPeriodNanos the least time between two audits of one switch
  * @param gatherNanos how long a driver may hold an outcome, to pass it on with others

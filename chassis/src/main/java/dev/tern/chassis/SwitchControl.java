@@ -144,8 +144,8 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
-  public void began() {
-    attempts.began();
+  public void waitingForDriver(boolean waiting) {
+    attempts.waitingForDriver(waiting);
   }
 
   @Override
@@ -162,13 +162,23 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
+  public void advanced(Job.Advance job) {
+    attempts.advanced(job.to(), job.rules(), fleet.now());
+    holds(job.to());
+  }
+
+  @Override
   public void done(Job.Outcome outcome) {
     attempts.finish(outcome.refusal(), fleet.now());
     if (outcome.repair() != null) {
       LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.repair().summary());
     }
+    holds(outcome.held());
+  }
+
+  private void holds(@Nullable Version held) {
     versionKnown = true;
-    version = outcome.held();
+    version = held;
     if (ours() != null) {
       floor.forget();
     }
@@ -252,6 +262,8 @@ final class SwitchControl implements Session.Listener {
       session = fleet.open(record, this);
     } else if (connected && duty.driving() && attempts.mayStart(fleet.now())) {
       act(held);
+    } else if (duty.driving() && !backlog.lagging()) {
+      extend(attempts.heading());
     }
     if (backlog.lacksChanged() || trouble() != reportedTrouble) {
       fleet.toReport(this);
@@ -295,11 +307,21 @@ final class SwitchControl implements Session.Listener {
     } else if (held.digest() != backlog.startDigest(table.digest())) {
       resync();
     } else if (backlog.hasUpdates() || (!backlog.isEmpty() && fleet.allowance().takeChore())) {
-      if (attempts.takePlace(this)) {
-        start(new Job.Advance(held, target(), backlog.edits(), backlog.rules()), backlog.rules());
-      }
+      Job.Advance advance = Objects.requireNonNull(backlog.advance(held, target()));
+      start(advance, advance.rules());
     } else if (backlog.isEmpty() && attempts.refused()) {
       audit();
+    }
+  }
+
+  /** Passes new updates on while a bundle waits or runs, so that the driver need not ask. */
+  private void extend(@Nullable Version heading) {
+    if (heading != null && backlog.newestGroup() > heading.group()) {
+      Job.Advance next = backlog.advance(heading, target());
+      if (next != null) {
+        attempts.extend(next);
+        Objects.requireNonNull(session).extend(next);
+      }
     }
   }
 
@@ -371,17 +393,7 @@ final class SwitchControl implements Session.Listener {
   @Nullable LaggingSwitch report() {
     reportedTrouble = trouble();
     var lacks = backlog.takeLacks();
-    if (reportedTrouble == Trouble.NONE && lacks.isEmpty()) {
-      return null;
-    }
-    String reason = reportedTrouble.describe(disconnection, attempts.refusal(), foreignCluster());
-    return new LaggingSwitch(
-        key,
-        record.name(),
-        record.deleted() ? "deleted, but " + reason : reason,
-        lacks,
-        foreignCluster(),
-        record.deleted(),
-        serving);
+    return reportedTrouble.report(
+        record, lacks, serving, disconnection, attempts.refusal(), foreignCluster());
   }
 }

@@ -1,5 +1,11 @@
 package dev.tern.chassis;
 
+import dev.tern.confirm.Lack;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** Why a replica cannot bring a switch up to date just now. */
 enum Trouble {
   NONE("catching up"),
@@ -16,10 +22,26 @@ enum Trouble {
     this.format = format;
   }
 
-  /** The reason that operators see. */
-  String describe(String disconnection, String refusal, long foreignCluster) {
-    return format.indexOf('%') < 0
-        ? format
-        : format.formatted(disconnection, refusal, foreignCluster);
+  /** The switch as reports list it, or null if nothing is wrong and it lacks nothing. */
+  @Nullable LaggingSwitch report(
+      SwitchPut record,
+      List<Lack> lacks,
+      boolean serving,
+      String disconnection,
+      String refusal,
+      long foreignCluster) {
+    if (this == NONE && lacks.isEmpty()) {
+      return null;
+    }
+    String reason =
+        format.indexOf('%') < 0 ? format : format.formatted(disconnection, refusal, foreignCluster);
+    return new LaggingSwitch(
+        record.key(),
+        record.name(),
+        record.deleted() ? "deleted, but " + reason : reason,
+        lacks,
+        foreignCluster,
+        record.deleted(),
+        serving);
   }
 }

@@ -31,7 +31,8 @@ class RandomFaultsTest {
     private boolean secondTier;
 
     Story(long seed) {
-      bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L));
+      long places = seed % 4 == 0 ? 1 : 32; // With one, switches wait in line.
+      bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L, "chassis_bundles", places));
       random = bed.world.random();
       bed.world.maxDelay(Duration.ofNanos(100_000L << random.nextInt(8)));
       bed.machines.forEach(machine -> machine.bundleIdleLimit(Duration.ofMillis(60)));

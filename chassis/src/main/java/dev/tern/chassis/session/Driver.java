@@ -12,10 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some of a replica's sessions, on one loop. Work crosses between that loop and the compute loop in
  * batches, so a change that touches many switches costs one wake-up each way. A session has at most
- * one job, which bounds both batches.
+ * one job, extended only while its switch is prompt, which bounds both batches.
  */
 public final class Driver {
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Few bulky bundles are out at once, so that one that others wait for can still pass the rest.
+   */
+  private static final int PLACES_PER_BULKY_PLACE = 2;
+
+  private static final long SMALL_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+  private static final long BULKY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Loop loop;
   private final Loop compute;
@@ -27,6 +35,8 @@ public final class Driver {
 
   // The driver's.
   private final BulkWork bulk;
+  private final BundleWindow smallBundles;
+  private final BundleWindow bulkyBundles;
   private final Set<Session> sessions = new LinkedHashSet<>();
   private List<Runnable> news = new ArrayList<>();
   private int runningJobs;
@@ -36,15 +46,19 @@ public final class Driver {
   /**
    * Starts a driver.
    *
+   * @param places how many small bundles may be on their way at once
    * @param gatherNanos how long an outcome may wait for those of jobs still running, since waking
    *     the compute loop costs about as much as a bundle
    * @param afterNews run on the compute loop after each batch of calls to listeners
    */
-  public Driver(Loop loop, Loop compute, long gatherNanos, Runnable afterNews) {
+  public Driver(Loop loop, Loop compute, int places, long gatherNanos, Runnable afterNews) {
     this.gatherNanos = gatherNanos;
     this.loop = loop;
     this.compute = compute;
     this.bulk = new BulkWork(loop);
+    this.smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS);
+    this.bulkyBundles =
+        new BundleWindow(loop, Math.ceilDiv(places, PLACES_PER_BULKY_PLACE), BULKY_PERIOD_NANOS);
     this.afterNews = afterNews;
     loop.execute(() -> loop.every(TICK_NANOS, () -> sessions.forEach(Session::tick)));
   }
@@ -71,6 +85,8 @@ public final class Driver {
     loop.execute(
         () -> {
           batch.forEach(Runnable::run);
+          smallBundles.call();
+          bulkyBundles.call();
           Stage.DISPATCH.observe(loop.nanoTime() - handedAt);
         });
   }
@@ -115,6 +131,10 @@ public final class Driver {
 
   void forget(Session session) {
     sessions.remove(session);
+  }
+
+  BundleWindow window(boolean bulky) {
+    return bulky ? bulkyBundles : smallBundles;
   }
 
   BulkWork bulk() {

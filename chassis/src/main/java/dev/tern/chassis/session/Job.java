@@ -2,21 +2,48 @@ package dev.tern.chassis.session;
 
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.Edit;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One thing to do with a switch. Each ends in an {@link Outcome}, or with the connection. */
 public sealed interface Job {
-  /** Whether the job is done in slices, with small jobs in between. */
-  default boolean bulky() {
-    return this instanceof Advance advance && advance.rules() > BundleWriter.RULES_PER_CHUNK;
-  }
-
   /** Reads the version. */
   record Read() implements Job {}
 
-  /** Applies the edits, of so many rules, as one bundle if the switch still holds {@code from}. */
-  record Advance(Version from, Version to, List<Edit> edits, int rules) implements Job {}
+  /**
+   * Applies the edits, of so many rules, as one bundle if the switch still holds {@code from}.
+   *
+   * @param slackNanos for how long later advances may pass it in line
+   */
+  record Advance(Version from, Version to, List<Edit> edits, int rules, long slackNanos)
+      implements Job {
+    private static final long SLACK_NANOS_PER_SWITCH = 40_000;
+    private static final long MOST_SLACK_NANOS = 12_000_000;
+    private static final int RULES_PER_SLACK = 100;
+
+    /**
+     * The slack of a change of so many rules on each of so many switches. It grows with the work,
+     * so a narrow change passes a wide one, which is only done with its last switch anyway.
+     */
+    public static long slackNanos(int switches, int rules) {
+      return Math.min(switches * SLACK_NANOS_PER_SWITCH, MOST_SLACK_NANOS)
+          * (1 + rules / RULES_PER_SLACK);
+    }
+
+    /** Whether it is sent in slices, with small bundles in between. */
+    boolean bulky() {
+      return rules > BundleWriter.RULES_PER_CHUNK;
+    }
+
+    /** This and the advance that starts where it ends, as one. */
+    Advance then(Advance next) {
+      var both = new ArrayList<Edit>(edits.size() + next.edits.size());
+      both.addAll(edits);
+      both.addAll(next.edits);
+      return new Advance(from, next.to, both, rules + next.rules, slackNanos);
+    }
+  }
 
   /**
    * Reads the whole table and, if the switch still holds {@code from}, makes it equal to the fill

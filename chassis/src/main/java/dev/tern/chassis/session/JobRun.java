@@ -77,6 +77,11 @@ final class JobRun {
     }
   }
 
+  /** The job, if it is an advance that the switch has committed. Asked once the job is over. */
+  Job.@Nullable Advance advanced() {
+    return phase == Phase.COMMITTING && job instanceof Job.Advance advance ? advance : null;
+  }
+
   /** The flow-mods in the bundle, if there is one. */
   int size() {
     return size;

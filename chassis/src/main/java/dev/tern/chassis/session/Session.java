@@ -9,6 +9,7 @@ import dev.tern.node.LinkHandler;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,16 @@ public final class Session {
   public interface Listener {
     void connected();
 
-    /** A bulky job has had its turn, and the wait is now for the switch. */
-    void began();
+    /** A bulky bundle has begun or ended its wait for a turn, which is no fault of the switch. */
+    void waitingForDriver(boolean waiting);
+
+    /** The switch has committed these advances, as one bundle. Any later ones go on. */
+    void advanced(Job.Advance merged);
 
     /** Any job is over too, with an unknown outcome. Also called for each dial that fails. */
     void disconnected(String reason);
 
+    /** The job is over, with all its extensions. */
     void done(Job.Outcome outcome);
   }
 
@@ -69,15 +74,21 @@ public final class Session {
 
   /** Queues a job for the driver's next flush. The session must be connected and have no job. */
   public void run(Job job) {
-    Connection target = announced;
-    if (target == null) {
+    Connection target = announced();
+    driver.toDriver(() -> target.jobs().run(job));
+  }
+
+  /** Adds to the advance that is running. It is dropped if an earlier part fails. */
+  public void extend(Job.Advance next) {
+    Connection target = announced();
+    driver.toDriver(() -> target.jobs().extend(next));
+  }
+
+  private Connection announced() {
+    if (announced == null) {
       throw new IllegalStateException("switch " + switchKey + " is not connected");
     }
-    if (job.bulky()) {
-      driver.toDriver(() -> driver.bulk().addLast(() -> target.start(job)));
-    } else {
-      driver.toDriver(() -> target.start(job));
-    }
+    return announced;
   }
 
   public void close() {
@@ -116,15 +127,14 @@ public final class Session {
 
   private final class Connection implements LinkHandler {
     private @Nullable Link link;
-    private @Nullable JobRun run;
+    private @Nullable JobQueue jobs;
     private boolean ready;
-    private boolean chunkQueued;
     private int silentTicks;
-    private int nextXid;
 
     @Override
     public void opened(Link opened) {
       link = opened;
+      jobs = new JobQueue(driver, opened, switchKey, listener, Session.this::tell);
       if (ended) {
         close("no longer needed");
       } else {
@@ -132,34 +142,9 @@ public final class Session {
       }
     }
 
-    void start(Job job) {
-      if (link != null) {
-        nextXid = nextXid % (1 << 30) + 2;
-        silentTicks = 0;
-        run = new JobRun(driver.loop(), link, switchKey, job, nextXid);
-        driver.countJobs(1);
-        run.start();
-        if (job.bulky()) {
-          tell(listener::began);
-        }
-        queueChunk();
-      }
-    }
-
-    /** A bundle that has begun goes before bulk work that has not. */
-    private void queueChunk() {
-      if (!chunkQueued && run != null && run.hasChunk()) {
-        chunkQueued = true;
-        driver.bulk().addFirst(this::sendChunk);
-      }
-    }
-
-    private void sendChunk() {
-      chunkQueued = false;
-      if (run != null) {
-        run.sendChunk();
-        queueChunk();
-      }
+    /** Called only once the link has opened. */
+    JobQueue jobs() {
+      return Objects.requireNonNull(jobs);
     }
 
     @Override
@@ -173,21 +158,8 @@ public final class Session {
         }
       } else if (!ready) {
         handshake(reply);
-      } else if (run != null) {
-        Job.Outcome outcome = run.handle(reply);
-        if (outcome != null) {
-          endRun();
-          redialNanos = FIRST_REDIAL_NANOS;
-          tell(() -> listener.done(outcome));
-        }
-        queueChunk();
-      }
-    }
-
-    private void endRun() {
-      if (run != null) {
-        run = null;
-        driver.countJobs(-1);
+      } else if (jobs().handle(reply)) {
+        redialNanos = FIRST_REDIAL_NANOS;
       }
     }
 
@@ -214,16 +186,17 @@ public final class Session {
     @Override
     public void writable() {
       silentTicks = 0;
-      queueChunk();
+      jobs().queueChunk();
     }
 
     void tick() {
       if (link == null) {
         return;
       }
-      if (++silentTicks >= CLOSE_AT_TICK + (run == null ? 0 : run.size() / RULES_PER_TICK)) {
+      silentTicks = jobs().takeStarted() ? 1 : silentTicks + 1;
+      if (silentTicks >= CLOSE_AT_TICK + jobs().runningSize() / RULES_PER_TICK) {
         close("it does not answer");
-      } else if (silentTicks == PROBE_AT_TICK && ready && run == null) {
+      } else if (silentTicks == PROBE_AT_TICK && ready && !jobs().running()) {
         link.send(Messages.echoRequest(link.buffer(8), 0));
       }
     }
@@ -237,7 +210,9 @@ public final class Session {
     @Override
     public void closed(String reason) {
       link = null;
-      endRun();
+      if (jobs != null) {
+        jobs.close();
+      }
       tell(
           () -> {
             announced = null;

@@ -86,7 +86,7 @@ public final class RuleStore {
     table.record = record;
     if (group.listener != null) {
       group.listener.put(record, table);
-      group.update(table, SYSTEM_TENANT, Edit.NONE, Edit.NONE, false);
+      group.update(table, SYSTEM_TENANT, Edit.NONE, Edit.NONE, 1, false);
     }
     boolean live = table.tenants.containsKey(SYSTEM_TENANT);
     if (live && record.deleted()) {
@@ -142,10 +142,13 @@ public final class RuleStore {
     }
 
     @Override
-    public void update(DesiredTable table, int tenant, Edit shared, Edit local, boolean leaves) {
+    public void update(
+        DesiredTable table, int tenant, Edit shared, Edit local, int width, boolean leaves) {
       if (listener != null && table.record != null) {
+        int size = shared.size() + local.size();
         listener.updated(
-            table.key, new Update(number, tenant, table.digest, shared, local, leaves));
+            table.key,
+            new Update(number, tenant, table.digest, shared, local, size, width, leaves));
       }
     }
   }

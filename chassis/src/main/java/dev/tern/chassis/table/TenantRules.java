@@ -24,7 +24,7 @@ final class TenantRules {
     /** False while loading, when only the digests matter. */
     boolean wanted();
 
-    void update(DesiredTable table, int tenant, Edit shared, Edit local, boolean leaves);
+    void update(DesiredTable table, int tenant, Edit shared, Edit local, int width, boolean leaves);
   }
 
   /** What is particular to one switch. It exists while the switch is in the span, or is a home. */
@@ -109,7 +109,12 @@ final class TenantRules {
     Seat seat = seats.get(table.key);
     if (output.wanted()) {
       output.update(
-          table, key, Edit.removing(shared.snapshot()), Edit.removing(seat.local.snapshot()), true);
+          table,
+          key,
+          Edit.removing(shared.snapshot()),
+          Edit.removing(seat.local.snapshot()),
+          span,
+          true);
     }
     table.digest -= seat.flushedDigest;
     seats.remove(table.key);
@@ -123,7 +128,7 @@ final class TenantRules {
     boolean everywhere = shared.edited();
     Edit edit = shared.takeEdit();
     for (Seat seat : everywhere ? seats.values() : changedSeats) {
-      flush(seat, edit, output);
+      flush(seat, edit, everywhere ? span : changedSeats.size(), output);
     }
     changedSeats.clear();
     if (seats.size() > span) {
@@ -131,7 +136,7 @@ final class TenantRules {
     }
   }
 
-  private void flush(Seat seat, Edit edit, Output output) {
+  private void flush(Seat seat, Edit edit, int width, Output output) {
     Edit local = seat.changed ? seat.local.takeEdit() : Edit.NONE;
     seat.changed = false;
     DesiredTable table = seat.table;
@@ -141,9 +146,14 @@ final class TenantRules {
     }
     if (output.wanted() && seat.joining) {
       output.update(
-          table, key, Edit.adding(shared.snapshot()), Edit.adding(seat.local.snapshot()), false);
+          table,
+          key,
+          Edit.adding(shared.snapshot()),
+          Edit.adding(seat.local.snapshot()),
+          width,
+          false);
     } else if (output.wanted()) {
-      output.update(table, key, edit, local, false);
+      output.update(table, key, edit, local, width, false);
     }
     table.digest += digest - seat.flushedDigest;
     seat.flushedDigest = digest;
