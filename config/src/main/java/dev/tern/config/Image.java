@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -212,21 +213,29 @@ public final class Image {
     return state;
   }
 
-  /** Blocks are decoded on several threads, and added in order. */
+  /**
+   * Adds one tenant's resources after another's, so that its indexes are in the cache meanwhile.
+   */
   private static void fill(Store store, List<byte[]> blocks) {
-    blocks.parallelStream()
-        .map(block -> Wire.readList(Unpooled.wrappedBuffer(block), ResourceCodec::read))
-        .forEachOrdered(resources -> resources.forEach(store::add));
+    Stream<Resource> decoded =
+        blocks.parallelStream()
+            .flatMap(
+                block ->
+                    Wire.readList(Unpooled.wrappedBuffer(block), ResourceCodec::read).stream());
+    sorted(decoded, Resource::tenant).forEach(store::add);
   }
 
-  /**
-   * By kind and then key. It sorts numbers, where a comparator would miss the cache at each step.
-   */
+  /** By kind and then key. */
   private static List<Resource> sorted(Stream<Resource> some) {
+    return sorted(some, Store::id);
+  }
+
+  /** A stable sort, of numbers: a comparator would miss the cache at each step. */
+  private static List<Resource> sorted(Stream<Resource> some, ToLongFunction<Resource> rank) {
     List<Resource> resources = some.toList();
     long[] order = new long[resources.size()];
     for (int place = 0; place < order.length; place++) {
-      order[place] = Store.id(resources.get(place)) << PLACE_BITS | place;
+      order[place] = rank.applyAsLong(resources.get(place)) << PLACE_BITS | place;
     }
     Arrays.sort(order);
     return Arrays.stream(order)
