@@ -44,6 +44,9 @@ final class Courier {
   /** Requests that found every connection busy. The lane bounds them. */
   private final ArrayDeque<Request> unsent = new ArrayDeque<>();
 
+  /** Requests to send again, oldest first, as of the last sweep. They go before unsent ones. */
+  private final ArrayDeque<Request> again = new ArrayDeque<>();
+
   private int turn;
 
   Courier(ApiAccess target, EventLoop loop, int connectionsPerNode, Consumer<Exchange> record) {
@@ -75,6 +78,12 @@ final class Courier {
 
   private void sendUnsent() {
     long nowUs = WallClock.micros();
+    while (!again.isEmpty() && hasRoom()) {
+      Request request = again.remove();
+      if (!request.decided && nowUs < request.giveUpUs && due(request, nowUs)) {
+        attempt(request, nowUs);
+      }
+    }
     while (!unsent.isEmpty() && attempt(unsent.element(), nowUs)) {
       Request request = unsent.remove();
       undecided.add(request);
@@ -82,6 +91,13 @@ final class Courier {
         probeNodesInDoubt(request, nowUs);
       }
     }
+  }
+
+  /** Whether a node that would be chosen has a free connection. */
+  private boolean hasRoom() {
+    boolean anyTrusted = nodes.stream().anyMatch(node -> !node.inDoubt);
+    return nodes.stream()
+        .anyMatch(node -> !(anyTrusted && node.inDoubt) && node.connections.hasRoom());
   }
 
   private void probeNodesInDoubt(Request request, long nowUs) {
@@ -169,16 +185,21 @@ final class Courier {
 
   private void sweep() {
     long nowUs = WallClock.micros();
+    again.clear();
     for (Request request : List.copyOf(undecided)) {
       if (nowUs >= request.giveUpUs) {
         if (request.awaitedNodes.isEmpty()) {
           decide(request, null);
         }
-      } else if (request.retryAtUs != 0 ? nowUs >= request.retryAtUs : overdue(request, nowUs)) {
-        attempt(request, nowUs);
+      } else if (due(request, nowUs) && !attempt(request, nowUs)) {
+        again.add(request);
       }
     }
     sendUnsent();
+  }
+
+  private boolean due(Request request, long nowUs) {
+    return request.retryAtUs != 0 ? nowUs >= request.retryAtUs : overdue(request, nowUs);
   }
 
   /** Whether to stop relying on the nodes that have the request. Silent ones fall into doubt. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.tern.client.ApiAccess;
 import dev.tern.load.Exchange.Attempt;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -20,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +74,36 @@ class CourierTest {
   @Test
   void withoutPatienceOverloadIsFinalToo() throws Exception {
     assertThat(send(0, _ -> 429).attempts()).extracting(Attempt::status).containsExactly(429);
+  }
+
+  @Test
+  void aRetryGoesBeforeChangesThatWereNeverSent() throws Exception {
+    var retried = new CompletableFuture<Boolean>();
+    var attempts = new AtomicInteger();
+    URI node = node(attempt -> attempt == 0 ? 429 : 200, attempts);
+    EventLoop loop = loops.next();
+    var courier = new Courier(new ApiAccess(List.of(node), "token", null), loop, 1, _ -> {});
+    // Each answer brings one more change, so the one connection is never left free.
+    var others =
+        new Runnable() {
+          @Override
+          public void run() {
+            courier.send(change("other", () -> loop.execute(this)));
+          }
+        };
+    loop.execute(
+        () -> {
+          courier.send(change("refused", () -> retried.complete(true)));
+          IntStream.range(0, 3).forEach(_ -> others.run());
+        });
+    assertThat(retried.get(30, SECONDS)).isTrue();
+    assertThat(keysSeen).filteredOn("refused"::equals).hasSize(2);
+  }
+
+  private static Request change(String key, Runnable afterwards) {
+    long nowUs = WallClock.micros();
+    return new Request(
+        "/v1/changes", key, "{}", "t", nowUs, nowUs + 60_000_000, _ -> afterwards.run());
   }
 
   private Exchange send(long patienceSeconds, IntUnaryOperator script) throws Exception {
