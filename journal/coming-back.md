@@ -24,7 +24,7 @@ install follows the first save by 0.1 s (once, 0.8 s).
 
 ## Less to replay
 
-A snapshot was 76 MB, of which 4 were the configuration and the rest remembered answers. Writing that
+A snapshot was 70 MB, of which 4 were the configuration and the rest remembered answers. Writing that
 every few seconds was out of the question, so up to half its size in log was left to replay.
 
 | option | |
