@@ -234,6 +234,8 @@ final class Applier<R> extends StateMachineAdapter {
       // JRaft first asks for the snapshot that is already being loaded.
       if (snapshot == null || snapshotIndex != 0) {
         snapshot = install(SnapshotFile.check(Path.of(reader.getPath()), meta));
+        // JRaft closes only that first reader, and deletes no snapshot while one is open.
+        reader.close();
       }
       folder.snapshotInstalled(meta);
       newestSnapshot = snapshot;

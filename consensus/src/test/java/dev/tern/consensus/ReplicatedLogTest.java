@@ -127,6 +127,13 @@ class ReplicatedLogTest {
     members.start("c");
     members.awaitReady();
     assertThat(members.running.get("c").machine().restores()).isPositive();
+    long end = members.log("c").status().lastIndex();
+    members.await(
+        "the end of the snapshot that was sent",
+        () ->
+            files("c", "snapshot")
+                .map(folder -> folder.getName().replaceAll("\\D", ""))
+                .allMatch(index -> index.isEmpty() || Long.parseLong(index) > end));
     load.finishAndCheck();
   }
 
