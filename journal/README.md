@@ -25,6 +25,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [switch-control](switch-control.md) | One loop decides for a shard's switches; takeover without roles |
 | [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |
+| [narrow-first](narrow-first.md) | The tail was narrow changes behind wide ones; designs that take turns within one run |
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
 | [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on 159 machines |

@@ -29,3 +29,5 @@ comparison. A bound of 64, with three drivers, gave 9.4 / 24 at 2,000 a second.
 A place is given back after two ticks (10 to 20 ms) even if the switch has not answered. Otherwise 128
 silent switches would stop a shard. The cost is on a slow network: with a round trip of 5 ms, a shard
 starts at most about 13,000 bundles a second unless the bound is raised.
+
+The window has since [moved to the drivers](narrow-first.md), where it is smaller and allows for distance.

@@ -32,6 +32,38 @@ not kept.
 checked at the tail, would catch a bundle that expired halfway. Nothing catches a message that the switch
 rejects, since a check for that rule would be rejected with it. The barrier stays.
 
+## A second look
+
+With `perf`, 70% of a driver's time is in the kernel, and 27% in the one place that wakes the switch's
+core. Java's share is flat, and mostly the first touch of each object. One 10 s run each, in turn, on an
+idle machine; the first and last rows are the same build:
+
+| | p50 / p99 ms | a wide change, first switch to last, ms | cores: chassis, switches |
+| --- | --- | --- | --- |
+| as it was | 5.2 / 20.1 | 7.4 | 6.7, 6.3 |
+| io_uring for the drivers, with a buffer ring | 5.1 / 20.6 | 6.5 | 6.5, 5.8 |
+| drivers spin for 200 µs | 4.6 / 18.5 | 6.3 | 8.2, 5.3 |
+| generational Shenandoah, huge pages | 6.3 / 28.2 | 8.7 | 6.9, 6.0 |
+| a window of 1,024 | 4.4 / 19.1 | 6.3 | 6.4, 5.6 |
+| six drivers | 4.5 / 17.3 | 7.5 | 7.0, 5.9 |
+| as it was | 4.2 / 15.8 | 6.2 | 6.6, 5.7 |
+
+None beats the unchanged build's range. io_uring saves entering the kernel, which is under 1% here, and not
+the work inside. It and the spin are in `experiments/wide-change/io-uring-and-spin.patch`.
+
+Two packets could go:
+
+- **A bare ACK.** After 40 ms of quiet, Linux acknowledges the barrier's reply by itself, just before the
+  commit that could carry it. Clearing `TCP_QUICKACK` first took a bundle from 5.4 packets to 4.7, by `ss`
+  on 800 switches at 200 changes a second. The first version set the option on a socket that had just
+  closed, which throws. Streams keep their ACKs: a sender of small markers would fill its congestion window.
+- **The reply to opening a bundle**, since the first add opens it anyway. Open vSwitch writes each reply by
+  itself. The simulated switch joins them, so this gain is not in any figure.
+
+Markers and duplicate records were left alone. At scale 1 streams make about 35,000 writes a second, beside
+280,000 for bundles. Near 10,000 changes a second the compute loop fills: applying groups takes 36% of it,
+and the tick 29%.
+
 ## Large bundles beside small ones
 
 With jobs in arrival order, creating a 5,000-port tenant on 1,000 switches held a tenant on another
