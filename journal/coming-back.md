@@ -86,10 +86,15 @@ lets others stand for election first.
 | it returns | 340, 174 ms |
 | a follower returns with an empty folder | 117, 347 ms |
 
+Ready does not mean warm. `tern bench --tls --scenario roll` stops the next input controller as soon as
+the last is ready, and on an overloaded machine (*shared*, with a median of 0.2 s before any restart) a
+change then took 2.6 s. A stopping leader may hand over to the member that has just returned; preferring
+the one that has run longest was not tried. [scale-out.md](scale-out.md) has the runs on separate machines.
+
 ## What JRaft's transfer hid
 
 Snapshots were rare, so their transfer had hardly run under load. Now it runs after any outage of ten
-seconds, and three faults came out within the hour.
+seconds, and four faults came out within the hour.
 
 - **Its option to reuse files fails for good after a change of leader.** The next copy finds the
   cancelled one's files, removes them from the set that it is iterating, and throws with the transfer
@@ -101,6 +106,7 @@ seconds, and three faults came out within the hour.
   after JRaft had read it; only measuring again showed that.
 - **Either end gives a transfer up when one heartbeat is 150 ms late.** Both now wait 2 s while one is
   under way. A member that is copying a snapshot could not help to commit anyway.
+- **It never closes a snapshot that it has installed**, so each one's folder stayed until the next restart.
 
 ## Two doubts, both real
 
