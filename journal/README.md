@@ -11,6 +11,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
+| [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |

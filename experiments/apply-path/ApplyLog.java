@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
 import dev.tern.config.Image;
 import dev.tern.config.LogFile;
 import dev.tern.config.Result;
@@ -17,6 +18,8 @@ import java.lang.management.ManagementFactory;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /**
@@ -25,23 +28,28 @@ import org.HdrHistogram.Histogram;
  * then. Tasks for the loop that sends groups are dropped.
  */
 public final class ApplyLog {
-  public static void main(String[] args) throws IOException {
-    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  /** A new apply path, for {@link SideBySide}. */
+  public static BiConsumer<Long, List<byte[]>> path() {
+    return founded(new ConfigMachine(), _ -> {})::apply;
+  }
+
+  private static AppliedState founded(ConfigMachine machine, Consumer<Group> observer) {
     var loop =
         (Loop)
             Proxy.newProxyInstance(
                 Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (_, _, _) -> null);
-    var machine = new ConfigMachine();
     var publisher =
         new GroupPublisher(loop, null, Tuning.DEFAULTS, machine, null, null, () -> true);
-    long[] records = {0};
-    var state =
-        new AppliedState(
-            machine,
-            publisher,
-            new GroupHistory(128 << 20),
-            group -> records[0] += group.records().size());
+    var state = new AppliedState(machine, publisher, new GroupHistory(128 << 20), observer);
     state.found(1);
+    return state;
+  }
+
+  public static void main(String[] args) throws IOException {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    var machine = new ConfigMachine();
+    long[] records = {0};
+    var state = founded(machine, group -> records[0] += group.records().size());
     long row = 1000 * Long.parseLong(args[1]);
     long began = 0;
     long rowEnd = 0;
