@@ -63,13 +63,15 @@ public record SnapshotFile(Path path, Header header, long imageBytes, List<Snaps
   public static SnapshotFile create(
       Path folder, Header header, Image image, @Nullable SnapshotFile previous) throws IOException {
     Map<Long, SnapshotPart> linkable = new HashMap<>();
-    if (previous != null && Files.exists(previous.path)) {
+    if (previous != null) {
       previous.parts.forEach(part -> linkable.put(part.id(), part));
     }
     List<SnapshotPart> parts = new ArrayList<>();
     for (Part part : image.parts()) {
       SnapshotPart known = linkable.get(part.id());
-      if (previous == null || known == null) {
+      if (previous == null
+          || known == null
+          || !Files.exists(previous.path.resolveSibling(known.name()))) {
         parts.add(SnapshotPart.create(folder, part));
       } else {
         Files.createLink(folder.resolve(known.name()), previous.path.resolveSibling(known.name()));

@@ -64,6 +64,15 @@ class SnapshotFileTest {
   }
 
   @Test
+  void aPartThatHasGoneMissingIsWrittenAgain() throws IOException {
+    SnapshotFile first = create("a", image(1, 2), null);
+    Files.delete(first.path().resolveSibling(first.parts().getLast().name()));
+    SnapshotFile second = create("b", image(1, 2), first);
+    assertThat(written).containsExactly(1, 2, 2);
+    assertThat(SnapshotFile.check(second.path())).isEqualTo(second);
+  }
+
+  @Test
   void anyDamageToAnyFileIsFound() throws IOException {
     SnapshotFile snapshot = create("a", image(1, 2), null);
     List<Path> files = new ArrayList<>(List.of(snapshot.path()));
