@@ -18,7 +18,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [streams](streams.md) | Markers that prove a group whole, whichever replica sends it |
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |
-| [batching](batching.md) | Groups closed by load, against one change each and a timer |
+| [batching](batching.md) | Groups closed by load, against one change each and a timer; a rest that grows with load and shards |
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |

@@ -28,8 +28,10 @@ refusals came before it. Writing the answers to sockets was 30%.
 
 The generator gives a freed connection to a change that was never sent, so a retry can starve. The checker
 counted that wait, though no node had the change. It now leaves out a client's pause after a refusal,
-unless some attempt was open or had an unknown outcome. **By the old rule A still fails**: 15,275 changes
-at `dffb935`, whose saved attempts took 1.7 s at worst. `TernClient` cannot starve a retry: each call
+unless some attempt was open or had an unknown outcome. **By the old rule, no change to Tern alone made A
+pass**: at `dffb935`, 15,275 changes were late, whose saved attempts took 1.7 s at worst. The generator then
+got a fix too (`36a4576`): due retries go first. In one run after that, no acknowledgement was late by the
+old rule either. `TernClient` cannot starve a retry: each call
 retries on its caller's thread, after `Retry-After`, with no limit on connections.
 
 ## Options for the log's queue
@@ -63,6 +65,22 @@ been holding the generator's connections. Freed, they made 50,000 refused attemp
 
 The cost: at five times the load a 429 takes 200 ms, and a client with few connections falls behind
 instead of being refused.
+
+## Results
+
+An otherwise idle 32-core machine, one run each, all passing the checker. `36a4576` also has other work on
+applying, on writing to switches and on the JVM, so the gain is not admission's alone.
+
+| run | commit | measured changes saved | 429s | input controllers' cores |
+| --- | --- | --- | --- | --- |
+| B on 32 cores | `885e60b` | 16,562 | 277,573 | 12.5 |
+| B on 32 cores | `36a4576` | 96,752 | 167,480 | 7.1 |
+| B on 12 cores, beside the next | `36a4576` | 25,220 | 239,859 | 4.0 |
+| A on 10 cores | `36a4576` | 97,849 of about 100,000 | 316,653 | 2.5 |
+
+In the second row the cluster saved about 13,300 changes a second through the flood; it carries 15,000 without
+a refusal. On 10 and 12 cores, 1,424 and 8,964 attempts got a 503. From its due time, a change in A still takes
+20 s at the median: the load is twice what those cores carry, and the excess waits in the generator.
 
 ## Fairness
 
