@@ -63,3 +63,8 @@ frontier waited for the switches that the other drove, and so for the other's fr
 out on time, but a wait took 1.0 s on the simulated clock, until the switches were declared lagging.
 The random fault test could not see it, since it asserts no times; the hand-back story did. Each
 replica now also reports a frontier over only the switches that it serves.
+
+Over `ssl:`, every new connection to a switch that had been reached before failed twice. Open vSwitch 3.1
+hands out two session tickets, and answers a handshake that brings one back with `internal_error`
+("session id context uninitialized"). The JDK and BoringSSL both offer them. No test saw it, since the
+third dial succeeds. A switch is now dialed without the address under which its tickets would be kept.
