@@ -8,7 +8,7 @@ were taken beside other work, and are good for ratios only.
 ## Problem
 
 After all three input controllers lost power, changes flowed again after 17 s at best, against a bound
-of 10. The diagnosis in [scale-out.md](scale-out.md#6-coming-back) was "the apply thread, on cold code".
+of 10. The diagnosis in [scale-out.md](scale-out.md#11-coming-back) was "the apply thread, on cold code".
 That was one of four causes, and each hid the next.
 
 | after | a change is served again | what then stood in the way |
