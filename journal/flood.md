@@ -86,8 +86,10 @@ a refusal. On 10 and 12 cores, 1,424 and 8,964 attempts got a 503. From its due 
 
 Counting a tenant's unanswered changes fails when the switches are the bottleneck, since even the flood is
 acknowledged at once. So each second's admissions are divided max-min, and callers under their share may fill
-both queues to twice the limit. This is tested only against a model of the log (`AdmissionTest`): the
-generator sends everything as the operator. In a flood's first seconds, the log's own bounds refuse anybody.
+both queues to twice the limit. `AdmissionTest` checks this against a model of the log. In one real run,
+the operator sent 40,000 changes a second at scale 0.25 and had 83% refused, while a tenant that sent one change
+at a time had 1 of 20 refused. In a flood's first seconds, the log's own bounds refuse anybody. No real run had
+several tenants' tokens flooding.
 
 ## What I got wrong
 
