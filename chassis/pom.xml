@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.tern</groupId>
     <artifactId>tern</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tern-chassis</artifactId>
   <description>Chassis controllers: universal rule changes in, OpenFlow bundles out.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.tern</groupId>
     <artifactId>tern</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tern-consensus</artifactId>
   <description>The Raft log, its storage and the restart gate.</description>

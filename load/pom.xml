@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.tern</groupId>
     <artifactId>tern</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tern-load</artifactId>
   <description>The seeded, open-loop load generator and its record.</description>

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.tern</groupId>
     <artifactId>tern</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>tern-node</artifactId>
   <description>What every controller process has: the cluster file, event loops, links, TLS and metrics.</description>

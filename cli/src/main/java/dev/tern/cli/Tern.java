@@ -13,7 +13,7 @@ import picocli.CommandLine.TypeConversionException;
 @Command(
     name = "tern",
     description = "The control cluster of a virtual network.",
-    version = "tern 0.1.0",
+    version = "tern 0.2.0",
     synopsisSubcommandLabel = "COMMAND",
     exitCodeListHeading = "%nExit codes:%n",
     exitCodeList = {
