@@ -49,7 +49,7 @@ idle machine; the first and last rows are the same build:
 | as it was | 4.2 / 15.8 | 6.2 | 6.6, 5.7 |
 
 None beats the unchanged build's range. io_uring saves entering the kernel, which is under 1% here, and not
-the work inside. It and the spin are in `experiments/wide-change/io-uring-and-spin.patch`.
+the work inside. It and the spin are in `experiments/wide-change/io-uring-and-spin.patch`, for `e171c05`.
 
 Two packets could go:
 

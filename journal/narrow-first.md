@@ -52,6 +52,21 @@ The last row, with three changes:
 - **No adds with a commit** (`adds-with-commit.patch`). It saves a round trip for a busy switch, but showed
   no gain, and it put two bundles on one connection. It was not tried on a slow network.
 
+That is commit `4a0c031`. Taking turns in a 40 s run, the old design gave 4.4 / 16.9 ms and this one
+3.8 / 13.3. Against its parent, one run each, in turn:
+
+| `tern bench` | p50 / p99 / worst before | after | stolen s |
+| --- | --- | --- | --- |
+| `--duration 15s --scenario wide`, other tenants | 4.4 / 61 / 116 | 3.9 / 18 / 53 | 1, 1 |
+| … the surges' median | 98 | 108 | |
+| `--duration 10s --rate 10000` | 55 / 124 / 155 | 43 / 115 / 161 | 4, 2 |
+| `--duration 15s --scenario lower` | 9.6 / 99 / 171 | 4.8 / 67 / 121 | 9, 2 |
+| `--duration 15s --scenario kill` | 24 / 200 / 334 | 9.1 / 186 / 339 | 105, 11 |
+
+It costs the wide changes a little. At 10,000 a second it also sends 57% more bundles, on 3.2 more cores
+of chassis controllers and switches, and acknowledgements on the shared machine went from 10 to 15 ms. The
+fraction of a place was tested in simulation only. The patches apply to `4a0c031`, `stamps.patch` first.
+
 ## Wrong guesses
 
 - That order could not move p99, because a wide change is slowest and passing it makes it slower. That
