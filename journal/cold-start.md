@@ -99,6 +99,9 @@ input controller 0.6 cores, hence ten. That let the nine controllers reach 20 GB
 where collections are slow for lack of CPU, not of room. So garbage may take twice the live heap or
 700 MB at most, and what is allocated during a collection does not count as live.
 
+These defaults as a whole were not timed on the quiet machine; [performance.md](../docs/performance.md) has
+what they give.
+
 ## Wrong guesses
 
 - That profiles would cure the warm-up. The collector that we need cannot use them, and where they
