@@ -30,7 +30,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | [sharing-one-machine](sharing-one-machine.md) | The baseline; cores, drivers and collectors for 4,000 switches on one machine |
 | [cold-start](cold-start.md) | A class archive and not the AOT cache; less inlining; a heap that follows the state |
 | [wide-tenants](wide-tenants.md) | What breaks as a tenant widens; 20,000 switches on one machine |
-| [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on 159 machines |
+| [scale-out](scale-out.md) | Each bottleneck on the way to 40,000 switches on separate machines |
 | [launcher](launcher.md) | Processes known by their command lines; partitions by namespaces inside the loopback range |
 | [install-reports](install-reports.md) | Knowing that a change is installed, without hanging on a dead switch |
 | [openflow-codec](openflow-codec.md) | Rules as objects and as bytes; comparing a dumped table |

@@ -48,8 +48,9 @@ missing name gets no suggestion among more than 1,000.
 
 The stall under ZGC was not explained then: a run with logging showed only one safepoint of 180 ms.
 Capturing the state for a snapshot was later found to hold every safepoint for up to 178 ms, and was
-fixed. The next step was expected to be checking changes on several threads. It was not needed: fewer
-cache misses brought the thread to 22 µs a change on these machines, and 45% busy.
+fixed. The next step was expected to be checking changes on several threads. It was not needed: [fewer
+cache misses](apply-thread.md) brought the thread to 28 µs a change on these machines and 57% busy, or
+22 µs with Shenandoah on huge pages.
 
 ## 5. The slowest machine
 
@@ -114,7 +115,7 @@ start. Early 429s were retried, until the input controllers sent 93,000 of them 
 acceptances. Those packets took a Raft commit to 45 ms, and at 1,024 changes an entry that is barely
 the offered rate. The median change took 11 s, and 5,479 were given up, with the apply thread only 71%
 busy. On one machine a refusal is nearly free; here it costs as much network as an acceptance.
-The fix, refusing late and slowly, is in [overload](overload.md).
+The fix, refusing late and slowly, is in [flood](flood.md).
 
 ## 8. Peers, not packets
 
@@ -142,7 +143,7 @@ and was not built.
 
 The second took 2.4 s. Serving the snapshot made 8 MB of garbage for each 128 KB, which grew the
 leader's heap by 900 MB of fresh pages, and the generator then fell behind on TLS handshakes. Both are
-fixed.
+fixed, and the third replacement stayed within the aim.
 
 ## 11. Coming back
 
@@ -150,11 +151,31 @@ After all input controllers lost power, changes took 17 s or more to flow, and t
 sometimes cut the power again before then. The first thirty-minute run failed on that: 131,263 changes
 took over 10 s, up to 51 s. At ten times the size, a restarted input controller read its snapshot for
 17 s and then replayed for 50 s without catching up. The cures were frequent snapshots, a class archive
-and cheaper handshakes.
+and cheaper handshakes: see [coming-back](coming-back.md). The second thirty-minute run passed, with 5.8 s
+at worst. Its input controllers had 8 cores where the first had 4, which accounts for some of the gain.
 
 That run also grew from 3.4 to 6 million rules, which looked like a fault in the generator's schedule.
 The schedule is level. The generator had given up 168,871 changes, and a deletion that is given up
 leaves its port for good. The run now retries for ten minutes.
+
+## 12. Fresh memory again
+
+The small heap that suits full size stalls an input controller at ten times. All of these ran the
+final code, with no tuning. The first three ran for 25 s, unchecked, and the last two are the calm
+minute of the runs in the manual.
+
+| heap of an input controller | p50 / p99 / worst ms | most cores that one lost to its host |
+| --- | --- | --- |
+| the default | 69 / 483 / 623 | 0.5 |
+| ZGC, 12 GB, touched at start | 70 / 144 / 217 | 1.6 |
+| generational Shenandoah, the same on huge pages | 93 / 237 / 387 | 1.7 |
+| ZGC, 8 GB, touched at start | 71 / 163 / 300 | 0.6 |
+| the default | 74 / 622 / 1,956 | 1.2 |
+
+In the last run, each stall of over a second after the warm-up came with an input controller's resident
+memory rising by 300 to 700 MB. Shenandoah had been the advice, and is no longer. A touched heap is not
+the default because ZGC takes 21 s to touch 8 GB here, which a restart after a power loss cannot spare.
+Growing the heap ahead of need, on a thread of its own, might give both. It was not built.
 
 ## Mistakes in measuring
 
@@ -169,5 +190,7 @@ leaves its port for good. The run now retries for ten minutes.
 
 ## Not run
 
-100,000 switches on 1,000 machines. It needs the same 20,000 changes a second on a state two and a half
-times as large, and ten times already missed its aim at the thread that this would load further.
+100,000 switches on 1,000 machines. It was to follow only once ten times held its aim, and ten times
+misses its p99 by 60 ms. Every link between controllers also carries a bare TCP acknowledgement for most
+frames, by a reading of Linux's rules and not by measurement. Sending fewer might shorten the round trips
+on this network, and was not tried.
