@@ -115,6 +115,21 @@ final class Applier<R> extends StateMachineAdapter {
     return snapshotIndex;
   }
 
+  /**
+   * Has the next entry begin a snapshot that takes over no part of this one.
+   *
+   * @return false if this one is already replaced, or about to be
+   */
+  boolean replaceSnapshot(long index) {
+    if (index != snapshotIndex || newestSnapshot == null) {
+      return false;
+    }
+    LOG.warn("a member cannot use the snapshot in {}; writing another", folder.snapshot(index));
+    newestSnapshot = null;
+    schedule.hurry();
+    return true;
+  }
+
   long appliedIndex() {
     return appliedIndex;
   }

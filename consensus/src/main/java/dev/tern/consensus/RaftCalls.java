@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
@@ -20,6 +21,7 @@ import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
 import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Ballot;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
@@ -29,6 +31,7 @@ import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ProtocolException;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -74,7 +77,24 @@ final class RaftCalls {
       public void sendResponse(Message response) {
         reply.accept(response);
       }
+
+      // JRaft would take the message for a format, and members' names can have percent signs.
+      @Override
+      public void run(Status status) {
+        sendResponse(error(status.getCode(), status.getErrorMsg()));
+      }
     };
+  }
+
+  private static ErrorResponse error(int code, @Nullable String message) {
+    return ErrorResponse.newBuilder()
+        .setErrorCode(code)
+        .setErrorMsg(Objects.toString(message, ""))
+        .build();
+  }
+
+  static boolean failedWith(RaftError error, @Nullable Object reply) {
+    return reply instanceof ErrorResponse response && response.getErrorCode() == error.getNumber();
   }
 
   void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
@@ -173,11 +193,18 @@ final class RaftCalls {
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install -> install(install, done);
-      case GetFileRequest get ->
-          answerOffLoop(done, () -> FileService.getInstance().handleGetFile(get, done));
+      case GetFileRequest get -> answerOffLoop(done, () -> readFile(get, done));
       case PingRequest _ -> done.run(Status.OK());
       default -> throw new ProtocolException("not a request: " + request.getClass().getName());
     }
+  }
+
+  /** A member that is told of an I/O error takes it for its own, and stops. */
+  private static Message readFile(GetFileRequest request, RpcRequestClosure done) {
+    Message reply = FileService.getInstance().handleGetFile(request, done);
+    return failedWith(RaftError.EIO, reply)
+        ? error(SnapshotFile.UNUSABLE.getNumber(), "the leader cannot read its snapshot")
+        : reply;
   }
 
   private void install(InstallSnapshotRequest request, RpcRequestClosure reply) {
@@ -233,6 +260,8 @@ final class RaftCalls {
           public void run(Status status) {
             if (getResponse() == null) {
               done.run(status);
+            } else if (!ReadBarriers.mayConfirm(node)) {
+              done.run(new Status(RaftError.EPERM, "the leader is being removed"));
             } else {
               done.sendResponse(getResponse());
             }

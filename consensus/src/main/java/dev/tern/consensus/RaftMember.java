@@ -4,9 +4,11 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
@@ -182,7 +184,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       LEADERS.inc();
       if (next.name().equals(self)) {
         sequencer = new Sequencer(loop, node, settings, pace, next.term());
-        sequencer.open();
+        sequencer.appendEmpty();
       }
     }
     availability.update(next);
@@ -310,9 +312,25 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     loop.execute(
         () -> {
           if (built.join()) {
-            calls.send(peer, request, timeoutMillis, laggards.watch(request, callback));
+            InvokeCallback done =
+                request instanceof InstallSnapshotRequest install
+                    ? replacingIfUnusable(install, callback)
+                    : callback;
+            calls.send(peer, request, timeoutMillis, laggards.watch(request, done));
           }
         });
+  }
+
+  /** Later snapshots would link a damaged part, and the member would never catch up. */
+  private InvokeCallback replacingIfUnusable(InstallSnapshotRequest sent, InvokeCallback callback) {
+    return (reply, error) -> {
+      if (RaftCalls.failedWith(SnapshotFile.UNUSABLE, reply)
+          && sequencer != null
+          && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
+        sequencer.appendEmpty();
+      }
+      callback.complete(reply, error);
+    };
   }
 
   private final class Arrivals implements Peers.Listener {

@@ -1,8 +1,8 @@
 package dev.tern.consensus;
 
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.node.Loop;
 import java.util.ArrayDeque;
@@ -23,7 +23,7 @@ final class ReadBarriers {
   private record Reader(long number, long deadlineNanos, CompletableFuture<Void> passed) {}
 
   private final Loop loop;
-  private final Node node;
+  private final NodeImpl node;
   private final Executor applyThread;
   private final Semaphore room = new Semaphore(MAX_WAITING);
   private final Queue<Reader> waiting = new ArrayDeque<>();
@@ -31,10 +31,18 @@ final class ReadBarriers {
   private long lastQuestion;
   private boolean asking;
 
-  ReadBarriers(Loop loop, Node node, Executor applyThread) {
+  ReadBarriers(Loop loop, NodeImpl node, Executor applyThread) {
     this.loop = loop;
     this.node = node;
     this.applyThread = applyThread;
+  }
+
+  /**
+   * JRaft counts the leader towards a read's majority even while it is removing itself, when the
+   * others can elect another without it. Ask after JRaft has answered.
+   */
+  static boolean mayConfirm(NodeImpl node) {
+    return node.getCurrentConf().contains(node.getServerId());
   }
 
   /** May be called from any thread. */
@@ -95,7 +103,7 @@ final class ReadBarriers {
   /** After a failure, the next tick asks again. */
   private void answered(long question, long upTo, boolean applied) {
     asking &= question != lastQuestion;
-    if (!applied) {
+    if (!applied || !mayConfirm(node)) {
       return;
     }
     List<Reader> passed = new ArrayList<>();

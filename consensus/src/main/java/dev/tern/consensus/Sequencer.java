@@ -49,8 +49,8 @@ final class Sequencer {
     this.term = term;
   }
 
-  /** Appends the term's first entry, from which proposers learn that earlier terms are over. */
-  void open() {
+  /** From the term's first such entry, proposers learn that earlier terms are over. */
+  void appendEmpty() {
     append(UniqueIds.next(), List.of());
   }
 

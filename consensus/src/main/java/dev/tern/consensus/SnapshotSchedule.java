@@ -29,6 +29,7 @@ final class SnapshotSchedule {
   private long logBytes;
   private long restUntilNanos;
   private boolean underWay;
+  private boolean hurried;
 
   SnapshotSchedule(long leastBytes, RandomGenerator random, long nowNanos) {
     this.leastBytes = leastBytes;
@@ -38,6 +39,15 @@ final class SnapshotSchedule {
 
   synchronized void applied(int entryBytes, long nanos) {
     logBytes += Math.max(entryBytes + ENTRY_OVERHEAD_BYTES, nanos / NANOS_PER_BYTE);
+    if (hurried) {
+      hurried = false;
+      logBytes += dueBytes * MOST_POSTPONED;
+    }
+  }
+
+  /** The next entry makes a snapshot due. JRaft takes none without a new entry. */
+  synchronized void hurry() {
+    hurried = true;
   }
 
   /**

@@ -9,10 +9,14 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** Keeps every command, and answers with its position. */
 final class ListMachine implements StateMachine<Integer> {
   static final int COMMANDS_PER_PART = 40;
+
+  /** A command that takes long enough to apply to make a snapshot due. */
+  static final String SLOW = "slow";
 
   private final List<String> commands = new ArrayList<>();
   private long cluster;
@@ -41,6 +45,9 @@ final class ListMachine implements StateMachine<Integer> {
     for (byte[] command : batch) {
       positions.add(commands.size());
       commands.add(new String(command, UTF_8));
+      if (commands.getLast().equals(SLOW)) {
+        LockSupport.parkNanos(200_000_000);
+      }
     }
     return positions;
   }

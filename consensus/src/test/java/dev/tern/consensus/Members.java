@@ -14,8 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,7 @@ final class Members implements AutoCloseable {
   private final Map<String, Member> addresses = new TreeMap<>();
   final Map<String, Running> running = new ConcurrentSkipListMap<>();
   private final List<SlowLine> lines = new ArrayList<>();
+  private final Set<List<String>> held = ConcurrentHashMap.newKeySet();
   ClusterFile cluster;
 
   Members(Path root, Map<String, Long> tuning, String... names) {
@@ -72,10 +75,32 @@ final class Members implements AutoCloseable {
 
   /** Members started from now on dial each other over slow lines. */
   void slowDown(long bitsPerSecond) throws IOException {
-    for (Member member : cluster.inputs()) {
-      int port = cluster.endpoint(member, Member.Service.RAFT).port();
-      lines.add(new SlowLine(host, port + Member.PORTS, port, bitsPerSecond));
+    for (Member from : cluster.inputs()) {
+      for (Member to : cluster.inputs()) {
+        int port = cluster.endpoint(to, Member.Service.RAFT).port();
+        lines.add(
+            new SlowLine(
+                host,
+                port + lineOffset(from.name()),
+                port,
+                bitsPerSecond,
+                () -> held.contains(List.of(from.name(), to.name())),
+                () -> held.contains(List.of(to.name(), from.name()))));
+      }
     }
+  }
+
+  private int lineOffset(String dialer) {
+    return 10 * (addresses.get(dialer).port() - 1000);
+  }
+
+  /** The lines of {@link #slowDown} deliver nothing from the first members to the others. */
+  void hold(List<String> senders, List<String> receivers) {
+    senders.forEach(from -> receivers.forEach(to -> held.add(List.of(from, to))));
+  }
+
+  void heal() {
+    held.clear();
   }
 
   private ClusterFile seenBy(String name) {
@@ -85,7 +110,7 @@ final class Members implements AutoCloseable {
                 peer ->
                     lines.isEmpty() || peer.name().equals(name)
                         ? peer
-                        : new Member(peer.name(), host, peer.port() + Member.PORTS))
+                        : new Member(peer.name(), host, peer.port() + lineOffset(name)))
             .toList());
   }
 

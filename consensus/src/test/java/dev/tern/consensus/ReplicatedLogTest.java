@@ -10,19 +10,25 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicatedLogTest {
   private static final Map<String, Long> SMALL_FILES =
@@ -168,6 +174,69 @@ class ReplicatedLogTest {
     members.stop(leader);
     members.start(leader);
     assertThat(members.read("c")).isEqualTo(members.read("a"));
+  }
+
+  /** Asked for a snapshot with nothing new in it, JRaft drops the whole log instead. */
+  @Test
+  void aMemberWhoseSnapshotsHaveTakenItsWholeLogKnowsWhereThatEnded() {
+    var tuning = new HashMap<>(SMALL_FILES);
+    tuning.put("max_group_changes", 1L);
+    members = new Members(root, tuning, "a", "b", "c").found();
+    String leader = members.leader();
+    members.propose(leader, ListMachine.SLOW);
+    members.save(leader, ListMachine.SLOW);
+    members.await("an empty log", () -> logStart(leader) == 0);
+    LogStatus status = members.log(leader).status();
+    assertThat(status.lastIndex()).isEqualTo(status.appliedIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderWritesItsSnapshotAnewIfItSentADamagedOne(boolean missing) throws IOException {
+    found("a", "b", "c");
+    String leader = members.leader();
+    String behind = members.followers().getFirst();
+    members.stop(behind);
+    saveUntil(leader, () -> logStart(leader) > 100);
+    damageFirstPart(leader, missing);
+    members.start(behind);
+    assertThat(members.read(behind)).isEqualTo(members.read(leader));
+  }
+
+  @Test
+  void aMemberIsSentAPartThatWentBadOnItsOwnDisk() throws IOException {
+    members = new Members(root, SMALL_FILES, "a", "b", "c");
+    members.slowDown(Long.MAX_VALUE);
+    String leader = members.found().leader();
+    String behind = members.followers().getFirst();
+    saveUntil(leader, () -> firstPart(behind) != null);
+    members.hold(List.of("a", "b", "c"), List.of(behind));
+    long end = members.log(leader).status().lastIndex();
+    saveUntil(leader, () -> logStart(leader) > end + 100);
+    damageFirstPart(behind, false);
+    members.heal();
+    assertThat(members.read(behind)).isEqualTo(members.read(leader));
+    assertThat(members.running.get(behind).machine().restores()).isPositive();
+  }
+
+  private void saveUntil(String name, BooleanSupplier condition) {
+    members.await(
+        "enough changes",
+        () -> {
+          members.save(name, "more");
+          return condition.getAsBoolean();
+        });
+  }
+
+  /** Waits first, so that no snapshot is on its way. */
+  private void damageFirstPart(String name, boolean missing) throws IOException {
+    LockSupport.parkNanos(500_000_000);
+    Path part = requireNonNull(firstPart(name));
+    if (missing) {
+      Files.delete(part);
+    } else {
+      Files.write(part, new byte[] {1}, StandardOpenOption.WRITE);
+    }
   }
 
   private @Nullable Path firstPart(String name) {
@@ -359,6 +428,55 @@ class ReplicatedLogTest {
     members.awaitWaiting(leader, "is not one of the cluster's members");
     members.save(rest.getFirst(), "after");
     assertThat(members.log(rest.getFirst()).status().members()).isEqualTo(rest);
+  }
+
+  /** JRaft counts the leader towards a read's majority even when it is no longer a member. */
+  @Test
+  void aLeaderThatIsRemovingItselfConfirmsNoRead() throws IOException {
+    members = new Members(root, Map.of("election_timeout_ms", 500L), "a", "b", "c", "d");
+    members.slowDown(Long.MAX_VALUE);
+    String leader = members.found().leader();
+    List<String> rest = members.followers();
+    String reader = rest.getFirst();
+    List<String> others = rest.subList(1, 3);
+
+    // The leader cannot go from the change's first entry to its second while this has the turn.
+    var turn = new CompletableFuture<Void>();
+    var taken = new CompletableFuture<Void>();
+    members
+        .log(leader)
+        .applyThread()
+        .execute(
+            () -> {
+              taken.complete(null);
+              turn.join();
+            });
+    taken.join();
+    members.save(reader, "old");
+    long first = members.log(leader).status().lastIndex() + 1;
+    var _ = members.log(leader).changeMembers(Set.copyOf(rest));
+    awaitEntry(rest, first);
+    LockSupport.parkNanos(50_000_000);
+    members.hold(others, List.of(leader, reader));
+    turn.complete(null);
+    awaitEntry(rest, first + 1);
+    members.hold(List.of(leader, reader), others);
+
+    members.save(others.getFirst(), "new");
+    CompletableFuture<List<String>> seen =
+        members
+            .log(reader)
+            .readBarrier()
+            .thenApply(_ -> members.running.get(reader).machine().commands());
+    LockSupport.parkNanos(200_000_000);
+    members.heal();
+    assertThat(seen.exceptionally(_ -> members.read(reader)).join()).containsExactly("old", "new");
+  }
+
+  private void awaitEntry(List<String> names, long index) {
+    members.await(
+        "entry " + index,
+        () -> names.stream().allMatch(name -> members.log(name).status().lastIndex() >= index));
   }
 
   @Test

@@ -5,13 +5,17 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Passes connections on to another port of the same host, at a limited rate each way. */
 final class SlowLine implements AutoCloseable {
   private final ServerSocket listener;
   private final long bitsPerSecond;
 
-  SlowLine(String host, int from, int to, long bitsPerSecond) throws IOException {
+  /** The two conditions hold up the bytes from the dialer, and those to it. */
+  SlowLine(
+      String host, int from, int to, long bitsPerSecond, BooleanSupplier out, BooleanSupplier back)
+      throws IOException {
     this.bitsPerSecond = bitsPerSecond;
     listener = new ServerSocket(from, 50, InetAddress.getByName(host));
     Thread.startVirtualThread(
@@ -19,7 +23,7 @@ final class SlowLine implements AutoCloseable {
           while (!listener.isClosed()) {
             try {
               Socket near = listener.accept();
-              Thread.startVirtualThread(() -> connect(near, to));
+              Thread.startVirtualThread(() -> connect(near, to, out, back));
             } catch (IOException _) {
               // It was closed.
             }
@@ -27,21 +31,24 @@ final class SlowLine implements AutoCloseable {
         });
   }
 
-  private void connect(Socket near, int port) {
+  private void connect(Socket near, int port, BooleanSupplier out, BooleanSupplier back) {
     try (near;
         var far = new Socket(listener.getInetAddress(), port)) {
-      Thread.startVirtualThread(() -> carry(far, near));
-      carry(near, far);
+      Thread.startVirtualThread(() -> carry(far, near, back));
+      carry(near, far, out);
     } catch (IOException _) {
       // The member is not running.
     }
   }
 
-  private void carry(Socket from, Socket to) {
+  private void carry(Socket from, Socket to, BooleanSupplier held) {
     byte[] buffer = new byte[2048];
     try (to) {
       to.setTcpNoDelay(true);
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
+        while (held.getAsBoolean() && !listener.isClosed()) {
+          LockSupport.parkNanos(1_000_000);
+        }
         to.getOutputStream().write(buffer, 0, count);
         LockSupport.parkNanos(count * 8_000_000_000L / bitsPerSecond);
       }

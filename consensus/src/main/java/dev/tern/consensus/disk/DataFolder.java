@@ -171,8 +171,12 @@ public final class DataFolder implements Closeable {
 
   /** A snapshot from the leader is on disk. */
   public void snapshotInstalled(SnapshotMeta meta) throws IOException {
-    snapshotEnd = endOf(meta);
+    snapshotReaches(endOf(meta));
     note();
+  }
+
+  private synchronized void snapshotReaches(LogEnd end) {
+    snapshotEnd = snapshotEnd.max(end);
   }
 
   private static LogEnd endOf(SnapshotMeta meta) {
@@ -190,6 +194,12 @@ public final class DataFolder implements Closeable {
   void append(List<LogEntry> entries) throws IOException {
     log.append(entries);
     note();
+  }
+
+  /** A snapshot on disk has the entries before this one, which may be the whole log. */
+  void dropBefore(long index) throws IOException {
+    snapshotReaches(log.endAt(index - 1));
+    log.dropBefore(index);
   }
 
   /** The note goes back first, so that a crash in between does not make the disk look old. */

@@ -149,7 +149,7 @@ final class RaftStorage implements JRaftServiceFactory {
 
     @Override
     public boolean truncatePrefix(long firstIndexKept) {
-      return attempt(() -> folder.log().dropBefore(firstIndexKept));
+      return attempt(() -> folder.dropBefore(firstIndexKept));
     }
 
     @Override

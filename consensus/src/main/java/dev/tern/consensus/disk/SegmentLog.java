@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,13 @@ final class SegmentLog implements Closeable {
   private final Path folder;
   private final int segmentBytes;
   private final ConcurrentNavigableMap<Long, Segment> segments = new ConcurrentSkipListMap<>();
+
+  /**
+   * Deleted by the last {@link #dropBefore}, and still open. JRaft checks an index under its lock
+   * and reads it outside, and stops if the entry has gone meanwhile.
+   */
+  private final ConcurrentNavigableMap<Long, Segment> dropped = new ConcurrentSkipListMap<>();
+
   private final ExecutorService background =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("log-files").daemon().factory());
 
@@ -79,6 +87,9 @@ final class SegmentLog implements Closeable {
       return cached;
     }
     var holder = segments.floorEntry(index);
+    if (holder == null) {
+      holder = dropped.floorEntry(index);
+    }
     return holder == null ? null : holder.getValue().read(index);
   }
 
@@ -125,15 +136,24 @@ final class SegmentLog implements Closeable {
 
   /** Frees the segments that hold only entries before this one. */
   void dropBefore(long index) throws IOException {
-    if (index > end.index()) {
-      clear();
-      return;
-    }
-    while (segments.firstEntry().getValue().nextIndex() <= index) {
-      Segment old = segments.pollFirstEntry().getValue();
-      old.close();
+    closeDropped();
+    while (!segments.isEmpty() && segments.firstEntry().getValue().nextIndex() <= index) {
+      Segment old = segments.firstEntry().getValue();
+      dropped.put(old.firstIndex, old);
+      segments.remove(old.firstIndex);
       // A file that outlives this is found again at the next start, and does no harm.
       background.execute(old.path.toFile()::delete);
+    }
+    if (segments.isEmpty()) {
+      dropAfter(0);
+    }
+  }
+
+  /** Closing a deleted file frees its blocks, which can be slow. */
+  private void closeDropped() {
+    while (!dropped.isEmpty()) {
+      Segment old = dropped.pollFirstEntry().getValue();
+      background.execute(() -> IOUtils.closeQuietly(old));
     }
   }
 
@@ -155,13 +175,9 @@ final class SegmentLog implements Closeable {
     }
   }
 
-  void clear() throws IOException {
-    CompletableFuture.runAsync(() -> {}, background).join();
-    dropAfter(0);
-  }
-
   @Override
   public void close() throws IOException {
+    closeDropped();
     background.close();
     for (Segment segment : segments.values()) {
       segment.close();

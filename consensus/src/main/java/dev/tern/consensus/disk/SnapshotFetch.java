@@ -19,15 +19,21 @@ import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Copies the leader's snapshot, a few files at a time, and links the parts that this member's own
  * snapshot has. JRaft's copier syncs its list after each file, and lets a cancelled copy run on
  * beside the next, which then fails for good. Here {@link #join} returns only once all has ended,
  * and a copy that fails leaves nothing. The status and the reader may be read after that.
+ *
+ * <p>The copy is checked before it takes the place of this member's own snapshot. JRaft checks
+ * nothing, and ignores a failure to write the end of a file.
  */
 final class SnapshotFetch extends SnapshotCopier {
   private static final int FILES_AT_ONCE = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetch.class);
 
   private final SnapshotStorage storage;
   private final RemoteFileCopier leader = new RemoteFileCopier();
@@ -93,7 +99,9 @@ final class SnapshotFetch extends SnapshotCopier {
       for (String name : files.listFiles()) {
         LocalFileMeta wanted = files.getFileMeta(name);
         Path file = Path.of(writer.getPath(), name);
-        if (own != null && wanted.hasChecksum() && wanted.equals(own.getFileMeta(name))) {
+        if (own != null
+            && wanted.hasChecksum()
+            && SnapshotPart.holds(Path.of(own.getPath(), name), wanted)) {
           Files.createLink(file, Path.of(own.getPath(), name));
         } else if (isOk()) {
           Session session = leader.startCopyToFile(name, file.toString(), null);
@@ -104,10 +112,22 @@ final class SnapshotFetch extends SnapshotCopier {
       }
     }
     awaitAllBut(0);
+    if (isOk()) {
+      check(Path.of(writer.getPath()));
+    }
     writer.saveMeta(files.getMeta());
     writer.setError(getCode(), "%s", getErrorMsg());
     writer.close();
     fetched = isOk() ? storage.open() : null;
+  }
+
+  private void check(Path folder) throws IOException {
+    try {
+      SnapshotFile.check(folder, files.getMeta());
+    } catch (DamagedException e) {
+      LOG.warn("the copy of the leader's snapshot is of no use: {}", e.getMessage());
+      setError(SnapshotFile.UNUSABLE, "the copy is damaged");
+    }
   }
 
   private void watch(Session session) {

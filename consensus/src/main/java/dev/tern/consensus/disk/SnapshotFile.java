@@ -1,6 +1,7 @@
 package dev.tern.consensus.disk;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.consensus.StateMachine.Image;
 import dev.tern.consensus.StateMachine.Part;
 import dev.tern.node.Digests;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public record SnapshotFile(Path path, Header header, long imageBytes, List<SnapshotPart> parts) {
   /** Its name in a JRaft snapshot folder. */
   public static final String NAME = "state";
+
+  /** How the transfer of a snapshot ends if the leader's files are unreadable or damaged. */
+  public static final RaftError UNUSABLE = RaftError.EBADNODE;
 
   private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + 25;
   static final int BUFFER_BYTES = 64 << 10;

@@ -50,6 +50,18 @@ public record SnapshotPart(long id, long bytes, int checksum) {
     return LocalFileMeta.newBuilder().setChecksum(bytes + ":" + checksum).build();
   }
 
+  /** Whether the file is there, and has the content of a {@link #description}. */
+  static boolean holds(Path file, LocalFileMeta description) {
+    try (var in = Files.newInputStream(file)) {
+      long bytes = Files.size(file);
+      return new SnapshotPart(0, bytes, SnapshotFile.checksum(in, bytes))
+          .description()
+          .equals(description);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   void check(Path folder) throws IOException {
     Path file = folder.resolve(name());
     if (!Files.exists(file)) {

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.node.Member;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +106,37 @@ class DataFolderTest {
       assertThat(folder.promises().log()).isEqualTo(new LogEnd(2, 3));
       assertThat(folder.noteAtStart().vouchesFor(folder.promises())).isTrue();
     }
+  }
+
+  private static LogStorage storage(DataFolder folder) {
+    return folder.storage(Assertions::fail).createLogStorage("", new RaftOptions());
+  }
+
+  @Test
+  void entriesThatASnapshotTookStayPromised() throws IOException {
+    try (var folder = open(false)) {
+      storage(folder).truncatePrefix(ENTRIES + 1);
+      folder.keepNote();
+      assertThat(folder.promises().log()).isEqualTo(new LogEnd(1, ENTRIES));
+    }
+    try (var withoutTheSnapshot = open(false)) {
+      assertThat(withoutTheSnapshot.noteAtStart().vouchesFor(withoutTheSnapshot.promises()))
+          .isFalse();
+    }
+  }
+
+  /** JRaft checks an index under its lock, reads without it, and stops if it finds nothing. */
+  @Test
+  void aReadThatASnapshotOvertakesStillFindsItsEntry() throws IOException {
+    try (var folder = open(false)) {
+      LogStorage storage = storage(folder);
+      storage.truncatePrefix(6);
+      assertThat(storage.getEntry(2)).isEqualTo(entry(1, 2));
+      storage.truncatePrefix(ENTRIES + 1);
+      assertThat(storage.getEntry(6)).isEqualTo(entry(1, 6));
+      assertThat(storage.getEntry(2)).isNull();
+    }
+    assertThat(segments()).isEmpty();
   }
 
   @Test
