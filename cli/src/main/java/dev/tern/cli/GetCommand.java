@@ -119,7 +119,7 @@ final class GetCommand implements Runnable {
     try {
       return catalog.list(kind, owner);
     } catch (RefusedException refused) {
-      if (refused.status() == 404 && tenant.name == null) {
+      if (refused.status() == 404 && kind.inTenant() && tenant.name == null) {
         return List.of();
       }
       throw refused;

@@ -1,0 +1,56 @@
+package dev.tern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What commands make of their arguments, and of a stand-in's answers. */
+class CommandLineTest {
+  private record Result(int exitCode, String out, String err) {}
+
+  @Test
+  void aServerThatIsNotTheApiHasNoEmptyList() throws IOException {
+    Result result = against(404, "{\"detail\": \"there is nothing here\"}", "get", "switches");
+    assertThat(result.exitCode).isEqualTo(ExitCode.FAILED);
+    assertThat(result.err).contains("there is nothing here");
+  }
+
+  /** Runs a command against a server that has one answer to everything. */
+  private static Result against(int status, String body, String... args) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(status, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      String api = "--api=http://127.0.0.1:" + server.getAddress().getPort();
+      return run(
+          Stream.concat(Stream.of(args), Stream.of(api, "--token=t")).toArray(String[]::new));
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static Result run(String... args) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exitCode =
+        Tern.commandLine(args)
+            .setOut(new PrintWriter(out))
+            .setErr(new PrintWriter(err))
+            .execute(args);
+    return new Result(exitCode, out.toString(), err.toString());
+  }
+}
