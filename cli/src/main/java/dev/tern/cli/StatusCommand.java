@@ -25,14 +25,15 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static void print(JsonNode status, PrintWriter out) {
-    var nodes = new Table("NODE", "ROLE", "STATE", "GROUP", "LAG");
+    var nodes = new Table("NODE", "ROLE", "STATE", "GROUP", "LAG", "");
     for (JsonNode node : status.path("nodes")) {
       nodes.row(
           cell(node, "name"),
           cell(node, "role"),
           cell(node, "state"),
           cell(node, "group"),
-          cell(node, "lag"));
+          cell(node, "lag"),
+          node.path("detail").asString(""));
     }
     nodes.print(out);
     out.printf(

@@ -23,6 +23,15 @@ class CommandLineTest {
     assertThat(result.err).contains("there is nothing here");
   }
 
+  @Test
+  void statusSaysWhyANodeWaits() throws IOException {
+    String status =
+        """
+        {"nodes": [{"name": "input-0", "state": "waiting", "detail": "its folder is empty"}]}""";
+    assertThat(against(200, status, "status").out)
+        .containsPattern("input-0 .* its folder is empty");
+  }
+
   /** Runs a command against a server that has one answer to everything. */
   private static Result against(int status, String body, String... args) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
