@@ -7,7 +7,9 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ final class Manifest {
 
   private final List<ObjectNode> ops = new ArrayList<>();
   private final List<YamlValue> sources = new ArrayList<>();
+
+  /** The last operation on each kind, tenant and name, as an index into {@link #ops}. */
+  private final Map<List<JsonNode>, Integer> latest = new HashMap<>();
 
   private Manifest() {}
 
@@ -150,7 +155,25 @@ final class Manifest {
     if (tenant != null && kind.filter(Kind::inTenant).isPresent()) {
       op.putIfAbsent("tenant", op.stringNode(tenant));
     }
+    Integer earlier =
+        latest.put(List.of(op.path("kind"), op.path("tenant"), op.path("name")), ops.size());
+    if (earlier != null
+        && op.has("name")
+        && describes(value)
+        && describes(sources.get(earlier))
+        && !op.equals(ops.get(earlier))) {
+      throw value.error(
+          Suggestions.quote(op.path("name").asString(""))
+              + " is described differently at "
+              + sources.get(earlier).place()
+              + "; rename one, or write 'op: put' here to replace that one");
+    }
     ops.add(op);
     sources.add(value);
+  }
+
+  /** A resource with no {@code op} is a description, whose place among the others cannot matter. */
+  private static boolean describes(YamlValue resource) {
+    return !resource.members().containsKey("op");
   }
 }

@@ -88,6 +88,18 @@ class ManifestTest {
   }
 
   @Test
+  void refusesTwoDescriptionsOfOneResource() throws IOException {
+    String first = "- {kind: port, tenant: a, name: p, switch: hv-0}\n";
+    String second = "- {kind: ports, tenant: a, name: p, switch: hv-1}\n";
+    assertThatThrownBy(() -> read((first + second).getBytes(UTF_8)))
+        .hasMessageMatching(".*in.yaml:2: \"p\" is described differently at .*in.yaml:1; .*");
+    for (String meant :
+        List.of(first, second.replace("{", "{op: put, "), second.replace("a,", "b,"))) {
+      assertThat(read((first + meant).getBytes(UTF_8)).ops()).hasSize(2);
+    }
+  }
+
+  @Test
   void placesAProblemAtItsFieldInTheRightFile() throws IOException {
     Files.writeString(dir.resolve("1.yml"), "kind: tenant\nname: a");
     Files.writeString(
