@@ -24,7 +24,11 @@ import tools.jackson.databind.node.ObjectNode;
     footerHeading = "%nExamples:%n",
     footer = {"  tern adopt hv-3 --wait", "  tern adopt --all"})
 final class AdoptCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "SWITCH", split = ",", description = "The switches to adopt.")
+  @Parameters(
+      paramLabel = "SWITCH",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
+      description = "The switches to adopt.")
   List<String> names = List.of();
 
   @Option(names = "--all", description = "Every switch that holds another cluster's rules.")

@@ -42,6 +42,10 @@ final class ApplyCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (key != null && !key.matches("[ -~]+")) {
+      // HTTP would carry every other character as '?', so that different keys became one.
+      throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
+    }
     Manifest manifest = Manifest.read(files, tenant.name);
     return new FileChange(manifest, change, output).submit(manifest.ops(), key);
   }

@@ -56,7 +56,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--targets",
       paramLabel = "TARGET",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description = "Other nodes for the scenario's fault, as in 'tern chaos'.")
   List<String> targets = new ArrayList<>();
 
@@ -69,7 +70,8 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--rates",
       paramLabel = "RATE",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description = "For rate (default: 2, 5, 10, 15, 20, 25 and 30 thousand, times scale).")
   List<Double> rates = new ArrayList<>();
 

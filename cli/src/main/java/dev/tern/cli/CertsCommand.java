@@ -24,7 +24,8 @@ final class CertsCommand implements Runnable {
   @Option(
       names = "--switch",
       paramLabel = "NAME",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description = "Also for these switches.")
   List<String> switches = new ArrayList<>();
 

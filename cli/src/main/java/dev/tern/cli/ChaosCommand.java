@@ -64,7 +64,8 @@ final class ChaosCommand implements Runnable {
   @Option(
       names = "--faults",
       paramLabel = "ACTION",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description = "For random: those to draw from (default: all that the cluster allows).")
   List<String> faults = new ArrayList<>();
 

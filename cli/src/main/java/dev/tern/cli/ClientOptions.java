@@ -21,7 +21,7 @@ final class ClientOptions {
   @Option(
       names = "--api",
       paramLabel = "URL",
-      split = "\\s*,\\s*",
+      split = Converters.COMMA,
       splitSynopsisLabel = ",",
       defaultValue = "${env:TERN_API}",
       description = "The input controllers (default: $TERN_API, or those in D/cluster.json).")
@@ -48,6 +48,9 @@ final class ClientOptions {
   Duration patience = TernClient.DEFAULT_PATIENCE;
 
   ApiAccess access() {
+    if (api != null && api.stream().anyMatch(address -> address.toString().isEmpty())) {
+      throw new IllegalArgumentException("--api or TERN_API has an empty address");
+    }
     if (api != null && token != null) {
       return new ApiAccess(api, token, ca);
     }
@@ -72,6 +75,9 @@ final class ClientOptions {
 
   /** A client for calls that ask the server to wait this long. */
   TernClient connect(Duration serverWait) {
+    if (patience.isZero()) {
+      throw new IllegalArgumentException("--patience must be more than 0");
+    }
     return new TernClient(access(), patience.plus(serverWait));
   }
 }

@@ -37,14 +37,16 @@ final class DrainCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "SWITCH",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description = "The switches to empty.")
   List<String> names = List.of();
 
   @Option(
       names = "--to",
       paramLabel = "SWITCH",
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       description =
           "Share the ports among these (default: all other switches that are not lagging).")
   List<String> to = List.of();

@@ -33,7 +33,8 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--inputs",
       required = true,
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       paramLabel = "HOST[:PORT]",
       description = "3 or 5.")
   List<String> inputs = new ArrayList<>();
@@ -41,7 +42,8 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--logical",
       required = true,
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       paramLabel = "HOST[:PORT]",
       description = "One a shard.")
   List<String> logical = new ArrayList<>();
@@ -49,7 +51,8 @@ final class InitCommand implements Runnable {
   @Option(
       names = "--chassis",
       required = true,
-      split = ",",
+      split = Converters.COMMA,
+      splitSynopsisLabel = ",",
       paramLabel = "HOST[:PORT]",
       description = "One a shard.")
   List<String> chassis = new ArrayList<>();

@@ -94,7 +94,7 @@ final class MembersCommand {
     @Parameters(
         paramLabel = "NAME",
         arity = "1..*",
-        split = "\\s*,\\s*",
+        split = Converters.COMMA,
         splitSynopsisLabel = ",",
         description = "Every member, old and new.")
     List<String> names = List.of();

@@ -1,14 +1,28 @@
 package dev.tern.cli;
 
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The {@code --tenant} option. */
 final class TenantOption {
   @Option(
       names = {"-t", "--tenant"},
       paramLabel = "TENANT",
+      converter = NotEmpty.class,
       defaultValue = "${env:TERN_TENANT}",
       description = "The tenant of resources that name none (default: $TERN_TENANT).")
   @Nullable String name;
+
+  /** An unset shell variable must not stand for every tenant. */
+  static final class NotEmpty implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      if (text.isEmpty()) {
+        throw new TypeConversionException("it, or TERN_TENANT, is empty");
+      }
+      return text;
+    }
+  }
 }

@@ -1,13 +1,10 @@
 package dev.tern.cli;
 
-import dev.tern.node.Durations;
-import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
-import picocli.CommandLine.TypeConversionException;
 
 /** The {@code tern} command: the list of its subcommands, and what they all share. */
 @Command(
@@ -93,21 +90,13 @@ public final class Tern {
   private static CommandLine commandLine(List<Class<?>> commands) {
     var tern = new CommandLine(new Tern());
     commands.forEach(tern::addSubcommand);
-    return tern.registerConverter(Duration.class, Tern::duration)
+    return Converters.addTo(tern)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setOverwrittenOptionsAllowed(true)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(Failures::reportUsage)
         .setExecutionExceptionHandler(Failures::report);
-  }
-
-  private static Duration duration(String text) {
-    return Durations.parse(text)
-        .orElseThrow(
-            () ->
-                new TypeConversionException(
-                    "'" + text + "' is not a duration such as 250ms, 10s or 5m"));
   }
 
   public static void main(String[] args) {

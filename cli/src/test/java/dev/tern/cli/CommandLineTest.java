@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What commands make of their arguments, and of a stand-in's answers. */
 class CommandLineTest {
@@ -30,6 +32,31 @@ class CommandLineTest {
         {"nodes": [{"name": "input-0", "state": "waiting", "detail": "its folder is empty"}]}""";
     assertThat(against(200, status, "status").out)
         .containsPattern("input-0 .* its folder is empty");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          down --dir=                         | '' is not the name of a file or folder
+          get ports --tenant=                 | it, or TERN_TENANT, is empty
+          get ports --api=                    | has an empty address
+          get ports --api=127.0.0.1:8400      | is not an API address such as https://HOST:8400
+          get ports --patience=0              | --patience must be more than 0
+          apply -f x --idempotency-key=caf\u00e9 | is not ASCII
+          """)
+  void namesAMistakenArgument(String line, String message) {
+    Result result = run(line.split(" "));
+    assertThat(result.exitCode).isEqualTo(ExitCode.USAGE);
+    assertThat(result.err).contains(message);
+  }
+
+  @Test
+  void aListMayHaveSpacesAfterItsCommas() throws IOException {
+    assertThat(against(200, "{}", "drain", "hv-1", "--to", "hv-0, hv-1").err)
+        .contains("hv-1 cannot both be drained and take ports");
   }
 
   /** Runs a command against a server that has one answer to everything. */
