@@ -27,6 +27,10 @@ final class Failures {
     CommandLine command = failure.getCommandLine();
     command.getErr().println("tern: " + failure.getMessage());
     UnmatchedArgumentException.printSuggestions(failure, command.getErr());
+    if (args.length == 0) {
+      command.usage(command.getErr());
+      return ExitCode.USAGE;
+    }
     command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
     return ExitCode.USAGE;
   }

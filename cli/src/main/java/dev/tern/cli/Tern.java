@@ -58,7 +58,8 @@ public final class Tern {
           MembersCommand.class,
           BackupCommand.class,
           RestoreCommand.class,
-          CompletionCommand.class);
+          CompletionCommand.class,
+          HelpCommand.class);
 
   @Option(
       names = {"-h", "--help"},

@@ -59,6 +59,13 @@ class CommandLineTest {
         .contains("hv-1 cannot both be drained and take ports");
   }
 
+  @Test
+  void helpIsWhereANewcomerLooks() {
+    assertThat(run().err).contains("Commands:", "apply");
+    assertThat(run("help")).isEqualTo(run("--help"));
+    assertThat(run("help", "apply")).isEqualTo(run("apply", "--help"));
+  }
+
   /** Runs a command against a server that has one answer to everything. */
   private static Result against(int status, String body, String... args) throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
