@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.client.ApiAccess;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Role;
@@ -82,6 +83,7 @@ final class InitCommand implements Runnable {
       throw new IllegalArgumentException(
           dir.path() + " already holds a cluster; choose another --dir");
     }
+    Deployment.requireOdd(inputs.size());
     String token = Deployment.newToken();
     var cluster =
         new ClusterFile(
@@ -94,9 +96,10 @@ final class InitCommand implements Runnable {
             members(Role.CHASSIS, chassis),
             new Tuning(tuning));
     Deployment.requireDistinctPorts(cluster);
+    ApiAccess api = Deployment.access(cluster, token);
     Folders.create(dir.path());
     Deployment.write(file, cluster);
-    Folders.writeJson(access, Deployment.access(cluster, token));
+    Folders.writeJson(access, api);
     output.print(
         cluster,
         out -> {

@@ -9,8 +9,10 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +66,16 @@ class CommandLineTest {
     assertThat(run().err).contains("Commands:", "apply");
     assertThat(run("help")).isEqualTo(run("--help"));
     assertThat(run("help", "apply")).isEqualTo(run("apply", "--help"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"ctl1,ctl2 | --inputs must be odd", "ctl_1 | is not an API address"})
+  void aRefusedInitWritesNothing(String inputs, String message, @TempDir Path dir) {
+    assertThat(run("init", "--dir=" + dir, "--inputs=" + inputs, "--logical=a", "--chassis=a").err)
+        .contains(message);
+    assertThat(dir).isEmptyDirectory();
   }
 
   /** Runs a command against a server that has one answer to everything. */

@@ -37,9 +37,7 @@ public record ClusterSpec(
     if (ovs < 0 || ovs > OvsRange.MOST) {
       throw new IllegalArgumentException("--ovs goes from 0 to " + OvsRange.MOST);
     }
-    if (inputs % 2 == 0) {
-      throw new IllegalArgumentException("--inputs must be odd: 3 or 5, or 1 for a trial");
-    }
+    Deployment.requireOdd(inputs);
   }
 
   /** How many ports the cluster takes, from {@link #basePort} up. */

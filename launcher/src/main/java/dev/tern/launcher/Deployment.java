@@ -47,6 +47,13 @@ public final class Deployment {
     }
   }
 
+  /** An even number survives no more failures than one fewer, and two survive none. */
+  public static void requireOdd(int inputs) {
+    if (inputs % 2 == 0) {
+      throw new IllegalArgumentException("--inputs must be odd: 3 or 5, or 1 for a trial");
+    }
+  }
+
   public static void requireDistinctPorts(ClusterFile cluster) {
     var users = new HashMap<String, String>();
     for (Member member : cluster.members()) {
