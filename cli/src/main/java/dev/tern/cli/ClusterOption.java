@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.launcher.Deployment;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Suggestions;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Option;
@@ -21,6 +22,10 @@ final class ClusterOption {
 
   /** The file, with a relative {@code tls} folder taken from the file's own. */
   ClusterFile read() {
+    if (Files.isDirectory(file) || Files.notExists(file)) {
+      throw new IllegalArgumentException(
+          file + " is not a file; --cluster takes the " + Deployment.FILE + " from 'tern init'");
+    }
     ClusterFile saved;
     try {
       saved = ClusterFile.read(file);
@@ -39,8 +44,8 @@ final class ClusterOption {
       throw new IllegalArgumentException(file + ": " + Failures.describe(e), e);
     } catch (JacksonException e) {
       var place = e.getLocation();
-      String where = place == null ? "" : file + ":" + place.getLineNr() + ": ";
-      throw new IllegalArgumentException(where + Failures.describe(e), e);
+      String line = place == null || place.getLineNr() < 1 ? "" : ":" + place.getLineNr();
+      throw new IllegalArgumentException(file + line + ": " + Failures.describe(e), e);
     }
     Deployment.requireDistinctPorts(saved);
     String tls = saved.tls();

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,16 @@ class CommandLineTest {
     assertThat(run("init", "--dir=" + dir, "--inputs=" + inputs, "--logical=a", "--chassis=a").err)
         .contains(message);
     assertThat(dir).isEmptyDirectory();
+  }
+
+  @Test
+  void aWrongOrDamagedFileIsNamed(@TempDir Path dir) throws IOException {
+    run("init", "--dir=" + dir, "--inputs=a", "--logical=a", "--chassis=a", "--plaintext");
+    assertThat(run("down", "--dir=" + dir).err).contains("is from 'tern init'");
+    assertThat(run("certs", "--cluster=" + dir).err).contains("is not a file", "deployment.json");
+    Path file = Files.writeString(dir.resolve("cluster.json"), "{\"api\": [");
+    assertThat(run("status", "--dir=" + dir).err).contains("cannot read " + file);
+    assertThat(run("down", "--dir=" + dir).err).contains("cannot read " + file);
   }
 
   /** Runs a command against a server that has one answer to everything. */

@@ -17,6 +17,7 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 
 /**
@@ -47,11 +48,17 @@ public record ApiAccess(List<URI> api, String token, @Nullable String ca) {
 
   /** Reads a {@code cluster.json}. A relative {@code ca} is taken from the file's folder. */
   public static ApiAccess read(Path file) {
-    ApiAccess saved =
-        Json.MAPPER
-            .readerFor(ApiAccess.class)
-            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .readValue(file);
+    ApiAccess saved;
+    try {
+      saved =
+          Json.MAPPER
+              .readerFor(ApiAccess.class)
+              .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .readValue(file);
+    } catch (JacksonException e) {
+      String cause = e.getCause() == null ? e.getOriginalMessage() : e.getCause().getMessage();
+      throw new IllegalArgumentException("cannot read " + file + ": " + cause, e);
+    }
     return saved.ca == null
         ? saved
         : new ApiAccess(saved.api, saved.token, file.resolveSibling(saved.ca).toString());

@@ -31,7 +31,12 @@ record Manifest(
     if (!Files.exists(file(dir))) {
       throw new IllegalArgumentException(dir + " holds no cluster; start one with 'tern up'");
     }
+    ApiAccess.read(file(dir)); // Names the file if it is damaged.
     Manifest manifest = Json.MAPPER.readValue(file(dir), Manifest.class);
+    if (manifest.format == 0) {
+      throw new IllegalArgumentException(
+          dir + " is from 'tern init'; this command is only for a cluster from 'tern up'");
+    }
     if (manifest.format != FORMAT) {
       throw new IllegalArgumentException(
           file(dir) + " was not written by this version's 'tern up'");
