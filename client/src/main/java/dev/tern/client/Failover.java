@@ -10,6 +10,8 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -123,7 +125,10 @@ final class Failover {
       return "cannot connect";
     }
     if (cause instanceof SSLHandshakeException) {
-      return "TLS failed: " + cause.getMessage();
+      return cause.getCause() instanceof CertificateException e
+              && e.getCause() instanceof CertPathBuilderException
+          ? "TLS failed: its certificate is not from a trusted authority; give the cluster's ca.pem"
+          : "TLS failed: " + cause.getMessage();
     }
     mayHaveArrived = true;
     return "the connection broke";

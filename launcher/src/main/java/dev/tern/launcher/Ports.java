@@ -44,7 +44,7 @@ public final class Ports implements AutoCloseable {
         probe(node.host(), port);
       } catch (IOException e) {
         throw new IllegalStateException(
-            "%s cannot listen on %s:%d (%s); free the port, or choose another --base-port"
+            "%s cannot listen on %s:%d (%s); free the port, or start a new cluster at another --base-port"
                 .formatted(node, node.host(), port, e.getMessage()),
             e);
       }

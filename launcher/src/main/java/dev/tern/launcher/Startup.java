@@ -21,7 +21,10 @@ public final class Startup {
     List<Node> starting = LocalCluster.stopped(cluster.nodes());
     try (var undo = new Cleanup(() -> cluster.abandon(starting));
         var client = new TernClient(cluster.access())) {
-      progress.accept("Starting " + Words.nodes(starting));
+      progress.accept(
+          starting.isEmpty()
+              ? "Every node is running. New settings wait for a restart, as by 'tern chaos roll'"
+              : "Starting " + Words.nodes(starting));
       cluster.start(starting);
       cluster.awaitReady(cluster.nodes());
       cluster.layout().ovs().awaitWired();
