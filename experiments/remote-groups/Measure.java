@@ -80,7 +80,12 @@ final class Measure {
     var added = new ArrayList<>(ports);
     added.add(port(count, 1, WEB));
     var migrated = new ArrayList<>(ports);
-    migrated.set(0, ports.get(0).withBinding(new Port.Binding(2, 2, 60_000), 2));
+    Port vm = ports.get(0);
+    migrated.set(
+        0,
+        new Port(
+            vm.tenant(), vm.key(), vm.name(), 2, vm.subnet(), vm.ip(), vm.mac(),
+            new Port.Binding(2, 2, 60_000), vm.securityGroups(), vm.filtered(), vm.enabled()));
     var retiered = new ArrayList<>(ports);
     retiered.set(0, inGroups(ports.get(0), List.of(ALL, APP)));
     var edited = new ArrayList<>(GROUPS);

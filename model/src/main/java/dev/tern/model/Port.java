@@ -38,8 +38,4 @@ public record Port(
   public Kind kind() {
     return Kind.PORT;
   }
-
-  public Port withBinding(@Nullable Binding to, long at) {
-    return new Port(tenant, key, name, at, subnet, ip, mac, to, securityGroups, filtered, enabled);
-  }
 }
