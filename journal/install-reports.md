@@ -73,6 +73,11 @@ take the silence for a confirmation. So a report names the last group at which i
 counts only for a reader that has come that far. With the succession but without this rule, 18 of 1,000
 seeds fail. `tools/mutants succession reports-from-ahead` removes each in turn.
 
+That still left the record that frees keys for reuse. While the heir's shard had not yet listed the heir as lagging, no
+report named the datapath, and the input layer recorded that every switch had confirmed groups that it lacked. Simulation
+had checked only waits. It now checks this record too, and has a story in which datapaths keep changing keys: 19 of 1,000
+seeds of the old story failed, and 161 of the new. An heir that has not confirmed now counts as lagging there.
+
 ## Cost
 
 `experiments/ReportCost.java` gives one input controller 64 shards' reports and 25,000 changes a second

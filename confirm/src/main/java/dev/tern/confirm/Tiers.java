@@ -199,18 +199,20 @@ final class Tiers {
 
   Settled settled() {
     return byShardCount.values().stream()
-        .map(Tiers::settled)
+        .map(this::settled)
         .max(Comparator.comparingLong(Settled::group))
         .orElse(new Settled(0, List.of()));
   }
 
-  private static Settled settled(List<Replicas> tier) {
+  private Settled settled(List<Replicas> tier) {
     long group =
         tier.stream()
             .mapToLong(each -> each.views().mapToLong(ReplicaView::promptFrontier).max().orElse(0))
             .min()
             .orElse(0);
     var lagging = new TreeSet<Integer>();
+    // An heir's datapath may lack groups from before the heir, which no report lists.
+    unconfirmed(tier).map(Succession::heir).forEach(lagging::add);
     for (Replicas replicas : tier) {
       for (ReplicaView view : replicas.views().toList()) {
         for (LaggingSwitch entry : view.lagging()) {

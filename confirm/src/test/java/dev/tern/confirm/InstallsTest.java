@@ -90,6 +90,13 @@ class InstallsTest {
     return answer.resultNow();
   }
 
+  private Settled settled() {
+    var answer = new CompletableFuture<Settled>();
+    installs.settled(answer::complete);
+    world.runUntil(answer::isDone, ofSeconds(1));
+    return answer.resultNow();
+  }
+
   @Test
   void everyShardMustSpeak() {
     assertThat(pending(1, 7).undecided(3)).isTrue();
@@ -122,10 +129,17 @@ class InstallsTest {
   void aSwitchInTroubleIsNotSettledWhileItsUpdateStillCountsAsInFlight() {
     new Replica(0, 1).lags(3).at(9, Map.of(7, 9L));
     new Replica(0, 1).lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
-    var settled = new CompletableFuture<Settled>();
-    installs.settled(settled::complete);
-    world.runUntil(settled::isDone, ofSeconds(1));
-    assertThat(settled.resultNow()).isEqualTo(new Settled(9, List.of(3)));
+    assertThat(settled()).isEqualTo(new Settled(9, List.of(3)));
+  }
+
+  @Test
+  void aDatapathThatWasRegisteredAgainIsNotSettledWhileItsHeirsShardTrails() {
+    log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
+    new Replica(0, 2).at(9, Map.of());
+    Replica heirs = new Replica(1, 2).at(7, Map.of());
+    assertThat(settled()).isEqualTo(new Settled(7, List.of(3)));
+    heirs.at(9, Map.of());
+    assertThat(settled()).isEqualTo(new Settled(9, List.of()));
   }
 
   @Test

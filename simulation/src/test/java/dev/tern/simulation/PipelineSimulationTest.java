@@ -16,6 +16,11 @@ class PipelineSimulationTest {
   }
 
   @Test
+  void nothingIsConfirmedEarlyWhileSwitchesAreRegisteredAgain() {
+    Seeds.play(SEEDS, seed -> new Story(seed).withSwitchesRegisteredAgain());
+  }
+
+  @Test
   void changesAreInstalledWithOneControllerDownInEachLayer() {
     Seeds.play(SEEDS, seed -> new Story(seed).withOneFaultInEachLayer());
   }

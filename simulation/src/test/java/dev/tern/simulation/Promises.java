@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.config.Result;
+import dev.tern.confirm.Settled;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.simulation.CommittedLog.Table;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * The promises, checked at each step that could break one: a switch's table changes only when it
@@ -66,6 +70,27 @@ final class Promises {
                     .byTenant()
                     .getOrDefault(tenant, Set.of())
                     .equals(after.byTenant().getOrDefault(tenant, Set.of())));
+  }
+
+  /** A datapath that is not listed, under any key it has had since, lacks nothing so far. */
+  void calledSettled(Settled settled) {
+    for (long datapath : log.tables(settled.group()).keySet()) {
+      boolean listed =
+          LongStream.rangeClosed(settled.group(), log.group())
+              .mapToObj(group -> log.tables(group).get(datapath))
+              .filter(Objects::nonNull)
+              .anyMatch(table -> settled.lagging().contains(table.switchKey()));
+      for (long group = settled.group(); !listed && group > reached(datapath); group--) {
+        assertThat(rules(datapath, group).equals(rules(datapath, group - 1)))
+            .as("Settled: datapath %d lacks group %d, at %s", datapath, group, settled)
+            .isTrue();
+      }
+    }
+  }
+
+  private Set<EncodedRule> rules(long datapath, long group) {
+    Table table = log.tables(group).get(datapath);
+    return table == null ? Set.of() : table.rules();
   }
 
   /** Whether the switch holds the newest group's rules. A forgotten datapath may hold anything. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** One seed's run: random changes on a cluster of random shape, among faults. */
@@ -59,6 +60,22 @@ final class Story {
 
   /** Any faults, any number at once: no promise breaks, and all is installed once they end. */
   void withAnyFaults() {
+    amongFaults(() -> commit(1 + random.nextInt(3)));
+  }
+
+  /** The same, while datapaths keep passing from key to key. */
+  void withSwitchesRegisteredAgain() {
+    amongFaults(
+        () -> {
+          if (random.nextInt(3) == 0) {
+            commit(() -> SwitchChurn.next(random, SHAPE.switches()), 1 + random.nextInt(3));
+          } else {
+            commit(1 + random.nextInt(3));
+          }
+        });
+  }
+
+  private void amongFaults(Runnable change) {
     world.maxDelay(ofNanos(50_000L << random.nextInt(7)));
     world.scramble(this::carriesGroups, random.nextInt(3) * 0.02);
     cluster.switches.forEach(machine -> machine.bundleIdleLimit(ofMillis(60)));
@@ -67,7 +84,7 @@ final class Story {
       if (random.nextInt(4) == 0) {
         anyFault();
       } else {
-        commit(1 + random.nextInt(3));
+        change.run();
       }
       world.run(ofNanos(random.nextLong(50_000L << random.nextInt(13))));
     }
@@ -104,9 +121,13 @@ final class Story {
   }
 
   private void commit(int count) {
+    commit(changes::next, count);
+  }
+
+  private void commit(Supplier<dev.tern.config.Change> source, int count) {
     List<Command> commands =
         IntStream.range(0, count)
-            .<Command>mapToObj(_ -> new Command.Submit(Caller.OPERATOR, changes.next()))
+            .<Command>mapToObj(_ -> new Command.Submit(Caller.OPERATOR, source.get()))
             .toList();
     for (Result result : commit(commands)) {
       if (result instanceof Result.Accepted change) {
@@ -117,7 +138,10 @@ final class Story {
       pickInput()
           .installs
           .settled(
-              settled -> commit(List.of(new Command.Settle(settled.group(), settled.lagging()))));
+              settled -> {
+                cluster.promises.calledSettled(settled);
+                commit(List.of(new Command.Settle(settled.group(), settled.lagging())));
+              });
     }
   }
 
