@@ -2,6 +2,7 @@ package dev.tern.node.http;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -74,6 +75,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** The handler has the current request, to screen it or to answer it. */
   private boolean paused;
+
+  /** The client is sending a body, and may not read until it has sent all of it. */
+  private boolean midBody;
+
+  /** The write of the answer after which the connection closes. */
+  private @Nullable ChannelFuture lastAnswer;
 
   private boolean closing;
   private boolean draining;
@@ -166,6 +173,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void take(HttpObject message) {
+    midBody = message.decoderResult().isSuccess() && !(message instanceof LastHttpContent);
+    if (lastAnswer != null) {
+      closeAfterBody(lastAnswer);
+      return;
+    }
     if (message.decoderResult().isFailure()) {
       refuseAndClose(
           switch (message.decoderResult().cause()) {
@@ -247,6 +259,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Response refusal = screening != null ? screening : makeRoom(length);
     if (refusal != null) {
       keepAlive &= !awaitsContinue;
+      midBody &= !awaitsContinue;
       finish(refusal);
     } else if (awaitsContinue) {
       channel.writeAndFlush(
@@ -351,9 +364,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (keepAlive) {
       channel.writeAndFlush(message, channel.voidPromise());
     } else {
-      closing = true;
       HttpUtil.setKeepAlive(message, false);
-      channel.writeAndFlush(message).addListener(ChannelFutureListener.CLOSE);
+      lastAnswer = channel.writeAndFlush(message);
+      closeAfterBody(lastAnswer);
+    }
+  }
+
+  /** Closing on unread bytes would reset the connection, and the client would miss the answer. */
+  private void closeAfterBody(ChannelFuture answer) {
+    if (!midBody) {
+      closing = true;
+      answer.addListener(ChannelFutureListener.CLOSE);
     }
   }
 

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * loop's turn is so long that new clients would wait for seconds in the kernel, unseen.
  */
 public final class HttpServer implements AutoCloseable {
+  /** More pipelined requests close their connection. One read could otherwise hold thousands. */
+  private static final int MOST_UNANSWERED = 128;
+
   private final List<EventLoopGroup> threads;
   private final int port;
 
@@ -67,7 +70,7 @@ public final class HttpServer implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpServerCodec(decoding),
+                            new HttpServerCodec(decoding, MOST_UNANSWERED),
                             new HttpConnection(
                                 channel, limits, connections, bufferedBytes, handler));
                   }

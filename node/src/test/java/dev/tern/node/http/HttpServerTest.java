@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(30)
 class HttpServerTest {
@@ -40,6 +42,8 @@ class HttpServerTest {
               parked.add(respond);
               unblocked.join();
             }
+            case "/soon" ->
+                request.thread().execute(() -> respond.accept(Response.text(200, "soon")));
             case "/throw" -> throw new IllegalStateException("a secret");
             default ->
                 respond.accept(Response.text(200, request.path() + "=" + request.body().length));
@@ -106,9 +110,26 @@ class HttpServerTest {
   }
 
   @Test
+  void answersAPipelineOfTheLongestLength() throws Exception {
+    String pipeline = post("/soon", 0).repeat(127) + LAST;
+    assertThat(answers(send(pipeline)).split("HTTP/1.1 200")).hasSize(1 + 128);
+  }
+
+  @Test
   void refusesLongBodiesAndKeepsTheConnection() throws Exception {
     assertThat(answers(send(post("/a", 100_001) + chunked(101) + post("/screened", 9000) + LAST)))
         .containsSubsequence("1.1 413", "100000 bytes", "1.1 413", "1.1 401", "/last=0");
+  }
+
+  /** Many clients read only once they have sent all, and some ask to close after each request. */
+  @ParameterizedTest
+  @CsvSource({"/a, 413", "/screened, 401", "/%zz, 400"})
+  void aRefusalThatClosesReachesAClientThatIsStillSending(String path, int status)
+      throws Exception {
+    String request = post(path, 16 << 20).replaceFirst("\r\n", "\r\nConnection: close\r\n");
+    assertThat(answers(send(request + LAST)))
+        .startsWith("HTTP/1.1 " + status)
+        .doesNotContain("last");
   }
 
   @Test
