@@ -48,6 +48,26 @@ creating groups would be wrong: an older switch can be edited to take a newer on
 Adoption names the foreign cluster's id and is not a flag. With a flag, two live clusters that had
 both adopted a switch would overwrite each other for ever.
 
+## What the compare-and-swap rests on
+
+Open vSwitch keeps a table's rules in one subtable for each mask, and checks overlap only against the
+subtables that it has published. A commit defers publishing to its end (`do_bundle_commit`), and the guard's
+subtable is new in most bundles. It is seen all the same because `pvector_insert` appends in place when there is
+room and no subtable has a lower priority. That code is the same in 3.1 and 3.7.
+
+On 3.1, with only versions in table 250, two connections sent 32,016 bundles on the right base and 32,164 on a
+stale one, with random pauses: all of the first applied, and none of the second. With `table=250,priority=0,ip`
+added by hand, a stale bundle applied and left two versions. Rules of priority 1 and 5, and one of priority 0
+with no match, did no harm. The guess had been that the check sees every earlier message of its bundle.
+
+| Option | Fault |
+| --- | --- |
+| After deleting the expected version, add the guard again with the check | Seven flow-mods for five in every bundle. A foreign rule of priority 1 would then refuse every advance |
+| Keep a rule with the guard's mask in the table | The audits of 0.1.0 would delete it |
+| Leave table 250 to Tern, and say why | A hand edit there and a stale writer together break Prefix until the next audit |
+
+The last stands; the others were not built. Whoever can write to that table can also forge a version.
+
 ## Takeover without roles
 
 A replica drives each switch that its twin does not claim to serve, and the second yields when both
