@@ -9,6 +9,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +179,9 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
 
   static String describe(Throwable cause) {
     Throwable inner = cause.getCause();
-    Throwable shown = cause instanceof DecoderException && inner != null ? inner : cause;
+    // With BoringSSL, a refused certificate comes wrapped in "General OpenSslEngine problem".
+    boolean wrapped = cause instanceof DecoderException || inner instanceof CertificateException;
+    Throwable shown = wrapped && inner != null ? inner : cause;
     String message = shown.getMessage();
     return message == null
         ? shown.getClass().getSimpleName()

@@ -3,7 +3,11 @@ package dev.tern.node;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.http.HttpLimits;
+import dev.tern.node.http.HttpServer;
 import io.netty.buffer.ByteBuf;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.util.SelfSignedCertificate;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -66,6 +70,31 @@ class NettyLoopTest {
       }
     } finally {
       loop.stop();
+    }
+  }
+
+  @Test
+  @SuppressWarnings("deprecation") // Its successor needs another library.
+  void aRefusedCertificateIsExplained() throws Exception {
+    var own = new SelfSignedCertificate("own", "EC", 256);
+    var stranger = new SelfSignedCertificate("stranger", "EC", 256);
+    try (var host =
+            new NettyHost(
+                new Tls(
+                    stranger.certificate().toPath(),
+                    own.certificate().toPath(),
+                    own.privateKey().toPath()));
+        var server =
+            HttpServer.start(
+                new Endpoint("127.0.0.1", 0, true),
+                host.tls().server(ClientAuth.NONE),
+                HttpLimits.ADMIN,
+                (_, _) -> {})) {
+      var reason = dial(host.newLoop("test"), new Endpoint("127.0.0.1", server.port(), true));
+      assertThat(reason.get(30, SECONDS)).startsWith("TLS failed").contains("certification path");
+    } finally {
+      own.delete();
+      stranger.delete();
     }
   }
 
