@@ -21,16 +21,24 @@ class RandomFaultsTest {
 
   @Test
   void promisesHoldAndEveryChangeIsInstalledOnceFaultsStop() {
-    Seeds.play(60, seed -> new Story(seed).run());
+    Seeds.play(60, seed -> new Story(seed, 5).run());
+  }
+
+  /** Bundles go in chunks, and grow bulky while they wait in line. */
+  @Test
+  void theSameHoldsForBulkyBundles() {
+    Seeds.play(12, seed -> new Story(seed, 400).run());
   }
 
   private static final class Story {
     private final Bed bed;
     private final Random random;
+    private final int mostPolicies;
     private final List<CompletableFuture<Pending>> waits = new ArrayList<>();
     private boolean secondTier;
 
-    Story(long seed) {
+    Story(long seed, int mostPolicies) {
+      this.mostPolicies = mostPolicies;
       long places = seed % 4 == 0 ? 1 : 32; // With one, switches wait in line.
       bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L, "chassis_bundles", places));
       random = bed.world.random();
@@ -68,7 +76,7 @@ class RandomFaultsTest {
         var slot = new Cloud.Slot(pick(cloud.liveSwitches()), 1 + random.nextInt(2));
         switch (random.nextInt(4)) {
           case 0 -> cloud.ports.remove(slot);
-          case 1 -> cloud.policies.put(1 + random.nextInt(TENANTS), random.nextInt(5));
+          case 1 -> cloud.policies.put(1 + random.nextInt(TENANTS), random.nextInt(mostPolicies));
           default -> cloud.ports.put(slot, 1 + random.nextInt(TENANTS));
         }
       }
