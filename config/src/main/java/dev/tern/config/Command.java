@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the replicated log holds. The first byte gives the type, and changes with its format. */
 public sealed interface Command {
+  /** Rises when a type is added: 2 brought {@link LimitRules}. A node stops at a type it lacks. */
+  int VERSION = 2;
+
   /** Applies a change. */
   record Submit(Caller caller, Change change) implements Command {}
 
@@ -26,6 +29,9 @@ public sealed interface Command {
 
   /** Ends a token, given by {@link Token#id}. The API takes this from operators only. */
   record RevokeToken(String tenant, String id) implements Command {}
+
+  /** From here on, a change that would add and remove more rules than this is refused. */
+  record LimitRules(long perChange) implements Command {}
 
   default byte[] encode() {
     return Wire.toBytes(
@@ -49,6 +55,7 @@ public sealed interface Command {
               Wire.writeString(out.writeByte(5), tenant);
               Wire.writeString(out, id);
             }
+            case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
           }
         });
   }
@@ -73,6 +80,7 @@ public sealed interface Command {
       case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
+      case 6 -> new LimitRules(in.readLong());
       default ->
           throw new ProtocolException(
               "the log holds a command of type " + type + ", which needs a newer version of Tern");

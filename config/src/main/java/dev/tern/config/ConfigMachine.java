@@ -18,9 +18,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine. One thread owns it, and only {@link #accessOf} and {@link
- * #appliedLog} may be called from others; all that it returns is immutable. It reads no clock and
- * depends on no hash order. Reads and dry runs throw {@link Refusal}.
+ * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link #appliedLog}
+ * and {@link #rulesPerChange} may be called from others; all that it returns is immutable. It reads
+ * no clock and depends on no hash order. Reads and dry runs throw {@link Refusal}.
  */
 public final class ConfigMachine {
   /**
@@ -109,6 +109,11 @@ public final class ConfigMachine {
     return state.numbers.awaitsSettling()
         || state.tombstones.awaitsSettling()
         || !state.successions.open().isEmpty();
+  }
+
+  /** The limit that the log has put into effect, or null if none yet. */
+  public @Nullable Long rulesPerChange() {
+    return state.rulesPerChange;
   }
 
   /** The {@link FanOut} of a tenant's change. */
@@ -244,6 +249,7 @@ public final class ConfigMachine {
       case Command.IssueToken(String name, Token token) ->
           state.tokens.issue(new Access(tenant(name).key(), name), token);
       case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
+      case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
     }
     return new Result.Done();
   }

@@ -25,14 +25,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state at one moment. Capturing it copies little; sorting and encoding are left to the
  * methods, which belong on another thread. Equal states give equal bytes:
  *
  * <pre>
- * "TCFG" | version | block: position, revision, numbers, tokens | block: tombstones
- * block: successions, from version 2 on
+ * "TCFG" | version | block: position, revision, numbers, tokens, the limit on rules if set
+ * block: tombstones | block: successions, from version 2 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
@@ -78,6 +79,7 @@ public final class Image {
 
   private final Position position;
   private final long revision;
+  private final @Nullable Long rulesPerChange;
   private final List<Collection<Resource>> live;
   private final List<Switch> deletedSwitches;
   private final byte[] tombstones;
@@ -89,6 +91,7 @@ public final class Image {
   Image(State state) {
     position = state.position;
     revision = state.revision;
+    rulesPerChange = state.rulesPerChange;
     live = state.store.copy();
     deletedSwitches = state.tombstones.switches();
     tombstones = Wire.toBytes(state.tombstones::write);
@@ -158,6 +161,9 @@ public final class Image {
                   .writeLong(revision);
               numbers.write(head);
               tokens.accept(head);
+              if (rulesPerChange != null) {
+                head.writeLong(rulesPerChange);
+              }
             }));
     writeBlock(out, tombstones);
     writeBlock(out, successions);
@@ -194,6 +200,7 @@ public final class Image {
     state.revision = head.readLong();
     state.numbers.read(head);
     state.tokens.read(head);
+    state.rulesPerChange = head.isReadable() ? head.readLong() : null;
     state.tombstones.read(Unpooled.wrappedBuffer(readBlock(in)));
     if (version >= 2) {
       state.successions.read(Unpooled.wrappedBuffer(readBlock(in)));

@@ -2,7 +2,10 @@ package dev.tern.config;
 
 import dev.tern.model.Kind;
 
-/** The sizes past which a change is refused. Whatever stays within them compiles. */
+/**
+ * The sizes past which a change is refused. Whatever stays within them compiles. Logs are replayed
+ * under these numbers, so one that has been released can change only by a {@link Command}.
+ */
 public final class Limits {
   public static final int OPERATIONS_PER_CHANGE = 20_000;
 
@@ -25,6 +28,12 @@ public final class Limits {
   public static final long PLACED_FILTERS_PER_TENANT = 1_000_000;
 
   public static final long PLACED_FILTERS_PER_CHANGE = 2_000_000;
+
+  /**
+   * Bounds the {@link RewriteEstimate}, and so the time to install a change, once a {@link
+   * Command.LimitRules} has put it into effect.
+   */
+  public static final long RULES_PER_CHANGE = 23_000_000;
 
   private Limits() {}
 

@@ -65,6 +65,51 @@ public final class RuleEstimate {
     return placedFilters;
   }
 
+  /** The rules that are on every switch of the tenant. */
+  long shared() {
+    return shared;
+  }
+
+  int switches() {
+    return switches;
+  }
+
+  int portsOn(int switchKey) {
+    return counts.get(place(ANY_GROUP, switchKey));
+  }
+
+  int switchesOf(int group) {
+    return counts.get(place(group, SWITCHES));
+  }
+
+  int filtersOf(int group) {
+    return counts.get(place(group, RULES));
+  }
+
+  /** What a security group puts on each switch with a member. */
+  static int filters(SecurityGroup group) {
+    int rules = 0;
+    for (SecurityGroup.Rule rule : group.rules()) {
+      rules += masks(rule);
+    }
+    return rules;
+  }
+
+  /** What a resource puts on every switch of its tenant. */
+  static int sharedRules(Resource resource) {
+    return switch (resource) {
+      case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT;
+      case Subnet _ -> SHARED_PER_SUBNET;
+      case Router router -> router.routes().size();
+      case Switch _, Tenant _, Network _, SecurityGroup _ -> 0;
+    };
+  }
+
+  /** What a resource puts on its own switch alone. */
+  static int localRules(Resource resource) {
+    return resource instanceof Port port && port.binding() != null ? LOCAL_PER_PORT : 0;
+  }
+
   /** For {@link Lookahead}. */
   int touch() {
     return counts.size();
@@ -80,20 +125,17 @@ public final class RuleEstimate {
 
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
   void count(Resource resource, int sign) {
+    shared += (long) sign * sharedRules(resource);
+    local += (long) sign * localRules(resource);
     switch (resource) {
       case Port port -> count(port, sign);
-      case Subnet _ -> shared += (long) sign * SHARED_PER_SUBNET;
-      case Router router -> shared += (long) sign * router.routes().size();
       case SecurityGroup group -> {
-        int rules = 0;
-        for (SecurityGroup.Rule rule : group.rules()) {
-          rules += sign * masks(rule);
-        }
+        int rules = sign * filters(group);
         add(group.key(), RULES, rules);
         filters += rules;
-        placedFilters += (long) rules * counts.get(place(group.key(), SWITCHES));
+        placedFilters += (long) rules * switchesOf(group.key());
       }
-      case Switch _, Tenant _, Network _ -> {}
+      case Switch _, Tenant _, Network _, Subnet _, Router _ -> {}
     }
   }
 
@@ -102,15 +144,13 @@ public final class RuleEstimate {
     if (binding == null) {
       return;
     }
-    shared += (long) sign * SHARED_PER_PORT;
-    local += (long) sign * LOCAL_PER_PORT;
     if (add(ANY_GROUP, binding.switchKey(), sign)) {
       switches += sign;
     }
     for (int group : port.securityGroups()) {
       if (add(group, binding.switchKey(), sign)) {
         add(group, SWITCHES, sign);
-        placedFilters += (long) sign * counts.get(place(group, RULES));
+        placedFilters += (long) sign * filtersOf(group);
       }
     }
   }

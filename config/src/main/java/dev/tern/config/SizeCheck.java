@@ -59,6 +59,21 @@ final class SizeCheck {
     }
   }
 
+  /** A tenant is not told the count, which shows how many switches it is on. */
+  static void checkRewritten(long rules, long limit, Access access) {
+    if (rules > limit) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the change "
+              + (access.isOperator()
+                  ? "counts as rewriting " + rules + " rules, and the limit is " + limit
+                  : "would rewrite too many rules")
+              + "; split it, and wait until each part is installed. To move or delete a large"
+              + (access.isOperator() ? " subnet, tenant or switch" : " subnet or tenant")
+              + ", first move or delete its ports, some at a time");
+    }
+  }
+
   private void checkCount(Draft draft, Resource resource, int count) {
     Kind kind = resource.kind();
     if (count > Limits.count(kind)) {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that the log determines. A restore replaces it whole. */
 final class State {
@@ -21,6 +22,9 @@ final class State {
 
   /** The count of accepted changes. */
   long revision;
+
+  /** Null until a {@link Command.LimitRules}. Any thread may read it. */
+  volatile @Nullable Long rulesPerChange;
 
   /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
   void settle(long through, IntSet lagging) {
@@ -45,6 +49,7 @@ final class State {
   }
 
   Transaction begin(Access access) {
-    return new Transaction(store, numbers, access, position.group() + 1, revision + 1);
+    return new Transaction(
+        store, numbers, access, position.group() + 1, revision + 1, rulesPerChange);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One change. It takes every drafted resource out of the store and puts the new ones in, so that
@@ -23,6 +24,7 @@ final class Transaction {
   private final Access access;
   private final long group;
   private final long revision;
+  private final @Nullable Long mostRules;
   private final Drafts drafts;
   private final PortAllocator ports;
   private final Map<KeySpace, Integer> lastKeys = new Object2ObjectArrayMap<>();
@@ -30,12 +32,19 @@ final class Transaction {
   private final List<Resource> added = new ArrayList<>(2);
   private long filtersPlaced;
 
-  Transaction(Store store, Numbers numbers, Access access, long group, long revision) {
+  Transaction(
+      Store store,
+      Numbers numbers,
+      Access access,
+      long group,
+      long revision,
+      @Nullable Long mostRules) {
     this.store = store;
     this.numbers = numbers;
     this.access = access;
     this.group = group;
     this.revision = revision;
+    this.mostRules = mostRules;
     this.drafts = new Drafts(store, access, revision);
     this.ports = new PortAllocator(store, numbers);
   }
@@ -65,6 +74,10 @@ final class Transaction {
         checkUnreferenced(draft);
       }
       sizes.check(access);
+      // A change to one resource cannot be split, and the tenant's own limits bound it.
+      if (mostRules != null && drafts.all().size() > 1) {
+        SizeCheck.checkRewritten(RewriteEstimate.of(store, drafts), mostRules, access);
+      }
       return taken;
     } catch (Refusal refusal) {
       rollBack();

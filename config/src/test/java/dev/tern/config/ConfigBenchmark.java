@@ -24,6 +24,7 @@ class ConfigBenchmark {
 
   @Test
   void report() throws IOException {
+    driver.apply(new Command.LimitRules(Limits.RULES_PER_CHANGE));
     driver.accept(
         ops(
             SWITCHES,

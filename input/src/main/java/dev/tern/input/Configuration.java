@@ -30,6 +30,11 @@ final class Configuration {
     return machine.accessOf(caller);
   }
 
+  /** The limit that is in effect as far as this node has applied the log, or null. */
+  @Nullable Long rulesPerChange() {
+    return machine.rulesPerChange();
+  }
+
   /** Whether the log takes commands here just now. */
   boolean ready() {
     return log.ready();

@@ -98,12 +98,16 @@ public final class InputController implements AutoCloseable {
       var fanOut = new FanOutLimits(configuration, tuning, workers.bulk());
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
+      var rollout = new LimitRollout(cluster.inputs(), probes::ask, configuration::submit);
       monitor = new Monitor(log, configuration, state, backlog, settler, cluster.chassis().size());
       loop.execute(
           () -> {
             monitor.start(loop, installs);
             loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(LogQueue.TICK_NANOS, admission::update);
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(250),
+                () -> rollout.advance(monitor.own(), monitor.members()));
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
             loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);

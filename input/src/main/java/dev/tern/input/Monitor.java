@@ -3,6 +3,7 @@ package dev.tern.input;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
@@ -28,7 +29,9 @@ final class Monitor {
       String state,
       @Nullable String leader,
       long term,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      int commands,
+      @Nullable Long rulesPerChange) {}
 
   private final ReplicatedLog<Result> log;
   private final Configuration configuration;
@@ -74,7 +77,15 @@ final class Monitor {
     boolean ready = ready();
     String detail =
         ready || raft.waitingFor() != null ? raft.waitingFor() : "it has stopped making progress";
-    return new Own(ready, state.group(), raft.role(), raft.leader(), raft.term(), detail);
+    return new Own(
+        ready,
+        state.group(),
+        raft.role(),
+        raft.leader(),
+        raft.term(),
+        detail,
+        Command.VERSION,
+        configuration.rulesPerChange());
   }
 
   private void measure(InstallStatus status) {

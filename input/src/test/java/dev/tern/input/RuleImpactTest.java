@@ -1,12 +1,16 @@
 package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.config.Caller;
 import dev.tern.config.Change;
+import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.ConfigMachine.DryRun;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.RandomChanges.Shape;
+import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.pipeline.PlainCompiler;
@@ -38,6 +42,38 @@ class RuleImpactTest {
           .as(change.toJson())
           .isEqualTo(before.stream().filter(rule -> !after.contains(rule)).count());
     }
+  }
+
+  @Test
+  void theLimitOnAChangeCountsAtLeastWhatItDoesToTheTables() {
+    int checked = 0;
+    for (int seed = 0; seed < 10; seed++) {
+      var changes = new RandomChanges(seed, new Shape(8, 2, 40, true));
+      var machine = new ConfigMachine();
+      machine.replay(changes.nextGroup(1).changes());
+      for (int step = 0; step < 300; step++) {
+        Change change = changes.nextGroup(1).changes().getFirst();
+        limit(machine, Long.MAX_VALUE);
+        var run = machine.dryRun(Caller.OPERATOR, change.ops());
+        // Without the switches' records, their own base rules are left out.
+        var records =
+            run.records().stream().filter(it -> it.tenant() != Resource.SYSTEM_TENANT).toList();
+        RuleImpact impact = RuleImpact.of(new DryRun(run.answer(), run.before(), records));
+        if (run.records().stream().map(ConfigRecord::key).distinct().count() > 2) {
+          limit(machine, impact.added() + impact.removed() - 1);
+          assertThatThrownBy(() -> machine.dryRun(Caller.OPERATOR, change.ops()), change.toJson())
+              .hasMessageContaining("counts as rewriting");
+          checked++;
+        }
+        limit(machine, Long.MAX_VALUE);
+        machine.replay(List.of(change));
+      }
+    }
+    assertThat(checked).isGreaterThan(300);
+  }
+
+  private static void limit(ConfigMachine machine, long rules) {
+    machine.apply(0, List.of(new Command.LimitRules(rules).encode()));
   }
 
   private static Set<Placed> tables(ConfigMachine machine) {

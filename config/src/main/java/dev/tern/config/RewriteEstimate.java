@@ -1,0 +1,195 @@
+package dev.tern.config;
+
+import static dev.tern.config.RuleEstimate.localRules;
+import static dev.tern.config.RuleEstimate.sharedRules;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.Subnet;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work of installing one change, over all its tenants, in rules. It is never less than the
+ * rules that the change adds to switches and removes from them, and is weighted to follow the time
+ * taken. Replicas must agree on it, so the sums may change only with a new {@link Command}.
+ */
+final class RewriteEstimate {
+  /** A security group's rule travels as a record for each switch. */
+  private static final int FILTER_WEIGHT = 5;
+
+  /** Each distinct rule is compiled, and one switch may need them all in a single bundle. */
+  private static final int DISTINCT_WEIGHT = 30;
+
+  /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
+  private static final class Spread {
+    final int tenant;
+
+    /** By switch, the ports that it gains. */
+    final Int2IntMap ports = new Int2IntOpenHashMap(2);
+
+    /** The rules that it gains, and those that it adds or removes. */
+    long gained;
+
+    long rewritten;
+
+    Spread(int tenant) {
+      this.tenant = tenant;
+    }
+
+    void count(int rules, int sign, int kept) {
+      gained += (long) sign * rules;
+      rewritten += rules - kept;
+    }
+
+    /** A switch that joins gets all the rules, and one that leaves loses all that there were. */
+    long work(long rules, int stayed, int joined, int left, int weight) {
+      long had = rules - gained;
+      long distinct =
+          Math.max(stayed > 0 ? rewritten : 0, (joined > 0 ? rules : 0) + (left > 0 ? had : 0));
+      return weight * (stayed * rewritten + joined * rules + left * had)
+          + DISTINCT_WEIGHT * distinct;
+    }
+  }
+
+  private final Store store;
+  private final Map<Integer, Spread> tenants = new HashMap<>(2);
+  private final Map<Integer, Spread> groups = new HashMap<>(2);
+
+  /** By the key of each drafted subnet, the network that it was on. */
+  private final Map<Integer, Integer> networksBefore = new HashMap<>(2);
+
+  private long work;
+
+  private RewriteEstimate(Store store) {
+    this.store = store;
+  }
+
+  /** The store must hold the change's end state. */
+  static long of(Store store, Drafts drafts) {
+    var estimate = new RewriteEstimate(store);
+    for (Draft draft : drafts.of(Kind.SUBNET)) {
+      if (draft.before instanceof Subnet subnet) {
+        estimate.networksBefore.put(subnet.key(), subnet.network());
+      }
+    }
+    drafts.all().forEach(estimate::count);
+    estimate.tenants.values().forEach(estimate::addTenant);
+    estimate.groups.forEach(estimate::addGroup);
+    return estimate.work;
+  }
+
+  private void count(Draft draft) {
+    Resource continued = draft.continued();
+    int kept = 0;
+    if (continued != null && draft.after != null) {
+      if (sameRules(continued, draft.after)) {
+        return;
+      }
+      if (continued instanceof Port old && draft.after instanceof Port now) {
+        kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
+      }
+    }
+    count(draft.before, -1, kept);
+    count(draft.after, 1, kept);
+  }
+
+  private void count(@Nullable Resource resource, int sign, int kept) {
+    if (resource instanceof SecurityGroup group) {
+      spread(groups, group.key(), group).count(RuleEstimate.filters(group), sign, 0);
+    } else if (resource != null && sharedRules(resource) > 0) {
+      Spread tenant = spread(tenants, resource.tenant(), resource);
+      tenant.count(sharedRules(resource), sign, kept);
+      work += (1L + DISTINCT_WEIGHT) * localRules(resource);
+      if (resource instanceof Port port && port.binding() != null) {
+        int at = port.binding().switchKey();
+        tenant.ports.mergeInt(at, sign, Integer::sum);
+        if (port.enabled() && port.filtered()) {
+          for (int group : port.securityGroups()) {
+            spread(groups, group, port).ports.mergeInt(at, sign, Integer::sum);
+          }
+        }
+      }
+    }
+  }
+
+  private static Spread spread(Map<Integer, Spread> all, int key, Resource owned) {
+    return all.computeIfAbsent(key, _ -> new Spread(owned.tenant()));
+  }
+
+  private void addTenant(Spread tenant) {
+    RuleEstimate after = store.holdings(tenant.tenant).estimate();
+    int joined = 0;
+    int left = 0;
+    for (Int2IntMap.Entry gain : tenant.ports.int2IntEntrySet()) {
+      if (gain.getIntValue() != 0) {
+        int ports = after.portsOn(gain.getIntKey());
+        joined += ports == gain.getIntValue() ? 1 : 0;
+        left += ports == 0 ? 1 : 0;
+      }
+    }
+    work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
+  }
+
+  /**
+   * The store also counts members for which a group is not enforced. So any that comes may be its
+   * switch's first, and any that goes its last.
+   */
+  private void addGroup(int key, Spread group) {
+    RuleEstimate after = store.holdings(group.tenant).estimate();
+    int joined = (int) group.ports.values().intStream().filter(gain -> gain > 0).count();
+    int left = (int) group.ports.values().intStream().filter(gain -> gain < 0).count();
+    // New rules count on every switch with a member, so those that join are among them.
+    int others = group.rewritten > 0 ? 0 : joined;
+    work += group.work(after.filtersOf(key), after.switchesOf(key), others, left, FILTER_WEIGHT);
+  }
+
+  private boolean sameRules(Resource before, Resource after) {
+    return switch (before) {
+      case Port old when after instanceof Port now ->
+          sameAddress(old, now) && sameLocation(old, now);
+      case Subnet old when after instanceof Subnet now ->
+          old.network() == now.network()
+              && old.cidr().equals(now.cidr())
+              && old.gatewayIp() == now.gatewayIp()
+              && old.router() == now.router();
+      case Router old when after instanceof Router now -> old.routes().equals(now.routes());
+      case SecurityGroup old when after instanceof SecurityGroup now ->
+          old.rules().equals(now.rules());
+      default -> true;
+    };
+  }
+
+  /** Of a port's two shared rules, one gives its address and the other its location. */
+  private boolean sameAddress(Port old, Port now) {
+    return old.ip() == now.ip()
+        && old.securityGroups().equals(now.securityGroups())
+        && sameInterface(old, now);
+  }
+
+  private boolean sameLocation(Port old, Port now) {
+    return Objects.equals(old.binding(), now.binding())
+        && old.filtered() == now.filtered()
+        && sameInterface(old, now);
+  }
+
+  /** What both rules depend on. */
+  private boolean sameInterface(Port old, Port now) {
+    Integer networkBefore = networksBefore.get(old.subnet());
+    return (old.binding() == null) == (now.binding() == null)
+        && old.enabled() == now.enabled()
+        && old.mac() == now.mac()
+        && (networkBefore == null ? network(old) : networkBefore) == network(now);
+  }
+
+  private int network(Port port) {
+    return ((Subnet) store.get(Kind.SUBNET, port.subnet())).network();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Command;
+import dev.tern.config.Limits;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+@Timeout(120)
+class LimitRolloutTest {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+  private static final Monitor.Own LEADER = own("leader", null);
+  private static final JsonNode NEW = Json.MAPPER.valueToTree(own("follower", null));
+  private static final JsonNode OF_0_1_0 =
+      Json.MAPPER.readTree("{\"ready\":true,\"group\":1,\"state\":\"follower\",\"term\":1}");
+
+  private final Map<String, JsonNode> statuses = new HashMap<>(Map.of("b", NEW));
+  private final List<Command> submitted = new ArrayList<>();
+  private final LimitRollout rollout =
+      new LimitRollout(
+          NAMES.stream().map(name -> new Member(name, "127.0.0.1", 1)).toList(),
+          member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
+          command -> completedFuture(submitted.add(command)));
+
+  @Test
+  void theLimitWaitsForAMemberThatIsSilentOrOldOrNotInTheClusterFile() {
+    rollout.advance(LEADER, NAMES);
+    statuses.put("c", OF_0_1_0);
+    rollout.advance(LEADER, NAMES);
+    statuses.put("c", NEW);
+    rollout.advance(LEADER, List.of("a", "b", "c", "d"));
+    assertThat(submitted).isEmpty();
+
+    rollout.advance(LEADER, NAMES);
+    assertThat(submitted).containsExactly(new Command.LimitRules(Limits.RULES_PER_CHANGE));
+  }
+
+  @Test
+  void onlyTheLeaderSetsItAndItLeavesAnotherNumberAlone() {
+    statuses.put("c", NEW);
+    rollout.advance(own("follower", null), NAMES);
+    rollout.advance(own("leader", 5L), NAMES);
+    assertThat(submitted).isEmpty();
+  }
+
+  @Test
+  void everyNodeOfANewClusterRefuses(@TempDir Path dir) throws IOException {
+    try (var inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L))) {
+      CheckedApi api = inputs.api(0);
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(60),
+                  () -> api.get("/status").ok().path("rules_per_change").isNumber()))
+          .isTrue();
+      api.change("", IntStream.range(0, 1000).mapToObj(i -> putSwitch(i)).toArray(String[]::new))
+          .ok();
+      api.addTenant("t");
+      api.change("", ports(0, 6000)).ok();
+      api.change("", ports(6000, 12_000)).ok();
+      for (int node = 0; node < 3; node++) {
+        for (String dryRun : List.of("false", "true")) {
+          String path = "/v1/tenants/t?cascade=true&dry_run=" + dryRun;
+          assertThat(
+                  inputs.api(node).send("DELETE", path, "").expect(413).path("detail").asString())
+              .contains("26213150 rules", "the limit is " + Limits.RULES_PER_CHANGE, "split it");
+        }
+      }
+      api.get("/v1/tenants/t/ports/p0").ok();
+    }
+  }
+
+  private static String putSwitch(int i) {
+    return put(
+        "switch",
+        "hv-" + i,
+        "'address': 'tcp:127.0.0.1:1', 'datapath_id': '%016x', 'tunnel_ip': '172.16.%d.%d'"
+            .formatted(i + 1, i / 250, i % 250 + 1));
+  }
+
+  private static String[] ports(int from, int to) {
+    return IntStream.range(from, to)
+        .mapToObj(i -> put("port", "t/p" + i, "'subnet': 'web', 'switch': 'hv-" + i % 1000 + "'"))
+        .toArray(String[]::new);
+  }
+
+  private static Monitor.Own own(String state, Long rulesPerChange) {
+    return new Monitor.Own(true, 1, state, "a", 1, null, Command.VERSION, rulesPerChange);
+  }
+}
