@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.disk.SnapshotPart;
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.node.Fatal;
 import io.prometheus.metrics.core.metrics.Counter;
@@ -81,7 +82,7 @@ final class Applier<R> extends StateMachineAdapter {
   private long term;
   private volatile CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
   private volatile @Nullable SnapshotFile newestSnapshot;
-  private volatile long snapshotIndex;
+  private volatile LogEnd snapshotEnd = LogEnd.EMPTY;
   private volatile long appliedIndex;
 
   Applier(
@@ -111,8 +112,8 @@ final class Applier<R> extends StateMachineAdapter {
   }
 
   /** The last entry in the newest snapshot. */
-  long snapshotIndex() {
-    return snapshotIndex;
+  LogEnd snapshotEnd() {
+    return snapshotEnd;
   }
 
   /**
@@ -121,7 +122,7 @@ final class Applier<R> extends StateMachineAdapter {
    * @return false if this one is already replaced, or about to be
    */
   boolean replaceSnapshot(long index) {
-    if (index != snapshotIndex || newestSnapshot == null) {
+    if (index != snapshotEnd.index() || newestSnapshot == null) {
       return false;
     }
     LOG.warn("a member cannot use the snapshot in {}; writing another", folder.snapshot(index));
@@ -226,8 +227,9 @@ final class Applier<R> extends StateMachineAdapter {
       for (SnapshotPart part : file.parts()) {
         writer.addFile(part.name(), part.description());
       }
-      snapshotIndex = meta.getLastIncludedIndex();
-      newestSnapshot = file.movedTo(folder.snapshot(snapshotIndex).resolve(SnapshotFile.NAME));
+      snapshotEnd = DataFolder.endOf(meta);
+      newestSnapshot =
+          file.movedTo(folder.snapshot(snapshotEnd.index()).resolve(SnapshotFile.NAME));
       long workNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
       schedule.written(file.imageBytes(), workNanos, System.nanoTime());
       SNAPSHOTS.labelValues("written").inc();
@@ -247,7 +249,7 @@ final class Applier<R> extends StateMachineAdapter {
     try {
       SnapshotFile snapshot = folder.snapshotAtStart();
       // JRaft first asks for the snapshot that is already being loaded.
-      if (snapshot == null || snapshotIndex != 0) {
+      if (snapshot == null || snapshotEnd.index() != 0) {
         snapshot = install(SnapshotFile.check(Path.of(reader.getPath()), meta));
         // JRaft closes only that first reader, and deletes no snapshot while one is open.
         reader.close();
@@ -258,7 +260,7 @@ final class Applier<R> extends StateMachineAdapter {
       Fatal.stop(new IllegalStateException("cannot load a snapshot: " + e.getMessage(), e));
       return false;
     }
-    snapshotIndex = meta.getLastIncludedIndex();
+    snapshotEnd = DataFolder.endOf(meta);
     appliedIndex = meta.getLastIncludedIndex();
     events.skippedEntries();
     reach(meta.getLastIncludedTerm());

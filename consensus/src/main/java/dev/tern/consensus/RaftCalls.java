@@ -51,6 +51,7 @@ final class RaftCalls {
   private final Peers peers;
   private final Gate gate;
   private final RightOfWay rightOfWay;
+  private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
 
   /** Requests to take a snapshot that are not answered yet. JRaft answers on its own threads. */
@@ -62,7 +63,14 @@ final class RaftCalls {
   /** Who last sent entries or a heartbeat, and as leader of which term. */
   private @Nullable Leader lastLeader;
 
-  RaftCalls(NodeImpl node, DataFolder folder, Peers peers, Gate gate, RightOfWay rightOfWay) {
+  RaftCalls(
+      NodeImpl node,
+      DataFolder folder,
+      Peers peers,
+      Gate gate,
+      RightOfWay rightOfWay,
+      Supplier<LogEnd> snapshotEnd) {
+    this.snapshotEnd = snapshotEnd;
     this.rightOfWay = rightOfWay;
     this.node = node;
     this.folder = folder;
@@ -184,7 +192,8 @@ final class RaftCalls {
       case AppendEntriesRequest append -> {
         lastLeader = new Leader(from.name(), append.getTerm());
         rightOfWay.heardLeader(System.nanoTime());
-        answer(done, node.handleAppendEntriesRequest(append, done));
+        answer(
+            done, node.handleAppendEntriesRequest(Repeats.after(snapshotEnd.get(), append), done));
         applyCommit();
       }
       case RequestVoteRequest vote ->
@@ -192,7 +201,8 @@ final class RaftCalls {
               done, vote.getPreVote() ? preVote(from, vote) : node.handleRequestVoteRequest(vote));
       case TimeoutNowRequest now -> answer(done, node.handleTimeoutNowRequest(now, done));
       case ReadIndexRequest read -> readIndex(read, done);
-      case InstallSnapshotRequest install -> install(install, done);
+      case InstallSnapshotRequest install ->
+          install(Repeats.after(node.getLastAppliedLogIndex(), install), done);
       case GetFileRequest get -> answerOffLoop(done, () -> readFile(get, done));
       case PingRequest _ -> done.run(Status.OK());
       default -> throw new ProtocolException("not a request: " + request.getClass().getName());

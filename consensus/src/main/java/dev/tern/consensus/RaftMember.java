@@ -102,7 +102,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
       applier = new Applier<>(self, machine, folder, schedule, new Applied());
       applier.start();
-      laggards = new Laggards(loop::nanoTime, applier::snapshotIndex);
+      laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       node = RaftNodes.create(self);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
@@ -123,7 +123,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, folder, settings);
       var rightOfWay = new RightOfWay(self, settings.tickNanos(), availability::joined);
-      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, rightOfWay);
+      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, rightOfWay, applier::snapshotEnd);
       built.complete(true);
     } finally {
       built.complete(false);

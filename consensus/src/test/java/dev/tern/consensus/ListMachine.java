@@ -15,8 +15,8 @@ import java.util.concurrent.locks.LockSupport;
 final class ListMachine implements StateMachine<Integer> {
   static final int COMMANDS_PER_PART = 40;
 
-  /** A command that takes long enough to apply to make a snapshot due. */
-  static final String SLOW = "slow";
+  /** While set, a command takes long enough to apply to make a snapshot due. */
+  volatile boolean slow;
 
   private final List<String> commands = new ArrayList<>();
   private long cluster;
@@ -45,7 +45,7 @@ final class ListMachine implements StateMachine<Integer> {
     for (byte[] command : batch) {
       positions.add(commands.size());
       commands.add(new String(command, UTF_8));
-      if (commands.getLast().equals(SLOW)) {
+      if (slow) {
         LockSupport.parkNanos(200_000_000);
       }
     }

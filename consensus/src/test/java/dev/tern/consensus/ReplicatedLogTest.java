@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,6 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplicatedLogTest {
   private static final Map<String, Long> SMALL_FILES =
       Map.of("snapshot_after_bytes", 4096L, "log_segment_bytes", 2048L);
+  private static final Map<String, Long> SINGLE_CHANGES =
+      Map.of("snapshot_after_bytes", 200_000L, "max_group_changes", 1L);
 
   @TempDir Path root;
   private Members members;
@@ -179,15 +180,38 @@ class ReplicatedLogTest {
   /** Asked for a snapshot with nothing new in it, JRaft drops the whole log instead. */
   @Test
   void aMemberWhoseSnapshotsHaveTakenItsWholeLogKnowsWhereThatEnded() {
-    var tuning = new HashMap<>(SMALL_FILES);
-    tuning.put("max_group_changes", 1L);
-    members = new Members(root, tuning, "a", "b", "c").found();
+    members = new Members(root, SINGLE_CHANGES, "a", "b", "c").found();
     String leader = members.leader();
-    members.propose(leader, ListMachine.SLOW);
-    members.save(leader, ListMachine.SLOW);
-    members.await("an empty log", () -> logStart(leader) == 0);
+    emptyTheLogOf(leader);
     LogStatus status = members.log(leader).status();
     assertThat(status.lastIndex()).isEqualTo(status.appliedIndex());
+  }
+
+  /** The first change begins a snapshot, which has the second too, and that begins another. */
+  private void emptyTheLogOf(String name) {
+    String leader = members.leader();
+    members.running.get(name).machine().slow = true;
+    var _ = members.propose(leader, "first");
+    members.save(leader, "second");
+    members.await("an empty log", () -> logStart(name) == 0);
+    members.running.get(name).machine().slow = false;
+  }
+
+  /** The leader offers it entries or a snapshot that are older than what it has applied. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMemberWhoseAnswersWereLostIsServedAgain(boolean bySnapshot) throws IOException {
+    members = new Members(root, SINGLE_CHANGES, "a", "b", "c");
+    members.slowDown(Long.MAX_VALUE);
+    String leader = members.found().leader();
+    String unheard = members.followers().getFirst();
+    members.hold(List.of(unheard), List.of("a", "b", "c"));
+    emptyTheLogOf(bySnapshot ? leader : unheard);
+    members.save(leader, "third");
+    LockSupport.parkNanos(6_000_000_000L);
+    members.heal();
+    members.save(leader, "fourth");
+    assertThat(members.read(unheard)).containsExactly("first", "second", "third", "fourth");
   }
 
   @ParameterizedTest

@@ -179,7 +179,7 @@ public final class DataFolder implements Closeable {
     snapshotEnd = snapshotEnd.max(end);
   }
 
-  private static LogEnd endOf(SnapshotMeta meta) {
+  public static LogEnd endOf(SnapshotMeta meta) {
     return new LogEnd(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
   }
 

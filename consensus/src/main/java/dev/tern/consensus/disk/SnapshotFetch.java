@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +73,8 @@ final class SnapshotFetch extends SnapshotCopier {
       }
     } catch (IOException | InterruptedException e) {
       setError(RaftError.EIO, "cannot save the leader's snapshot: %s", e);
+    } catch (RejectedExecutionException e) {
+      setError(RaftError.ECANCELED, "JRaft has shut down");
     }
   }
 
