@@ -58,3 +58,30 @@ must mark, so the default is one; `groups_in_flight` keeps the other.
 
 The guess had been 0.6 ms for a commit. It is 1.1 ms, of which the sync is 0.26. The rest was not
 profiled; the path has about nine hand-overs between threads, three of them inside JRaft.
+
+## Reading JRaft 1.4.1 against Tern
+
+Each of these was found in JRaft's source, and then shown by a test that failed. The first three were
+unlikely while snapshots were rare. Now two slow changes in a row are enough.
+
+| JRaft | what followed | now |
+| --- | --- | --- |
+| asked for a snapshot with nothing new, drops the whole log | the member reported entry 0 to the restart gate, and its note vouched for an old disk | the folder remembers the end of what it drops |
+| takes an entry that it has dropped for a conflict | after lost answers, the leader stepped back to entry 1 and the follower stopped | `Repeats` takes such entries out of the request |
+| refuses a snapshot that is behind what it has applied | the leader sent it again and again, and the member had not caught up after a minute | it is accepted without a copy |
+| counts a leader that is removing itself towards a read's majority | a stale read, with four members cut two against two | such a leader confirms none |
+| publishes a copied snapshot unchecked, and takes the leader's read error for its own | one bad part on the leader stopped the member that was sent it | the copy is checked first, and the leader writes another |
+| reads an entry outside the lock under which it checked the index | it stops if a snapshot drops the entry meanwhile; shown on the storage alone | dropped segments stay open until the next snapshot |
+| takes an error's text for a format | a refusal that named `zürich` threw | Tern builds the reply |
+
+For a damaged part, the leader could have stopped, as it does for a damaged entry, and let its next start
+set the folder aside. But its memory may be the only good copy. Checking every part at every snapshot
+would read 70 MB every few seconds. Never asking for a snapshot with nothing new would have hidden the
+first fault, and left the next two to any member that takes two snapshots while its answers are lost.
+
+Random one-way cuts, restarts, emptied folders and slow members then ran for 758 rounds on clusters of
+three and five, with no wrong outcome or stale read. Before that they found one more fault: a member
+that was stopped during a copy could exit with status 70.
+
+Not changed: JRaft gives up a transfer after five minutes, and the next begins from nothing. By
+arithmetic, 70 MB needs 2 Mbit/s.
