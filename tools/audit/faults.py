@@ -1,0 +1,256 @@
+"""The deck of faults. Each leaves windows in the record, which say what may be expected meanwhile:
+
+    outage      more has failed than the bound on delay allows for
+    minority    these input controllers have no majority, and must decide nothing
+    unproven    the same, because one of the two has lost data
+    stalled     these switches are paused or dead
+    deleted     this switch is not registered
+"""
+
+import signal
+import threading
+import time
+from contextlib import contextmanager, nullcontext
+from functools import partial
+from random import Random
+
+from client import Client
+from cluster import await_true, command_line
+from record import SECOND, now
+from users import WAIT
+
+# Longer than the bound on delay, so that waiting for the node's return would break it.
+PAST_THE_BOUND = 11
+
+
+class Faults:
+    def __init__(self, cluster, crowd, spare, rng):
+        self.cluster, self.crowd, self.spare, self.rng = cluster, crowd, spare, rng
+        self.client, self.chaos = crowd.client, cluster.chaos
+
+    def deck(self):
+        """Every fault once, by name, in the seed's order."""
+        either = self.rng.choice
+        rebooted = either([True, False])
+        absences = self.rng.sample(["wipe", "kill"], 2)
+        cards = [
+            *[(self.each_layer, fault, "leader") for fault in ("kill", "cut")],
+            (self.each_layer, "wipe", either(["leader", "follower"])),
+            (self.each_layer, either(["cut-in", "cut-out"]), either(["leader", "follower"])),
+            (self.each_layer, "slow", "leader", 5),
+            (self.pause_each_layer, "leader"), (self.pause_each_layer, "follower"),
+            (self.isolate_leader,), (self.lose_majority,), (self.kill_all, "input"),
+            (self.kill_all, "input", "logical", "chassis"),
+            (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
+            (self.lose_data, "old", rebooted), (self.lose_data, "empty", not rebooted),
+            (self.break_transfer, "sender", absences[0]), (self.break_transfer, "receiver", absences[1]),
+            (self.flicker,), (self.resize,),
+            (self.stall_switches,), (self.register_again, "at once"), (self.register_again, "in steps"),
+        ]
+        self.rng.shuffle(cards)
+        return [(" ".join([card[0].__name__, *map(str, card[1:])]), partial(*card)) for card in cards]
+
+    def play(self, name, fault):
+        with self.window("fault", [name]):
+            pids, loads = self.cluster.pids(), self.cluster.snapshots_loaded()
+            fault()
+            dead = set(self.cluster.controllers()) - set(self.cluster.pids())
+            if dead:
+                self.client.record.add("died", nodes=sorted(dead), fault=name)
+                self.chaos("mend", *dead)
+            self.cluster.await_ready(self.cluster.controllers())
+            for node, count in self.cluster.snapshots_loaded().items():
+                if self.cluster.pids()[node] == pids[node] and count > loads.get(node, count):
+                    self.client.record.add("shipped", node=node)
+
+    @contextmanager
+    def window(self, state, nodes=()):
+        start = now()
+        try:
+            yield
+        finally:
+            self.client.record.add("window", state=state, nodes=list(nodes), start=start, end=now())
+
+    @contextmanager
+    def outage(self):
+        with self.window("outage"):
+            yield
+            self.cluster.await_ready(self.cluster.controllers())
+
+    def inputs(self):
+        """The leader, then the followers in random order."""
+        leader = self.cluster.leader()
+        followers = [node for node in self.client.api.inputs if node != leader]
+        return leader, *self.rng.sample(followers, len(followers))
+
+    def one_of_each(self, which):
+        lower = [self.rng.choice(self.cluster.names(role)) for role in ("logical", "chassis")]
+        return self.inputs()[which == "follower"], *lower
+
+    def each_layer(self, fault, which, seconds=PAST_THE_BOUND):
+        self.chaos(fault, *self.one_of_each(which), "--for", f"{seconds}s")
+
+    def pause_each_layer(self, which):
+        """The input controller wakes to find reads waiting, which its old state would answer wrongly."""
+        nodes = self.one_of_each(which)
+        late = Client(self.cluster.manifest(), self.client.record)
+        late.api.idle[nodes[0]] = [late.api.connect(nodes[0], 5) for _ in self.crowd.busy]
+        self.chaos("pause", *nodes)
+        time.sleep(PAST_THE_BOUND)
+        for register in self.crowd.busy:
+            threading.Thread(target=late.read, args=(register, nodes[0], self.crowd.rng, 10)).start()
+        self.chaos("mend", *nodes)
+
+    def isolate_leader(self):
+        """Clients and the lower layers still reach it. Meanwhile a chassis controller loses its switches."""
+        leader, *followers = self.inputs()
+        chassis = self.rng.choice(self.cluster.names("chassis"))
+        self.chaos("cut-switches", chassis)
+        self.chaos("cut", leader, *[f"--from={node}" for node in followers])
+        with self.window("minority", [leader]):
+            time.sleep(PAST_THE_BOUND)
+        self.chaos("mend", leader, chassis)
+
+    def lose_majority(self):
+        survivor, *others = self.rng.sample(self.client.api.inputs, 3)
+        with self.outage():
+            self.chaos("kill", *others)
+            with self.window("minority", [survivor]):
+                time.sleep(6)
+            self.chaos("mend", *others)
+
+    def kill_all(self, *roles):
+        with self.outage():
+            self.chaos("kill", *self.cluster.names(*roles), "--for", "1s")
+
+    def both_replicas(self, role):
+        nodes = self.cluster.names(role)
+        second = self.rng.randrange(len(nodes))
+        with self.outage():
+            self.chaos("kill", nodes[second - 1], nodes[second], "--for", "3s")
+
+    def lose_data(self, disk, rebooted):
+        """Two nodes save changes. One dies, and the other forgets them and meets the third."""
+        keeper, forgetter, absent = self.rng.sample(self.client.api.inputs, 3)
+        if disk == "old":
+            self.chaos("pause", forgetter)
+            copy = self.cluster.copy_disk(forgetter)
+            self.chaos("mend", forgetter)
+            time.sleep(0.5)
+            self.cluster.await_ready(self.client.api.inputs)
+        self.chaos("kill", absent)
+        self.rewrite_roaming(self.crowd.roaming.scatter(self.rng))
+        time.sleep(1)
+        with self.outage():
+            self.chaos("kill", keeper, forgetter)
+            if disk == "old":
+                self.cluster.restore_disk(forgetter, copy)
+            else:
+                self.chaos("wipe", forgetter)
+            if rebooted:
+                self.cluster.forget_note(forgetter)
+            with self.window("unproven", [forgetter, absent]):
+                self.chaos("mend", forgetter, absent)
+                self.cluster.await_ready([forgetter, absent], "/healthz")
+                time.sleep(4)
+            self.chaos("mend", keeper)
+
+    def break_transfer(self, victim, absence):
+        """Kills one end while a snapshot is on its way to a follower that is empty, or has some of its parts."""
+        leader, follower, _ = self.inputs()
+        self.chaos(absence, follower)
+        arriving = self.cluster.folder / follower / "snapshot" / "temp"
+        if absence == "kill":
+            time.sleep(PAST_THE_BOUND)
+        with self.outage() if victim == "sender" else nullcontext():
+            self.chaos("mend", follower)
+            node = leader if victim == "sender" else follower
+            send = self.cluster.signaller(node)
+            try:
+                await_true("a snapshot", arriving.exists, seconds=10, pause=0.001)
+                self.client.record.add("transfer", broken=victim)
+            except TimeoutError:
+                pass  # The leader still has its whole log, so this is a plain kill.
+            time.sleep(self.rng.uniform(0, 0.02))
+            send(signal.SIGKILL)
+            self.chaos("kill", node, "--for", "1s")
+
+    def flicker(self):
+        """Overlapping pauses of any controllers, about as long as the timeouts for elections and takeovers."""
+        def harass(send, rng, end):
+            while time.monotonic() < end:
+                time.sleep(rng.uniform(0, 1.5))
+                send(signal.SIGSTOP)
+                time.sleep(rng.choice([0.05, 0.1, 0.2, 0.4, 0.8]) * rng.uniform(1, 1.5))
+                send(signal.SIGCONT)
+
+        end = time.monotonic() + 8
+        threads = [threading.Thread(target=harass, args=(self.cluster.signaller(node), Random(self.rng.random()), end))
+                   for node in self.cluster.controllers()]
+        with self.outage():
+            for thread in threads:
+                thread.start()
+            for thread in threads:
+                thread.join()
+
+    def resize(self):
+        """A second tier of both lower layers takes over, with other shards."""
+        sizes = {role: 4 if len(self.cluster.names(role)) == 3 else 3 for role in ("logical", "chassis")}
+        self.cluster.tern("resize", *[f"--{role}={size}" for role, size in sizes.items()])
+        self.cluster.connect()
+
+    def stall_switches(self):
+        """Some pause and some restart empty, while a chassis controller and the leader die."""
+        names = self.rng.sample(sorted({name for register in self.crowd.busy[:4] for name in register.switches}), 6)
+        with self.window("stalled", names):
+            self.chaos("pause", *names[:3])
+            self.chaos("kill", *names[3:])
+            self.chaos("kill", *self.one_of_each("leader"), "--for", "1s")
+            time.sleep(3)
+            self.chaos("mend", *names)
+
+    def rewrite_roaming(self, places, **extra):
+        change = self.client.draft(self.crowd.roaming, places, "insistent", **extra)
+        reply = self.client.save(change, self.rng, WAIT)
+        if reply.status != 200:
+            raise RuntimeError(f"change {change.number}: {reply}")
+        return change, reply.body["group"]
+
+    def register_again(self, how):
+        """A paused switch misses a change, and is deleted and registered again. It still lacks the change."""
+        name = self.spare["name"]
+        delete = {"op": "delete", "kind": "switch", "name": name, "cascade": True}
+        put = {**self.spare, "op": "put"}
+        elsewhere = lambda: self.crowd.roaming.scatter(self.rng)
+        self.rewrite_roaming([[name, *switches[1:]] for switches in elsewhere()])
+        with self.window("stalled", [name]):
+            self.chaos("pause", name)
+            missed = self.rewrite_roaming(elsewhere())
+            bystander = self.client.draft(self.crowd.busy[0], self.crowd.busy[0].scatter(self.rng), "bystander")
+            self.client.insist(partial(self.client.send, bystander, query="?wait=installed", timeout=12), self.rng)
+            with self.window("deleted", [name]):
+                if how == "at once":
+                    self.rewrite_roaming(elsewhere(), before=[delete, put])
+                else:
+                    self.rewrite_roaming(elsewhere(), before=[delete])
+                    self.rewrite_roaming(elsewhere(), before=[put])
+            with self.window("registered again", [name]):
+                for node in self.client.api.inputs * 2:
+                    self.client.ask_installed(*missed, node)
+                    self.client.send(missed[0], node)
+            self.chaos("mend", name)
+
+    def upgrade(self, program):
+        """Restarts each controller from another release: the input controllers without a pause between them."""
+        layers = [self.cluster.names(role) for role in ("input", "logical", "chassis")]
+        self.cluster.program = program
+        for layer in self.rng.sample(layers, 3):
+            for node in self.rng.sample(layer, len(layer)):
+                start, old = now(), self.cluster.pids()[node]
+                release = command_line(old)
+                self.cluster.signaller(node)(signal.SIGTERM)
+                await_true(f"{node} to end", lambda: not command_line(old))
+                self.cluster.tern("up")
+                if command_line(self.cluster.pids()[node]) == release:
+                    raise RuntimeError(f"{node} still runs the old release")
+                print(f"  upgraded {node} in {(now() - start) / SECOND:.1f} s", flush=True)

@@ -1,0 +1,68 @@
+"""Runs every part of the judge over a run's evidence, and then over corrupted copies of it."""
+
+import multiprocessing
+import os
+
+import corruptions
+import judge_answers
+import judge_tables
+import judge_timing
+import record
+from history import History
+from verdicts import Verdicts
+
+# The evidence, which forked workers inherit and may corrupt.
+history = timelines = arrivals = None
+
+
+def replay(switch, corrupt=None):
+    with open(history.setup.logs[switch]) as lines:
+        if corrupt:
+            lines = list(lines)
+            corrupt(lines)
+        done = judge_tables.Replay(history, switch, timelines[switch]).run(lines)
+    return done.verdicts, done.arrivals
+
+
+def judge_record(history, verdicts):
+    judge_answers.judge(history, verdicts)
+    judge_timing.judge(history, arrivals, verdicts)
+    return verdicts
+
+
+def violations_after(index):
+    """How many violations of its promise a corruption leaves; None if the run has nothing to corrupt."""
+    promise, corrupt = (corruptions.OF_RECORD + corruptions.OF_LOG)[index]
+    if index >= len(corruptions.OF_RECORD):
+        switch = min(history.order["busy0"][-1].affected)
+        return len(replay(switch, corrupt)[0].broken[promise]) - len(replay(switch)[0].broken[promise])
+    try:
+        corrupt(history, arrivals)
+    except IndexError:
+        return None
+    return len(judge_record(History(history.lines), Verdicts()).broken[promise])
+
+
+def judge(folder):
+    """Prints the verdicts, and returns whether every promise was tried and held."""
+    global history, timelines, arrivals
+    history = History(record.read(folder / "audit.jsonl"))
+    timelines, arrivals, verdicts = judge_tables.timelines(history), {}, Verdicts()
+    cores = len(os.sched_getaffinity(0))
+    with multiprocessing.Pool(cores) as pool:
+        for switch, (found, times) in zip(history.setup.logs, pool.imap(replay, history.setup.logs, 4)):
+            verdicts.merge(found)
+            arrivals[switch] = times
+    judge_record(history, verdicts)
+    print("\n".join(verdicts.lines()), flush=True)
+
+    every = corruptions.OF_RECORD + corruptions.OF_LOG
+    with multiprocessing.Pool(min(cores, 8), maxtasksperchild=1) as pool:
+        counts = pool.map(violations_after, range(len(every)), 1)
+    missed = []
+    for index, ((promise, corrupt), count) in enumerate(zip(every, counts)):
+        before = len(verdicts.broken[promise]) if index < len(corruptions.OF_RECORD) else 0
+        if count is None or count <= before:
+            missed.append(corrupt.__name__ + (" (nothing to corrupt)" if count is None else ""))
+    print(f"The judge caught {len(every) - len(missed)} of {len(every)} corruptions of this evidence.", *missed)
+    return verdicts.all_held() and not missed

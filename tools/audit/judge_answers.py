@@ -1,0 +1,180 @@
+"""Judges what the API said, against itself and the committed order."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from itertools import accumulate
+
+import registers
+from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN
+from record import SECOND
+
+# docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
+REFUSES_AFTER = 5 * SECOND
+LONGEST_WAIT = 9 * SECOND
+
+
+def judge(history, verdicts):
+    for part in (evidence, outcomes, retries, linearizability, tokens, minorities, events):
+        part(history, verdicts)
+
+
+def evidence(history, verdicts):
+    lines = history.lines
+    verdicts.check("evidence", "runs that ended", lines["end"], "it did not")
+    missing = sorted(set(range(1, max(history.groups))) - set(history.groups))
+    verdicts.check("evidence", "orders without a gap", not missing, "no node gave groups", missing[:10])
+    for line in lines["trouble"]:
+        verdicts.check("evidence", "failures of the audit", False, line.text[-600:])
+    for window in history.windows("fault"):
+        died = [line.nodes for line in lines["died"] if line.fault == window.nodes[0]]
+        verdicts.check("evidence", "faults", not died, died, "died in", window.nodes)
+    verdicts.notes["evidence"].append(f"{len(lines['shipped'])} running nodes were sent a snapshot; "
+                                      f"{len(lines['transfer'])} other transfers were interrupted")
+    seen = set()
+    for page in lines["groups"]:
+        for number, *content in page.groups:
+            if number in seen:
+                verdicts.check("one-order", "groups read again at another node", content == history.groups[number],
+                               page.node, "differs on group", number)
+            seen.add(number)
+
+
+def outcomes(history, verdicts):
+    unknown = Counter()
+    for change in history.changes.values():
+        statuses = {send.status for send in change.sends}
+        if change.acks:
+            verdicts.check("saved", "acknowledged changes", change.group == change.acks[0].group,
+                           "committed in", change.group, change.acks[0], history.during(change.acks[0].end))
+        elif change.style in ("dry run", "invalid", "reused key"):
+            verdicts.check("not-applied", change.style, not change.commits, change.sends)
+        elif change.style == "insistent" and statuses - set(TRY_AGAIN) or not statuses & set(UNKNOWN):
+            case = f"answered {max(statuses - set(TRY_AGAIN) or statuses)}" if statuses - {NOT_SENT} else "not sent"
+            verdicts.check("not-applied", case, not change.commits, "committed in", change.group, change.sends)
+        else:
+            unknown[bool(change.commits)] += 1
+        for _, ops in change.commits:
+            verdicts.check("all-or-nothing", "changes in the order", ops == change.ops, change.number, "has", ops, "ops")
+        final = statuses - set(TRY_AGAIN)
+        if change.style == "invalid":
+            verdicts.check("not-applied", "invalid, and refused", 200 not in final, change.sends)
+        elif change.style in ("once", "insistent") and final:
+            verdicts.check("saved", "valid changes with a fitting answer", final <= {200, 412 if change.if_revision else 200},
+                           change.sends)
+    verdicts.notes["all-or-nothing"].append(
+        f"of changes left with an unknown outcome, {unknown[True]} were applied and {unknown[False]} were not")
+
+
+def retries(history, verdicts):
+    for change in history.changes.values():
+        final = [send for send in change.sends if send.status not in TRY_AGAIN]
+        answer = lambda send: (send.status, send.group, send.group and send.digest)
+        for send in final[1:]:
+            late = send.start - final[0].end > 30 * SECOND
+            verdicts.check("idempotent", "repeated answers" + (", over 30 s later" if late else ""),
+                           answer(send) == answer(final[0]), final[0], send, history.during(send.end))
+        if change.commits:
+            retried = any(send.status in UNKNOWN for send in change.sends[:-1])
+            verdicts.check("idempotent", "committed once" + (", retried after no answer" if retried else ""),
+                           len(change.commits) == 1, change.number, "is in groups", change.commits)
+        if change.style == "reused key" and final:
+            verdicts.check("idempotent", "keys reused for other operations", final[0].status == 409, final[0])
+
+
+def linearizability(history, verdicts):
+    """The order is known, so each call has a place in it, which must not precede that of any finished call."""
+    calls = defaultdict(list)
+    revisions = {change.number: change.acks[0].revision for change in history.committed() if change.acks}
+    for read in history.lines["read"]:
+        if read.status in TRY_AGAIN:
+            continue
+        change = read.ports and history.changes.get(registers.change_of(read.ports[0][1]))
+        whole = (change and change.register == read.register and len(read.revisions) == 1
+                 and read.ports == registers.ports(change.number, read.tenant, change.places[read.tenant]))
+        verdicts.check("all-or-nothing", "reads", whole, read)
+        if whole:
+            real = (change.group and change.sends[0].start <= read.end
+                    and revisions.setdefault(change.number, read.revisions[0]) == read.revisions[0])
+            verdicts.check("linearizable", "reads of a committed change", real, read)
+            if change.group:
+                calls[read.register].append((read.start, read.end, change.index, "reads", read))
+    for register, changes in history.order.items():
+        for change in changes:
+            end = min((ack.end for ack in change.acks), default=float("inf"))
+            calls[register].append((change.sends[0].start, end, change.index, "writes", change.sends[0]))
+        finished = sorted(calls[register], key=lambda call: call[1])
+        ends, floors = [call[1] for call in finished], list(accumulate((call[2] for call in finished), max))
+        for start, _, index, case, line in finished:
+            earlier = bisect_left(ends, start)
+            floor = floors[earlier - 1] if earlier else -1
+            verdicts.check("linearizable", case + " in real-time order", index >= floor + (case == "writes"),
+                           "place", index, "after", floor, line)
+    conditions(history, revisions, verdicts)
+
+
+def conditions(history, revisions, verdicts):
+    by_revision = {revision: history.changes[number] for number, revision in revisions.items()}
+    for change in history.changes.values():
+        base = by_revision.get(change.if_revision)
+        if not base or not base.group:
+            continue
+        successor = history.order[change.register][base.index + 1:base.index + 2]
+        if change.group:
+            verdicts.check("linearizable", "if_revision met", change.index == base.index + 1,
+                           change.number, "is at", change.index, "but its base at", base.index)
+        for send in change.sends:
+            if send.status == 412:
+                verdicts.check("linearizable", "if_revision failed",
+                               successor and successor[0].sends[0].start <= send.end, send)
+
+
+def tokens(history, verdicts):
+    for use in history.lines["token"]:
+        if use.status not in TRY_AGAIN:
+            verdicts.check("tokens", "uses of a live token" if use.expect == 200 else "uses of a revoked token",
+                           use.status == use.expect, use, history.during(use.end))
+
+
+def minorities(history, verdicts):
+    fresh = [change.sends[0] for change in history.changes.values()
+             if len(change.sends) == 1 and change.style == "once" or change.sends and change.style == "insistent"
+             and all(other.start >= change.sends[0].end for other in change.sends[1:])]
+    for promise, state in (("no-majority", "minority"), ("safe-return", "unproven")):
+        for window in history.windows(state):
+            for call in fresh + history.lines["read"]:
+                if call.node not in window.nodes or not window.start <= call.start <= call.end <= window.end:
+                    continue
+                what = "changes" if call.kind == "send" else "reads"
+                hung = (call.status == NO_ANSWER and call.end - call.start > LONGEST_WAIT
+                        or call.status == 504 and call.start - window.start > REFUSES_AFTER)
+                if call.status != NOT_SENT:
+                    verdicts.check(promise, what + (" refused" if call.status in (429, 503) else " left unanswered"),
+                                   call.status in TRY_AGAIN and not hung, call, history.during(call.end))
+
+
+def events(history, verdicts):
+    chains = defaultdict(list)
+    for page in history.lines["events"]:
+        chains[page.feed, page.chain].append(page)
+    for (feed, chain), pages in chains.items():
+        got = [event for page in pages for event in page.events]
+        for revision, count in Counter(event[1] for event in got).items():
+            verdicts.check("events", "events, each given once", count == 1, feed, "revision", revision, count, "times")
+        if pages[0].tenant:
+            for page in pages:
+                if page.events:
+                    verdicts.check("events", "pages with only the tenant's operations", not page.foreign, page)
+            due = Counter(change.group for change in history.order[feed])
+        else:
+            due = {number: content[1] for number, content in history.groups.items()}
+        counts = Counter(event[0] for event in got)
+        lost = (feed, chain + 1) in chains
+        if lost:
+            verdicts.notes["events"].append(f"every node answered 410 to feed {feed} {history.during(pages[-1].end)}")
+        # A chain that was lost may lack the changes that it was still waiting for.
+        sure = {event[0] for page in pages if page.end < pages[-1].end - 61 * SECOND for event in page.events}
+        last = max(sure, default=0) if lost else float("inf")
+        for group in due.keys() | counts.keys():
+            if pages[0].first_group <= group <= last:
+                verdicts.check("events", "groups with an event for each change", counts[group] == due.get(group, 0),
+                               feed, "group", group, "has", counts[group], "events for", due.get(group, 0), "changes")

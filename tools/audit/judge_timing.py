@@ -1,0 +1,73 @@
+"""Judges when changes reached the switches: against the bound, and against each word that they had."""
+
+from record import SECOND
+
+BOUND = 10 * SECOND
+NEVER = float("inf")
+
+
+def judge(history, arrivals, verdicts):
+    """`arrivals[switch][group]` is when the switch logged that group, or a later one."""
+    delays(history, arrivals, verdicts)
+    claims(history, arrivals, verdicts)
+
+
+def delays(history, arrivals, verdicts):
+    outages, stalls, faults = (history.windows(state) for state in ("outage", "stalled", "fault"))
+    worst = {}
+    for change in history.changes.values():
+        if change.style != "insistent" or not change.sends:
+            continue
+        start = change.sends[0].start
+        end = min((send.end for send in change.sends if send.status in (200, 412)), default=NEVER)
+        if change.group:
+            overlaps = lambda window, time: window.start < time and start < window.end
+            times = {switch: arrivals[switch].get(change.group, NEVER) for switch in change.affected}
+            end = max([end] + [time for switch, time in times.items()
+                               if not any(switch in stall.nodes and overlaps(stall, time) for stall in stalls)])
+        case = "changes during a fault" if any(w.start < end and start < w.end for w in faults) else "changes in a calm"
+        for outage in outages:
+            if outage.start < min(end, start + BOUND) and start < outage.end:
+                start, case = outage.end, "changes during a larger outage, timed from its end"
+        verdicts.check("bounded-delay", case, end - start <= BOUND, "change", change.number, "took",
+                       (end - start) / SECOND, "s", history.during(start))
+        worst[case] = max(worst.get(case, (0, 0)), (end - start, start))
+    for case, (delay, start) in sorted(worst.items()):
+        verdicts.notes["bounded-delay"].append(f"worst of {case}: {delay / SECOND:.2f} s {history.during(start)}")
+
+
+def words(history):
+    """Each time that the API said whether a change was installed: source, change, line and word."""
+    for send in history.lines["send"]:
+        if send.group:
+            yield "answers", history.changes[send.number], send, send.installed
+    for ask in history.lines["ask"]:
+        if ask.status == 200:
+            yield "group queries", history.changes[ask.number], ask, ask.installed
+    by_revision = {change.acks[0].revision: change for change in history.committed() if change.acks}
+    for page in history.lines["events"]:
+        for _, revision, installed in page.events:
+            if revision in by_revision:
+                yield "events", by_revision[revision], page, installed
+
+
+def claims(history, arrivals, verdicts):
+    stalls, again = history.windows("stalled"), history.windows("registered again")
+    for source, change, line, installed in words(history):
+        if not change.group:
+            continue
+        if change.style == "bystander" and source == "answers":
+            verdicts.check("installed", "waits that a paused switch of other tenants did not hold up", installed, line)
+        affected = change.affected
+        if getattr(line, "tenant", None):  # A tenant's event speaks for that tenant's part.
+            before = history.order[change.register][change.index - 1]
+            affected = affected & {*change.places[0], *before.places[0]}
+        lacking = {switch for switch in affected if arrivals[switch].get(change.group, NEVER) > line.end}
+        within = lambda windows: any(w.start <= line.end <= w.end and lacking & set(w.nodes) for w in windows)
+        if installed:
+            verdicts.check("installed", source + " that said so", not lacking, sorted(lacking), "lacked change",
+                           change.number, "of group", change.group, "at", line.node, line.end, history.during(line.end))
+        elif within(again):
+            verdicts.check("installed", "rightly denied for a paused switch that was registered again", True)
+        elif within(stalls):
+            verdicts.check("installed", "rightly denied for a stalled switch", True)

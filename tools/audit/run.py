@@ -1,0 +1,86 @@
+"""One run: a new cluster, `tern load`, the audit's users, and faults. It leaves the evidence."""
+
+import random
+import subprocess
+import time
+
+from client import Client, digest
+from cluster import await_true
+from crowd import Crowd
+from faults import Faults
+from record import Record, now
+
+COMPARED_TABLES = 200
+LAST_FAULT_SECONDS = 15
+
+
+def list_switches(client, rng):
+    switches, after = {}, ""
+    while True:
+        page = client.require(rng, "GET", "/v1/switches?limit=1000" + after)
+        switches.update((switch["name"], switch) for switch in page["items"])
+        if not page.get("next"):
+            return switches
+        after = "&after=" + page["next"]
+
+
+def run(cluster, options, program, say):
+    rng = random.Random(f"{options.seed} faults")
+    record = Record(cluster.folder / "audit.jsonl")
+    manifest = cluster.manifest()
+    client = Client(manifest, record)
+    switches = list_switches(client, rng)
+    *names, spare = cluster.names("switch")
+    record.add("setup", spare=spare, tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
+               logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
+    crowd = Crowd(client, manifest, names, options.seed)
+    crowd.found()
+    # The load takes every switch that is registered when it starts, and must not get the spare.
+    client.require(rng, "DELETE", f"/v1/switches/{spare}")
+    output = cluster.folder / "load.txt"
+    with open(output, "w") as file:
+        load = subprocess.Popen(
+            cluster.command("load", "--scale", options.scale, "--seed", options.seed, "--warm-up", "1s",
+                            "--duration", f"{options.duration + LAST_FAULT_SECONDS}s",
+                            *(["--rate", options.rate] if options.rate else [])), stdout=file, stderr=file)
+    try:
+        await_true("the load", lambda: "measuring" in output.read_text() or load.poll() is not None, 300)
+        end = time.monotonic() + options.duration
+        client.require(rng, "PUT", f"/v1/switches/{spare}", switches[spare])
+        crowd.start()
+        time.sleep(3)
+        faults = Faults(cluster, crowd, switches[spare], rng)
+        if options.upgrade_from:
+            faults.play("upgrade", lambda: faults.upgrade(program))
+        deck = []
+        while time.monotonic() < end and load.poll() is None:
+            deck = deck or [card for card in faults.deck() if any(word in card[0] for word in options.only)]
+            name, fault = deck.pop()
+            say(name)
+            faults.play(name, fault)
+            time.sleep(1)
+        if time.monotonic() < end:
+            record.add("trouble", text="the load ended early: " + output.read_text()[-500:])
+        say("settling")
+        time.sleep(2)
+        crowd.writers.stop()
+        load.wait()
+        settle(client, crowd, rng, names)
+    finally:
+        load.terminate()
+        crowd.writers.stop()
+        crowd.watchers.stop()
+
+
+def settle(client, crowd, rng, switches):
+    crowd.read_everything()
+
+    def installed():
+        status = client.require(rng, "GET", "/v1/status")
+        return status["installed"] >= status["committed"]
+    await_true("the last group to be installed", installed, 60)
+    for name in rng.sample(switches, min(len(switches), COMPARED_TABLES)):
+        rules = client.require(rng, "GET", f"/v1/switches/{name}/rules")["rules"]
+        client.record.add("table", switch=name, digest=digest(sorted(rules)))
+    time.sleep(3)
+    client.record.add("end", time=now())
