@@ -14,6 +14,7 @@ from pathlib import Path
 from cluster import Cluster
 from judge import judge
 from run import run
+from verdicts import FAILED, INCOMPLETE, PASSED
 
 TERN = Path(__file__).resolve().parents[2] / "tern"
 STARTED = time.monotonic()
@@ -30,7 +31,7 @@ def parse():
     add("--scale", type=float, default=1, help="1 is 4,000 switches and 2,000 changes a second (default: 1)")
     add("--duration", type=int, default=330, help="seconds in which faults begin (default: 330)")
     add("--rate", type=int, help="the load's changes a second (default: by scale)")
-    add("--only", type=lambda text: text.split(","), default=[""], help="only faults whose names have these words")
+    add("--only", type=lambda text: text.split(","), metavar="WORDS", help="only faults whose names have these words")
     add("--upgrade-from", type=Path, metavar="TERN", help="start with this older 'tern', and first upgrade it")
     add("--plaintext", action="store_true", help="no TLS")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="tuning, as for 'tern up'")
@@ -59,19 +60,19 @@ def main():
         # The faults include outages that the bound does not cover, and only the audit knows when they were.
         second = subprocess.Popen(cluster.command("check", "--fetch", "--max-delay", "120s"),
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        passed = judge(folder)
+        outcome = judge(folder)
         print("\nThe load:", (folder / "load.txt").read_text().rpartition(" changes saved\n")[2], sep="\n")
         print("tern check, with --max-delay 120s:", second.communicate()[0], sep="\n")
-        passed = passed and second.returncode == 0
+        outcome = FAILED if second.returncode else outcome
     finally:
         cluster.tern("down")
-    if passed and not options.keep:
+    if outcome != FAILED and not options.keep:
         shutil.rmtree(folder)
         shutil.rmtree(memory)
     else:
         say(f"kept {folder} and {memory}")
-    say("PASSED" if passed else "FAILED")
-    return passed
+    say({PASSED: "PASSED", FAILED: "FAILED", INCOMPLETE: "INCOMPLETE: nothing broke, but not all was tried"}[outcome])
+    return outcome
 
 
-sys.exit(0 if main() else 1)
+sys.exit(main())

@@ -90,7 +90,8 @@ class Crowd:
                             (partial(users.write_over_rate, register=self.limited,
                                      token=self.token_of(self.limited)[0]), 0.03)])
         self.writers.add([(partial(users.read, choices=[*busy, self.wide], node=node), 0.02) for node in inputs] * 2)
-        self.writers.add([(users.cycle_token, 0.1)] + [(partial(users.use_revoked, node=node), 0.05) for node in inputs])
+        self.writers.add([(users.cycle_token, 0.1)]
+                         + [(partial(users.use_revoked, node=node), 0.05) for node in inputs])
 
     def read_everything(self):
         for register in [*self.busy, self.wide, self.roaming, self.limited, *self.still]:

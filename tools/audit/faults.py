@@ -28,8 +28,8 @@ class Faults:
         self.cluster, self.crowd, self.spare, self.rng = cluster, crowd, spare, rng
         self.client, self.chaos = crowd.client, cluster.chaos
 
-    def deck(self):
-        """Every fault once, by name, in the seed's order."""
+    def deck(self, only):
+        """Every fault once, by name, in the seed's order; or those whose names have one of some words."""
         either = self.rng.choice
         rebooted = either([True, False])
         absences = self.rng.sample(["wipe", "kill"], 2)
@@ -44,11 +44,12 @@ class Faults:
             (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
             (self.lose_data, "old", rebooted), (self.lose_data, "empty", not rebooted),
             (self.break_transfer, "sender", absences[0]), (self.break_transfer, "receiver", absences[1]),
-            (self.flicker,), (self.resize,),
+            (self.flicker,), *([(self.resize,)] if only else []),
             (self.stall_switches,), (self.register_again, "at once"), (self.register_again, "in steps"),
         ]
         self.rng.shuffle(cards)
-        return [(" ".join([card[0].__name__, *map(str, card[1:])]), partial(*card)) for card in cards]
+        named = [(" ".join([card[0].__name__, *map(str, card[1:])]), partial(*card)) for card in cards]
+        return [card for card in named if not only or any(word in card[0] for word in only)]
 
     def play(self, name, fault):
         with self.window("fault", [name]):

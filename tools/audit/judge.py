@@ -9,7 +9,7 @@ import judge_tables
 import judge_timing
 import record
 from history import History
-from verdicts import Verdicts
+from verdicts import FAILED, INCOMPLETE, PASSED, Verdicts
 
 # The evidence, which forked workers inherit and may corrupt.
 history = timelines = arrivals = None
@@ -44,7 +44,7 @@ def violations_after(index):
 
 
 def judge(folder):
-    """Prints the verdicts, and returns whether every promise was tried and held."""
+    """Prints the verdicts, and returns the outcome."""
     global history, timelines, arrivals
     history = History(record.read(folder / "audit.jsonl"))
     timelines, arrivals, verdicts = judge_tables.timelines(history), {}, Verdicts()
@@ -59,10 +59,15 @@ def judge(folder):
     every = corruptions.OF_RECORD + corruptions.OF_LOG
     with multiprocessing.Pool(min(cores, 8), maxtasksperchild=1) as pool:
         counts = pool.map(violations_after, range(len(every)), 1)
-    missed = []
+    missed, untried = [], []
     for index, ((promise, corrupt), count) in enumerate(zip(every, counts)):
         before = len(verdicts.broken[promise]) if index < len(corruptions.OF_RECORD) else 0
-        if count is None or count <= before:
-            missed.append(corrupt.__name__ + (" (nothing to corrupt)" if count is None else ""))
-    print(f"The judge caught {len(every) - len(missed)} of {len(every)} corruptions of this evidence.", *missed)
-    return verdicts.all_held() and not missed
+        if count is None:
+            untried.append(f"\n  nothing to corrupt for {corrupt.__name__}")
+        elif count <= before:
+            missed.append(f"\n  it MISSED {corrupt.__name__}")
+    caught = len(every) - len(missed) - len(untried)
+    print(f"The judge caught {caught} of {len(every)} corruptions of this evidence.", *missed, *untried)
+    if missed or verdicts.any_is("BROKEN"):
+        return FAILED
+    return INCOMPLETE if untried or verdicts.any_is("UNTRIED") else PASSED

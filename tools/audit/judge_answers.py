@@ -54,13 +54,13 @@ def outcomes(history, verdicts):
         else:
             unknown[bool(change.commits)] += 1
         for _, ops in change.commits:
-            verdicts.check("all-or-nothing", "changes in the order", ops == change.ops, change.number, "has", ops, "ops")
+            verdicts.check("all-or-nothing", "changes in the order", ops == change.ops, change.number, ops, "ops")
         final = statuses - set(TRY_AGAIN)
         if change.style == "invalid":
             verdicts.check("not-applied", "invalid, and refused", 200 not in final, change.sends)
         elif change.style in ("once", "insistent") and final:
-            verdicts.check("saved", "valid changes with a fitting answer", final <= {200, 412 if change.if_revision else 200},
-                           change.sends)
+            fitting = {200, 412} if change.if_revision else {200}
+            verdicts.check("saved", "valid changes with a fitting answer", final <= fitting, change.sends)
     verdicts.notes["all-or-nothing"].append(
         f"of changes left with an unknown outcome, {unknown[True]} were applied and {unknown[False]} were not")
 
@@ -147,9 +147,10 @@ def minorities(history, verdicts):
                 what = "changes" if call.kind == "send" else "reads"
                 hung = (call.status == NO_ANSWER and call.end - call.start > LONGEST_WAIT
                         or call.status == 504 and call.start - window.start > REFUSES_AFTER)
+                fate = "left open" if call.status in UNKNOWN else "refused" if call.status in TRY_AGAIN else "decided"
                 if call.status != NOT_SENT:
-                    verdicts.check(promise, what + (" refused" if call.status in (429, 503) else " left unanswered"),
-                                   call.status in TRY_AGAIN and not hung, call, history.during(call.end))
+                    verdicts.check(promise, f"{what} {fate}", fate != "decided" and not hung,
+                                   call, history.during(call.end))
 
 
 def events(history, verdicts):

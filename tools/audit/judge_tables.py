@@ -40,7 +40,8 @@ class Replay:
             else:
                 self.apply(entry)
         for index, change in enumerate(self.timeline):
-            self.verdicts.check("delivered", "changes at a switch", index < self.position and self.version >= change.group,
+            arrived = index < self.position and self.version >= change.group
+            self.verdicts.check("delivered", "changes at a switch", arrived,
                                 self.switch, "ends at", self.version, "and lacks group", change.group)
         for wanted in self.history.lines["table"]:
             if wanted.switch == self.switch:
@@ -86,7 +87,8 @@ class Replay:
 
     def compare(self, register, time, where):
         change, held = self.due.get(register), sorted(self.held[register].values())
-        wanted = registers.facts(change.number, change.places, self.switch, self.history.setup.tunnel_ips) if change else []
+        tunnel_ips = self.history.setup.tunnel_ips
+        wanted = registers.facts(change.number, change.places, self.switch, tunnel_ips) if change else []
         if held == wanted and not (change and change.sends and time < change.sends[0].start):
             self.verdicts.check("prefix", "registers compared after a bundle", True)
             return

@@ -29,8 +29,10 @@ def delays(history, arrivals, verdicts):
         for outage in outages:
             if outage.start < min(end, start + BOUND) and start < outage.end:
                 start, case = outage.end, "changes during a larger outage, timed from its end"
+        refusals = [send.end for send in change.sends if send.status == 429 and start < send.end < end]
         verdicts.check("bounded-delay", case, end - start <= BOUND, "change", change.number, "took",
-                       (end - start) / SECOND, "s", history.during(start))
+                       (end - start) / SECOND, "s, or", (end - max(refusals, default=start)) / SECOND,
+                       "s from the last of", len(refusals), "429s", history.during(start))
         worst[case] = max(worst.get(case, (0, 0)), (end - start, start))
     for case, (delay, start) in sorted(worst.items()):
         verdicts.notes["bounded-delay"].append(f"worst of {case}: {delay / SECOND:.2f} s {history.during(start)}")

@@ -52,11 +52,12 @@ def run(cluster, options, program, say):
         faults = Faults(cluster, crowd, switches[spare], rng)
         if options.upgrade_from:
             faults.play("upgrade", lambda: faults.upgrade(program))
-        deck = []
+        deck, played = [], 0
         while time.monotonic() < end and load.poll() is None:
-            deck = deck or [card for card in faults.deck() if any(word in card[0] for word in options.only)]
+            deck = deck or faults.deck(options.only)
             name, fault = deck.pop()
-            say(name)
+            played += 1
+            say(f"fault {played}: {name} ({len(deck)} left in the deck)")
             faults.play(name, fault)
             time.sleep(1)
         if time.monotonic() < end:

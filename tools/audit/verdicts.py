@@ -22,6 +22,7 @@ PROMISES = {
     "evidence": "the record is complete, and no controller died unasked",
 }
 SHOWN = 4
+PASSED, FAILED, INCOMPLETE = range(3)
 
 
 class Verdicts:
@@ -44,8 +45,8 @@ class Verdicts:
     def verdict(self, promise):
         return "BROKEN" if self.broken[promise] else "held" if self.cases[promise] else "UNTRIED"
 
-    def all_held(self):
-        return all(self.verdict(promise) == "held" for promise in PROMISES)
+    def any_is(self, verdict):
+        return any(self.verdict(promise) == verdict for promise in PROMISES)
 
     def lines(self):
         for promise, meaning in PROMISES.items():
