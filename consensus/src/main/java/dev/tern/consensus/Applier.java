@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
+import com.alipay.sofa.jraft.entity.EnumOutter.ErrorType;
 import com.alipay.sofa.jraft.entity.LeaderChangeContext;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.error.RaftError;
@@ -316,6 +317,10 @@ final class Applier<R> extends StateMachineAdapter {
 
   @Override
   public void onError(RaftException error) {
-    Fatal.stop(new IllegalStateException("Raft has stopped: " + error.getStatus(), error));
+    String what =
+        error.getType() == ErrorType.ERROR_TYPE_SNAPSHOT
+            ? "cannot use the data folder " + folder.path()
+            : "Raft has stopped";
+    Fatal.stop(new IllegalStateException(what + ": " + error.getStatus(), error));
   }
 }

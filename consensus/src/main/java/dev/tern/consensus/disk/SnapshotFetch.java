@@ -128,6 +128,8 @@ final class SnapshotFetch extends SnapshotCopier {
     try {
       SnapshotFile.check(folder, files.getMeta());
     } catch (DamagedException e) {
+      // Throws if the cause is that this member's disk is full.
+      Durable.replace(folder.resolve("probe"), new byte[1]);
       LOG.warn("the copy of the leader's snapshot is of no use: {}", e.getMessage());
       setError(SnapshotFile.UNUSABLE, "the copy is damaged");
     }
