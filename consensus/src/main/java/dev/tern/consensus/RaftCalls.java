@@ -279,6 +279,22 @@ final class RaftCalls {
         });
   }
 
+  /**
+   * As leader of this term, has a follower stand for the next at once. JRaft's own transfer would
+   * announce the same term's leadership a second time if it failed, and a term must have one
+   * sequencer.
+   */
+  void askToStand(String peer, long term) {
+    var request =
+        TimeoutNowRequest.newBuilder()
+            .setGroupId(node.getGroupId())
+            .setServerId(node.getServerId().toString())
+            .setPeerId(PeerNames.id(peer).toString())
+            .setTerm(term)
+            .build();
+    send(peer, request, node.getOptions().getElectionTimeoutMs(), (_, _) -> {});
+  }
+
   /** As leader of this term, tells the followers that its entry is committed. */
   void announceCommit(long term, long index) {
     for (PeerLink link : peers.links()) {

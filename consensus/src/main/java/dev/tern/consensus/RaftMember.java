@@ -68,6 +68,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final CatchUp catchUp;
   private final Availability availability;
   private final Patience patience;
+  private final Handover handover;
 
   /** Holds the loop back until the constructor has made every part. */
   private final CompletableFuture<Boolean> built = new CompletableFuture<>();
@@ -97,6 +98,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     loop = host.newLoop("raft");
     loop.execute(built::join);
     pace = GroupPace.of(cluster, loop.nanoTime());
+    handover = new Handover(settings.tickNanos(), loop.nanoTime());
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
@@ -168,8 +170,20 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
+    handOverIfSlow();
     if (schedule.begin(loop.nanoTime(), laggards.any())) {
       Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
+    }
+  }
+
+  /** A follower that is still being sent old entries could not win, and it may be any of them. */
+  private void handOverIfSlow() {
+    Sequencer leading = laggards.any() ? null : sequencer;
+    String heir =
+        handover.tick(leading == null ? List.of() : doorkeeper.members(), loop.nanoTime());
+    if (leading != null && heir != null) {
+      LOG.warn("{} runs far slower than {}, and asks it to lead", self, heir);
+      leading.restAndThen(() -> calls.askToStand(heir, leading.term));
     }
   }
 
@@ -370,6 +384,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void pinged(String peer) {
       patience.pinged(peer, loop.nanoTime() / 1_000_000);
+      handover.pinged(peer);
     }
 
     @Override

@@ -39,7 +39,7 @@ final class Sequencer {
   private final Map<Long, Long> lastNumberByProcess = new HashMap<>();
   private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
   private long queuedBytes;
-  private boolean resting;
+  private int rests;
 
   Sequencer(Loop loop, Node node, Settings settings, GroupPace pace, long term) {
     this.loop = loop;
@@ -74,7 +74,9 @@ final class Sequencer {
   }
 
   private void advance() {
-    while (!queue.isEmpty() && !resting && inFlightSinceNanos.size() < settings.batchesInFlight()) {
+    while (!queue.isEmpty()
+        && rests == 0
+        && inFlightSinceNanos.size() < settings.batchesInFlight()) {
       List<Command> commands = new ArrayList<>();
       long queuedBefore = queuedBytes;
       while (!queue.isEmpty()
@@ -86,14 +88,27 @@ final class Sequencer {
       append(0, commands);
       long restNanos = pace.restNanos(commands.size(), !queue.isEmpty(), loop.nanoTime());
       if (restNanos > 0) {
-        resting = true;
-        loop.schedule(restNanos, this::rested);
+        rest(restNanos);
       }
     }
   }
 
+  /**
+   * Appends nothing for a while, and runs the task once what was appended has had a tick to reach
+   * the followers. Their logs are then level, so either can win a vote.
+   */
+  void restAndThen(Runnable task) {
+    rest(2 * settings.tickNanos() * RaftMember.TICKS_PER_ELECTION_TIMEOUT);
+    loop.schedule(settings.tickNanos(), task);
+  }
+
+  private void rest(long nanos) {
+    rests++;
+    loop.schedule(nanos, this::rested);
+  }
+
   private void rested() {
-    resting = false;
+    rests--;
     advance();
   }
 

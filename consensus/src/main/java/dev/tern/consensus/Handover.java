@@ -1,0 +1,63 @@
+package dev.tern.consensus;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a leader that it is the slow one, and who should lead in its place. A leader that runs only
+ * in snatches is never silent for long enough to be deposed, and holds every change to its pace.
+ *
+ * <p>Each member pings at each of its ticks, and a stalled one skips ticks. So a leader that missed
+ * half of its own, while a peer made twice as many, is slower than that peer. When all are starved
+ * alike nobody moves. Used on the loop. Safety does not depend on it.
+ */
+final class Handover {
+  private static final int ROUND_TICKS = 16;
+
+  /** If leading is itself what stalls a member, the lead goes round no faster than this. */
+  private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final long tickNanos;
+  private final Map<String, Integer> pings = new HashMap<>();
+  private int ticks;
+  private long roundBeganNanos;
+  private long restUntilNanos;
+
+  Handover(long tickNanos, long nowNanos) {
+    this.tickNanos = tickNanos;
+    roundBeganNanos = nowNanos;
+    restUntilNanos = nowNanos;
+  }
+
+  void pinged(String peer) {
+    pings.merge(peer, 1, Integer::sum);
+  }
+
+  /** Returns which of the heirs should lead, or null. A member that does not lead has none. */
+  @Nullable String tick(Collection<String> heirs, long nowNanos) {
+    ticks++;
+    long dueTicks = (nowNanos - roundBeganNanos) / tickNanos;
+    if (dueTicks < ROUND_TICKS) {
+      return null;
+    }
+    String heir = 2L * ticks <= dueTicks && nowNanos - restUntilNanos >= 0 ? quickest(heirs) : null;
+    if (heir != null) {
+      restUntilNanos = nowNanos + REST_NANOS;
+    }
+    ticks = 0;
+    pings.clear();
+    roundBeganNanos = nowNanos;
+    return heir;
+  }
+
+  private @Nullable String quickest(Collection<String> heirs) {
+    return heirs.stream()
+        .filter(name -> pings.getOrDefault(name, 0) >= Math.max(2 * ticks, ROUND_TICKS / 2))
+        .max(Comparator.comparing(name -> pings.getOrDefault(name, 0)))
+        .orElse(null);
+  }
+}
