@@ -6,6 +6,7 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ final class Admission {
       Response.problem(429, "too many changes are waiting to be saved; retry shortly");
   private static final Response BACKLOGGED =
       Response.problem(429, "too many saved changes have yet to reach the switches; retry shortly");
+  private static final Response STALE =
+      Response.problem(429, "this input controller reads requests too late; retry shortly");
+
+  /** A change that lay unread for this long may not be installed within the promised time. */
+  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final LogQueue log;
   private final Backlog backlog;
@@ -36,8 +42,12 @@ final class Admission {
   }
 
   /** The answer for a change from this tenant, or null if it may go ahead. */
-  @Nullable Response refusal(int caller) {
+  @Nullable Response refusal(int caller, long unreadNanos) {
     int times = shares.ask(caller) ? 2 : 1;
+    if (unreadNanos > STALE_NANOS) {
+      InputMetrics.STALE.inc();
+      return refuse(STALE);
+    }
     if (backlog.holds(times)) {
       InputMetrics.BACKLOGGED.inc();
       return refuse(BACKLOGGED);

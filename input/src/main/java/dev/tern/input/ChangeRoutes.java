@@ -70,7 +70,9 @@ record ChangeRoutes(
     boolean dryRun = call.flag("dry_run");
     // A node that is not ready lets the log say so: a 503 sends the client to another.
     Response refusal =
-        dryRun || !configuration.ready() ? null : admission.refusal(call.access().key());
+        dryRun || !configuration.ready()
+            ? null
+            : admission.refusal(call.access().key(), call.request().unreadNanos());
     if (refusal != null) {
       return completedFuture(refusal);
     }

@@ -34,6 +34,7 @@ final class InputMetrics {
   static final CounterDataPoint RATE_LIMITED = REFUSED.labelValues("tenant_rate");
   static final CounterDataPoint BACKLOGGED = REFUSED.labelValues("backlog");
   static final CounterDataPoint LOG_FULL = REFUSED.labelValues("log");
+  static final CounterDataPoint STALE = REFUSED.labelValues("unread");
   static final Counter CHANGES =
       Counter.builder()
           .name("tern_input_changes_total")

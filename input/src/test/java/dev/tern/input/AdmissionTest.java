@@ -123,7 +123,7 @@ class AdmissionTest {
 
   private void send(Caller caller) {
     for (long i = dueNow(caller.perSecond); i > 0; i--) {
-      if (admission.refusal(caller.key) != null) {
+      if (admission.refusal(caller.key, 0) != null) {
         caller.refused++;
       } else if (log.size() > 256 && millis - log.getFirst().sinceMillis > 2000) {
         var refusal = new Refusal(Refusal.Kind.OVERLOADED, "the log's own bound");

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -54,7 +55,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** A body up to this size is neither screened nor counted against the shared bound. */
   private static final int SHORT_BODY_BYTES = 8 << 10;
 
-  private final Channel channel;
+  private final EpollSocketChannel channel;
   private final HttpLimits limits;
   private final Semaphore connections;
   private final Semaphore bufferedBytes;
@@ -86,7 +87,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean draining;
 
   HttpConnection(
-      Channel channel,
+      EpollSocketChannel channel,
       HttpLimits limits,
       Semaphore connections,
       Semaphore bufferedBytes,
@@ -220,6 +221,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               request.headers(),
               EMPTY,
               activeNanos,
+              unreadNanos(),
               channel.eventLoop(),
               new CompletableFuture<>());
     } catch (IllegalArgumentException e) {
@@ -235,6 +237,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else {
       screen(parsed, length, awaitsContinue);
     }
+  }
+
+  /** Only the kernel knows this, and it includes the wait to be accepted. */
+  private long unreadNanos() {
+    return channel.isOpen() ? TimeUnit.MILLISECONDS.toNanos(channel.tcpInfo().lastDataRecv()) : 0;
   }
 
   private void screen(Request request, long length, boolean awaitsContinue) {

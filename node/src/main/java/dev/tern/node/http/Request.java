@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One whole HTTP request. It may be read from any thread.
  *
  * @param path the decoded path, without the query
- * @param arrivedNanos when its first line arrived, on {@link System#nanoTime}
+ * @param arrivedNanos when its first line was read, on {@link System#nanoTime}
+ * @param unreadNanos how long it had lain in the kernel by then, to within a few milliseconds
  * @param thread its connection's thread, where an answer is sent without a further hop
  * @param over completes with true once it is answered, or with false if its client leaves first
  */
@@ -22,6 +23,7 @@ public record Request(
     HttpHeaders headers,
     byte[] body,
     long arrivedNanos,
+    long unreadNanos,
     ScheduledExecutorService thread,
     CompletableFuture<Boolean> over) {
 
@@ -36,6 +38,7 @@ public record Request(
   }
 
   Request withBody(byte[] whole) {
-    return new Request(method, path, query, headers, whole, arrivedNanos, thread, over);
+    return new Request(
+        method, path, query, headers, whole, arrivedNanos, unreadNanos, thread, over);
   }
 }
