@@ -40,7 +40,7 @@ public final class ApplyLog {
                 Loop.class.getClassLoader(), new Class<?>[] {Loop.class}, (_, _, _) -> null);
     var publisher =
         new GroupPublisher(loop, null, Tuning.DEFAULTS, machine, null, null, () -> true);
-    var state = new AppliedState(machine, publisher, new GroupHistory(128 << 20), observer);
+    var state = new AppliedState(machine, publisher, new GroupHistory(128 << 20, System::nanoTime), observer);
     state.found(1);
     return state;
   }

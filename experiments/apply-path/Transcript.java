@@ -31,7 +31,7 @@ public final class Transcript {
   public static void main(String[] args) throws IOException {
     var machine = new ConfigMachine();
     machine.found(1);
-    var history = new GroupHistory(1);
+    var history = new GroupHistory(1, System::nanoTime);
     var outcomes = new TreeMap<String, Long>();
     int entries = 0;
     try (var in = LogFile.open(args[0])) {

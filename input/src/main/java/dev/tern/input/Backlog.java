@@ -4,10 +4,13 @@ import dev.tern.confirm.InstallStatus.Reporter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Refuses changes while the lower layers are far behind the log: by more than they wrote in the
- * last second, and by more than a floor that rides out a failover.
+ * last second, and by more than a floor that rides out a failover. Slow lower layers would take
+ * many seconds over that floor, so it is cut once work has waited longer than a failover takes, and
+ * stays cut until refusals have ended.
  *
  * <p>It goes by how far each chassis shard has written its median switch, so dead switches and a
  * few slow ones refuse nothing. Nor does a shard with no loaded replica, which will load a snapshot
@@ -16,10 +19,16 @@ import java.util.Map;
 final class Backlog {
   private record Allowance(long done, long ahead) {}
 
+  private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final int FLOOR_CUT = 8;
+
   private final GroupHistory history;
   private final long floor;
   private final LastSecond lastSecond = new LastSecond();
   private volatile Allowance allowed = new Allowance(0, Long.MAX_VALUE);
+  private boolean slow;
+  private long strainedNanos;
 
   Backlog(GroupHistory history, long floor) {
     this.history = history;
@@ -35,7 +44,13 @@ final class Backlog {
   /** Takes the latest reports, and returns the work that is saved but not written. */
   long update(List<Reporter> reporters, long nowNanos) {
     long done = history.workThrough(written(reporters));
-    allowed = new Allowance(done, Math.max(floor, lastSecond.growth(done, nowNanos)));
+    if (ageNanos(reporters, nowNanos) > LONG_WAIT_NANOS || (slow && holds(1))) {
+      slow = true;
+      strainedNanos = nowNanos;
+    }
+    slow &= nowNanos - strainedNanos < QUIET_NANOS;
+    long least = slow ? Math.ceilDiv(floor, FLOOR_CUT) : floor;
+    allowed = new Allowance(done, Math.max(least, lastSecond.growth(done, nowNanos)));
     return history.work() - done;
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class GroupHistory {
   }
 
   private final long maxBytes;
+  private final LongSupplier nanoTime;
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
@@ -43,8 +45,9 @@ final class GroupHistory {
   private volatile long newest;
   private volatile long work;
 
-  GroupHistory(long maxBytes) {
+  GroupHistory(long maxBytes, LongSupplier nanoTime) {
     this.maxBytes = maxBytes;
+    this.nanoTime = nanoTime;
   }
 
   /** Forgets everything; the next group to be added follows this one. */
@@ -59,7 +62,7 @@ final class GroupHistory {
   void add(Group group) {
     long cost = group.changes().size() + group.records().size() / RECORDS_PER_UNIT;
     byte[] encoded = Wire.toBytes(out -> write(out, group));
-    add(new Entry(group.position().group(), System.nanoTime(), work + cost, encoded));
+    add(new Entry(group.position().group(), nanoTime.getAsLong(), work + cost, encoded));
   }
 
   private static void write(ByteBuf out, Group group) {

@@ -65,7 +65,7 @@ public final class InputController implements AutoCloseable {
     closers.push(workers::close);
     try {
       Loop loop = host.newLoop("installs");
-      var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES));
+      var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
       var publisher =
           new GroupPublisher(
               host.newLoop("groups"),

@@ -9,11 +9,16 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
   private static final long SECOND = 1_000_000_000L;
 
-  private final Groups groups = new Groups(1 << 20);
+  private long now;
+  private final Groups groups = new Groups(1 << 20, () -> now);
   private final Backlog backlog = new Backlog(groups.history, 100);
 
   BacklogTest() {
-    for (int i = 0; i < 1000; i++) {
+    save(1000);
+  }
+
+  private void save(int count) {
+    for (int i = 0; i < count; i++) {
       groups.add("t");
     }
   }
@@ -24,6 +29,7 @@ class BacklogTest {
   }
 
   private boolean fullAt(long nanos, Reporter... reporters) {
+    now = nanos;
     backlog.update(List.of(reporters), nanos);
     return backlog.holds(1);
   }
@@ -31,8 +37,8 @@ class BacklogTest {
   @Test
   void refusesOnlyWhenBothReplicasOfAShardAreFarBehind() {
     assertThat(fullAt(0, replica(0, 1000), replica(1, 1000), replica(1, 5))).isFalse();
-    assertThat(fullAt(2 * SECOND, replica(0, 1000), replica(1, 899), replica(1, 5))).isTrue();
-    assertThat(fullAt(4 * SECOND, replica(0, 1000), replica(1, 900), replica(1, 5))).isFalse();
+    assertThat(fullAt(0, replica(0, 1000), replica(1, 899), replica(1, 5))).isTrue();
+    assertThat(fullAt(0, replica(0, 1000), replica(1, 900), replica(1, 5))).isFalse();
   }
 
   @Test
@@ -40,6 +46,28 @@ class BacklogTest {
     assertThat(fullAt(0, replica(0, 100))).isTrue();
     assertThat(fullAt(SECOND, replica(0, 600))).isFalse();
     assertThat(fullAt(3 * SECOND, replica(0, 600))).isTrue();
+  }
+
+  @Test
+  void theFloorIsCutOnceWorkHasWaitedLongAndUntilRefusalsEnd() {
+    assertThat(fullAt(0, replica(0, 1000))).isFalse();
+    save(90);
+    assertThat(fullAt(SECOND, replica(0, 1000))).isFalse();
+    assertThat(fullAt(2 * SECOND, replica(0, 1000))).isTrue();
+
+    // A flood goes on. Its work is fresh, but would refill the whole floor at once.
+    for (int second = 4; second <= 12; second += 2) {
+      long written = groups.history.newest();
+      now = second * SECOND;
+      save(90);
+      assertThat(fullAt(now, replica(0, written))).isTrue();
+    }
+
+    long written = groups.history.newest();
+    assertThat(fullAt(13 * SECOND, replica(0, written))).isFalse();
+    assertThat(fullAt(15 * SECOND, replica(0, written))).isFalse();
+    save(90);
+    assertThat(fullAt(16 * SECOND, replica(0, written))).isFalse();
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.OperationParser;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Fills a history from a real state machine. */
@@ -16,7 +17,11 @@ final class Groups {
   private final ConfigMachine machine = new ConfigMachine();
 
   Groups(long historyBytes) {
-    history = new GroupHistory(historyBytes);
+    this(historyBytes, System::nanoTime);
+  }
+
+  Groups(long historyBytes, LongSupplier nanoTime) {
+    history = new GroupHistory(historyBytes, nanoTime);
     machine.found(1);
   }
 

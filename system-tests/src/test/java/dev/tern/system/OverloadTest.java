@@ -12,8 +12,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Far more load than the cluster can take. Heaps are capped, and a full heap ends a controller. */
 @OnRequest
@@ -22,15 +23,15 @@ class OverloadTest {
 
   @TempDir Path dir;
 
-  @Test
-  void theExcessIsRefusedQuicklyAndWhatIsSavedIsInstalledInTime() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"logical:all", "chassis:all"})
+  void theExcessIsRefusedQuicklyAndWhatIsSavedIsInstalledInTime(String slowed) throws IOException {
     try (var run = new LoadedCluster(dir, "--jvm=-Xmx1g")) {
       run.load.rate = Integer.getInteger("tern.faults.rate", 20_000);
       run.load.retryFor = Duration.ZERO;
       run.load.sample = 0.001;
       run.judge(
-          () ->
-              run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select("logical:all"), OVERLOAD));
+          () -> run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select(slowed), OVERLOAD));
       long[] refusalsUs = refusalTimes();
       assertThat(refusalsUs).hasSizeGreaterThan(1000);
       assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
