@@ -98,6 +98,15 @@ class AdmissionTest {
     assertThat(callers).allMatch(caller -> caller.longestWaitMillis < 700);
   }
 
+  @Test
+  void aChangeThatLayUnreadIsRefusedAndLimitsTheQueueAtOnce() {
+    assertThat(admission.refusal(1, 1900 * MILLI)).isNull();
+    assertThat(admission.refusal(1, 2100 * MILLI).status()).isEqualTo(429);
+    var flood = new Caller(1, 10_000);
+    run(1000, 0, flood);
+    assertThat(log).hasSizeLessThan(1000);
+  }
+
   /** The callers' counts start afresh. */
   private void run(int forMillis, int speed, Caller... callers) {
     for (Caller caller : callers) {

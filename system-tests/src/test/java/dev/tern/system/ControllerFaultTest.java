@@ -53,6 +53,19 @@ class ControllerFaultTest {
 
   @OnRequest
   @Test
+  void aSlowLeaderHandsOver() throws IOException {
+    try (var run = threePerLayer(Fault.SLOW)) {
+      run.survive(
+          () -> {
+            List<Node> slow = run.cluster.select("leader");
+            outage(run, Fault.SLOW, slow);
+            assertThat(run.cluster.select("leader")).isNotEqualTo(slow);
+          });
+    }
+  }
+
+  @OnRequest
+  @Test
   void aChassisControllerLosesOnlyItsSwitches() throws IOException {
     try (var run = threePerLayer(Fault.CUT_SWITCHES)) {
       run.survive(

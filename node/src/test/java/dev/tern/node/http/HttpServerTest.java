@@ -110,6 +110,23 @@ class HttpServerTest {
   }
 
   @Test
+  void aRequestTellsHowLongItLayUnread() throws Exception {
+    try (Socket _ = send(post("/block", 0))) {
+      parked.take();
+      long sentNanos = System.nanoTime();
+      Socket behind = send(LAST);
+      Thread.sleep(500);
+      unblocked.complete(null);
+      assertThat(answers(behind)).contains("/last=0");
+      long slackNanos = Duration.ofMillis(50).toNanos();
+      assertThat(latest.unreadNanos())
+          .isBetween(
+              Duration.ofMillis(500).toNanos() - slackNanos,
+              System.nanoTime() - sentNanos + slackNanos);
+    }
+  }
+
+  @Test
   void answersAPipelineOfTheLongestLength() throws Exception {
     String pipeline = post("/soon", 0).repeat(127) + LAST;
     assertThat(answers(send(pipeline)).split("HTTP/1.1 200")).hasSize(1 + 128);
