@@ -9,6 +9,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,28 @@ class ArchitectureTest {
                         .map(ArchitectureTest::packageOf)
                         .toArray(String[]::new))
                 .check(TERN));
+  }
+
+  /** Otherwise a simulation's seed would not fix its run. */
+  @Test
+  void codeBelowTheLogReachesThreadsTimeAndSocketsOnlyThroughItsHost() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(
+            Stream.of("logical", "chassis", "stream", "confirm")
+                .map(ArchitectureTest::packageOf)
+                .toArray(String[]::new))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Thread.class, Executors.class)
+        .orShould()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "io.netty.channel..")
+        .check(TERN);
   }
 
   @Test
