@@ -26,6 +26,9 @@ import tools.jackson.databind.JsonNode;
 final class NodeProbes implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
+  /** A process's first TLS handshakes run on cold code, and one that is cut short starts over. */
+  private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
+
   private final ClusterFile cluster;
   private final CompletableFuture<HttpClient> http;
   private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
@@ -49,16 +52,20 @@ final class NodeProbes implements AutoCloseable {
   /** Gives the node's status, or nothing if it does not answer soon. */
   synchronized CompletableFuture<Optional<JsonNode>> ask(Member member) {
     return latest.compute(
-        member.name(), (_, last) -> last == null || last.isDone() ? probe(member) : last);
+        member.name(),
+        (_, last) ->
+            last == null
+                ? probe(member, FIRST_PATIENCE)
+                : last.isDone() ? probe(member, PATIENCE) : last);
   }
 
-  private CompletableFuture<Optional<JsonNode>> probe(Member member) {
-    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(PATIENCE).build();
+  private CompletableFuture<Optional<JsonNode>> probe(Member member, Duration patience) {
+    HttpRequest request = HttpRequest.newBuilder(address(member)).timeout(patience).build();
     return http.thenCompose(
             client ->
                 client
                     .sendAsync(request, BodyHandlers.ofByteArray())
-                    .orTimeout(PATIENCE.toMillis() * 2, TimeUnit.MILLISECONDS))
+                    .orTimeout(patience.toMillis() * 2, TimeUnit.MILLISECONDS))
         .thenApply(
             response ->
                 Optional.of(Json.MAPPER.readTree(response.body()))
