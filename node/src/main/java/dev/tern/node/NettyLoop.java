@@ -164,7 +164,9 @@ final class NettyLoop implements Loop {
     bound.addListener(
         done -> {
           if (!done.isSuccess() && !done.isCancelled() && !thread.isShuttingDown()) {
-            Fatal.stop(new IllegalStateException("cannot listen on " + local, done.cause()));
+            Fatal.stop(
+                new IllegalStateException(
+                    "cannot listen on " + local + ": " + done.cause().getMessage(), done.cause()));
           }
         });
     return () -> {
