@@ -393,6 +393,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
         proposer.follow(current);
+        if (peers.link(peer) == null) {
+          // A crash closes the links long before its silence would be noticed.
+          RaftNodes.forgetLeaderWasHeard(node);
+        }
       }
     }
   }

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.net.LinkRpcFactory;
 import dev.tern.consensus.net.PeerNames;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.List;
 
@@ -52,6 +53,21 @@ final class RaftNodes {
     int configured = settings.electionTimeoutMillis();
     node.getOptions().setElectionTimeoutMs(millis);
     node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
+  }
+
+  /**
+   * Makes a follower act as if its leader had been silent for a whole timeout. It then asks for
+   * pre-votes, and grants them, so a leader that a majority still hears keeps its post. JRaft has
+   * no call for this, and a shorter timeout would also cut its votes short.
+   */
+  static void forgetLeaderWasHeard(NodeImpl node) {
+    try {
+      Field heardAtMillis = NodeImpl.class.getDeclaredField("lastLeaderTimestamp");
+      heardAtMillis.setAccessible(true);
+      heardAtMillis.setLong(node, Long.MIN_VALUE / 2);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of JRaft keeps its leader's lease elsewhere", e);
+    }
   }
 
   static synchronized NodeImpl create(String name) {
