@@ -37,9 +37,13 @@ final class Handover {
     pings.merge(peer, 1, Integer::sum);
   }
 
-  /** Returns which of the heirs should lead, or null. A member that does not lead has none. */
-  @Nullable String tick(Collection<String> heirs, long nowNanos) {
-    ticks++;
+  /**
+   * Returns which of the heirs should lead, or null. A member that does not lead has none.
+   *
+   * @param blocked whether the leader cannot append just now, which counts as a missed tick
+   */
+  @Nullable String tick(Collection<String> heirs, boolean blocked, long nowNanos) {
+    ticks += blocked ? 0 : 1;
     long dueTicks = (nowNanos - roundBeganNanos) / tickNanos;
     if (dueTicks < ROUND_TICKS) {
       return null;

@@ -179,8 +179,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   /** A follower that is still being sent old entries could not win, and it may be any of them. */
   private void handOverIfSlow() {
     Sequencer leading = laggards.any() ? null : sequencer;
-    String heir =
-        handover.tick(leading == null ? List.of() : doorkeeper.members(), loop.nanoTime());
+    List<String> heirs = leading == null ? List.of() : doorkeeper.members();
+    String heir = handover.tick(heirs, leading != null && leading.blocked(), loop.nanoTime());
     if (leading != null && heir != null) {
       LOG.warn("{} runs far slower than {}, and asks it to lead", self, heir);
       leading.restAndThen(() -> calls.askToStand(heir, leading.term));

@@ -1,7 +1,9 @@
 package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.node.Loop;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.ArrayDeque;
@@ -38,8 +40,11 @@ final class Sequencer {
   private final Queue<Command> queue = new ArrayDeque<>();
   private final Map<Long, Long> lastNumberByProcess = new HashMap<>();
   private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
+  private final Queue<Batch> turnedAway = new ArrayDeque<>();
   private long queuedBytes;
   private int rests;
+  private boolean blocked;
+  private boolean stopped;
 
   Sequencer(Loop loop, Node node, Settings settings, GroupPace pace, long term) {
     this.loop = loop;
@@ -70,10 +75,19 @@ final class Sequencer {
   /** The oldest entry in flight was committed. */
   void committed() {
     COMMIT_SECONDS.observe((loop.nanoTime() - inFlightSinceNanos.remove()) / 1e9);
+    blocked = false;
     advance();
   }
 
+  /** Whether JRaft takes no entries, because this member's disk is too far behind the others'. */
+  boolean blocked() {
+    return blocked;
+  }
+
   private void advance() {
+    while (!turnedAway.isEmpty() && rests == 0) {
+      append(turnedAway.remove());
+    }
     while (!queue.isEmpty()
         && rests == 0
         && inFlightSinceNanos.size() < settings.batchesInFlight()) {
@@ -113,16 +127,28 @@ final class Sequencer {
   }
 
   private void append(long offeredId, List<Command> commands) {
+    append(new Batch(System.currentTimeMillis(), offeredId, commands));
+  }
+
+  private void append(Batch batch) {
     inFlightSinceNanos.add(loop.nanoTime());
-    var batch = new Batch(System.currentTimeMillis(), offeredId, commands);
-    node.apply(
-        new Task(
-            batch.encode(),
-            status -> loop.execute(inFlightSinceNanos::poll), // JRaft calls this only on failure.
-            term));
+    // JRaft runs the closure only on failure.
+    node.apply(new Task(batch.encode(), status -> loop.execute(() -> failed(batch, status)), term));
+  }
+
+  /** An entry that found JRaft busy is not in the log. Any other failure ends the term. */
+  private void failed(Batch batch, Status status) {
+    inFlightSinceNanos.poll();
+    if (status.getRaftError() == RaftError.EBUSY && !stopped) {
+      turnedAway.add(batch);
+      blocked = true;
+      rest(settings.tickNanos());
+    }
   }
 
   void stop() {
+    stopped = true;
+    turnedAway.clear();
     queue.clear();
   }
 }

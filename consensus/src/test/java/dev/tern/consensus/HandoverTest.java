@@ -23,7 +23,7 @@ class HandoverTest {
       if (step % c == 0) {
         handover.pinged("c");
       }
-      String heir = step % a == 0 ? handover.tick(heirs, step * TICK) : null;
+      String heir = step % a == 0 ? handover.tick(heirs, false, step * TICK) : null;
       if (heir != null) {
         asked.add(heir);
       }

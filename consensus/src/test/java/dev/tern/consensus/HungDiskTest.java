@@ -1,0 +1,54 @@
+package dev.tern.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Field;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Followers commit without the leader's disk, until JRaft has 16,384 writes queued for it. */
+class HungDiskTest {
+  private static final int CHANGES = 17_000;
+  private static final int AT_ONCE = 100;
+  private static final Map<String, Long> TUNING =
+      Map.of("snapshot_after_bytes", 1L << 30, "max_group_changes", 1L);
+
+  @TempDir Path root;
+
+  /** Every write to a member's folder ends under this lock, so holding it hangs the disk. */
+  private static Object disk(ReplicatedLog<?> member) throws ReflectiveOperationException {
+    Field folder = RaftMember.class.getDeclaredField("folder");
+    folder.setAccessible(true);
+    return folder.get(member);
+  }
+
+  private static List<CompletableFuture<Outcome<Integer>>> propose(
+      Members members, String name, int from) {
+    return IntStream.range(from, from + AT_ONCE)
+        .mapToObj(i -> members.propose(name, "change " + i))
+        .toList();
+  }
+
+  private static void assertApplied(List<CompletableFuture<Outcome<Integer>>> outcomes) {
+    outcomes.forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Outcome.Applied.class));
+  }
+
+  @Test
+  void aLeaderWhoseDiskHangsHandsOver() throws Exception {
+    try (var members = new Members(root, TUNING, "a", "b", "c").found()) {
+      String leader = members.leader();
+      String follower = members.followers().getFirst();
+      synchronized (disk(members.log(leader))) {
+        for (int from = 0; from < CHANGES; from += AT_ONCE) {
+          assertApplied(propose(members, follower, from));
+        }
+      }
+      assertThat(members.read(leader)).hasSize(CHANGES).doesNotHaveDuplicates();
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package dev.tern.consensus;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.alipay.sofa.jraft.Node;
+import com.alipay.sofa.jraft.Status;
+import com.alipay.sofa.jraft.entity.Task;
+import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.node.Loop;
+import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimWorld;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class SequencerTest {
+  private final SimWorld world = new SimWorld(1);
+  private final Loop loop = world.host("a").newLoop("raft");
+  private final Tuning tuning = new Tuning(Map.of());
+  private final List<Batch> log = new ArrayList<>();
+  private RaftError answer = RaftError.SUCCESS;
+  private final Sequencer sequencer =
+      new Sequencer(loop, raft(), Settings.of(tuning), new GroupPace(tuning, 2, 0), 1);
+
+  private Node raft() {
+    return (Node)
+        Proxy.newProxyInstance(
+            Node.class.getClassLoader(),
+            new Class<?>[] {Node.class},
+            (_, _, arguments) -> {
+              apply((Task) arguments[0]);
+              return null;
+            });
+  }
+
+  private void apply(Task task) {
+    if (answer == RaftError.SUCCESS) {
+      log.add(Batch.decode(task.getData()));
+      loop.execute(sequencer::committed);
+    } else {
+      task.getDone().run(new Status(answer, "refused"));
+    }
+  }
+
+  private void run(RaftError given, Runnable task) {
+    answer = given;
+    loop.execute(task);
+    world.run(ofSeconds(1));
+  }
+
+  private void accept(long number) {
+    sequencer.accept(List.of(new Command(7, number, new byte[1])));
+  }
+
+  @Test
+  void whatFindsJRaftBusyIsAppendedLaterOnceAndInOrder() {
+    run(RaftError.EBUSY, sequencer::appendEmpty);
+    run(RaftError.EBUSY, () -> accept(1));
+    assertThat(sequencer.blocked()).isTrue();
+    run(RaftError.SUCCESS, () -> {});
+    run(RaftError.EBUSY, () -> accept(2));
+    run(RaftError.SUCCESS, () -> accept(3));
+    assertThat(sequencer.blocked()).isFalse();
+    assertThat(log)
+        .map(batch -> batch.commands().stream().map(Command::number).toList())
+        .containsExactly(List.of(), List.of(1L), List.of(2L), List.of(3L));
+  }
+
+  @Test
+  void anEntryThatMayBeInTheLogIsNotAppendedAgain() {
+    run(RaftError.EPERM, () -> accept(1));
+    run(RaftError.SUCCESS, () -> {});
+    assertThat(log).isEmpty();
+  }
+
+  @Test
+  void nothingIsAppendedAfterTheTerm() {
+    run(
+        RaftError.EBUSY,
+        () -> {
+          accept(1);
+          sequencer.stop();
+        });
+    run(RaftError.SUCCESS, () -> {});
+    assertThat(log).isEmpty();
+  }
+}
