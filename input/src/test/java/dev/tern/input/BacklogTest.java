@@ -42,6 +42,13 @@ class BacklogTest {
   }
 
   @Test
+  void theSameHoldsAtAnEighthOfTheFloorOnceWorkHasWaitedLong() {
+    assertThat(fullAt(2 * SECOND, replica(0, 1000), replica(1, 1000), replica(1, 5))).isFalse();
+    assertThat(fullAt(4 * SECOND, replica(0, 1000), replica(1, 986), replica(1, 5))).isTrue();
+    assertThat(fullAt(6 * SECOND, replica(0, 1000), replica(1, 987), replica(1, 5))).isFalse();
+  }
+
+  @Test
   void allowsWhatTheLowerLayersClearInASecond() {
     assertThat(fullAt(0, replica(0, 100))).isTrue();
     assertThat(fullAt(SECOND, replica(0, 600))).isFalse();
