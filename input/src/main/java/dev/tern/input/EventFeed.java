@@ -39,7 +39,7 @@ record EventFeed(
     }
   }
 
-  /** Looks once at the awaited changes, and at up to {@code limit} further ones. */
+  /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
   CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
     List<Candidate> candidates = new ArrayList<>();
     for (Place place : cursor.awaited()) {
@@ -53,7 +53,7 @@ record EventFeed(
     Place next = scan(cursor.next(), awaited + limit, candidates);
     return CompletableFuture.allOf(
             candidates.stream().map(Candidate::installed).toArray(CompletableFuture[]::new))
-        .thenApply(_ -> decide(cursor.cluster(), candidates, next, nowNanos));
+        .thenApply(_ -> decide(cursor, candidates, next, limit, nowNanos));
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */
@@ -79,11 +79,20 @@ record EventFeed(
     }
   }
 
-  private static Page decide(long cluster, List<Candidate> candidates, Place end, long nowNanos) {
+  private static Page decide(
+      EventCursor last, List<Candidate> candidates, Place end, int limit, long nowNanos) {
     List<Event> events = new ArrayList<>();
     var awaited = new ArrayDeque<Candidate>();
     Place next = end;
     for (Candidate candidate : candidates) {
+      if (events.size() == limit) {
+        if (!last.awaited().contains(candidate.place())) {
+          next = candidate.place();
+          break;
+        }
+        awaited.addLast(candidate);
+        continue;
+      }
       boolean installed = candidate.installed.join();
       if (installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS) {
         events.add(new Event(candidate.change, installed));
@@ -99,6 +108,7 @@ record EventFeed(
       awaited.addLast(candidate);
     }
     return new Page(
-        events, new EventCursor(cluster, next, awaited.stream().map(Candidate::place).toList()));
+        events,
+        new EventCursor(last.cluster(), next, awaited.stream().map(Candidate::place).toList()));
   }
 }

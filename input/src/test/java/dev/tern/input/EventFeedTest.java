@@ -53,6 +53,18 @@ class EventFeedTest {
   }
 
   @Test
+  void changesThatWereHeldCountTowardsAPagesLimit() {
+    held.addAll(List.of(1, 2, 3));
+    addGroup(3);
+    assertThat(look(10, start)).isEmpty();
+    held.clear();
+    addGroup(2);
+    assertThat(look(2, start)).containsExactly("1", "2");
+    assertThat(look(2, start)).containsExactly("3", "4");
+    assertThat(look(2, start)).containsExactly("5");
+  }
+
+  @Test
   void aFullCursorFirstWaitsAndThenDropsItsOldest() {
     IntStream.rangeClosed(1, EventCursor.MOST_AWAITED + 1).forEach(held::add);
     addGroup(EventCursor.MOST_AWAITED + 2);
