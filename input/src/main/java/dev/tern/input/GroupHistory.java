@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * thread reads. It is not saved: a restart rebuilds what the log holds after its snapshot.
  */
 final class GroupHistory {
+  /** For {@link #from}: whichever group is the oldest just then. */
+  static final long OLDEST = Long.MIN_VALUE;
+
   private static final int OVERHEAD_BYTES = 72;
 
   /** A change costs the lower layers about as much as this many further records. */
@@ -120,9 +123,10 @@ final class GroupHistory {
    *
    * @throws ApiException with status 410 if the first has left the history
    */
-  synchronized List<Entry> from(long first, long limit, long enoughBytes) {
+  synchronized List<Entry> from(long wanted, long limit, long enoughBytes) {
+    long first = wanted == OLDEST ? oldest : wanted;
     if (first < oldest) {
-      throw new ApiException(410, gone(first));
+      throw gone(first);
     }
     List<Entry> entries = new ArrayList<>();
     long taken = 0;
@@ -134,8 +138,9 @@ final class GroupHistory {
   }
 
   /** Says that a group is too old. */
-  String gone(long group) {
-    return "group " + group + " has left this controller's history, which starts at " + oldest();
+  ApiException gone(long group) {
+    return new ApiException(
+        410, "group " + group + " has left this controller's history, which starts at " + oldest());
   }
 
   private Entry at(long group) {

@@ -46,17 +46,16 @@ record GroupRoutes(
   private Entry find(long group) {
     Entry entry = history.find(group);
     if (entry == null) {
-      throw new ApiException(
-          404,
-          group > 0 && group < history.oldest()
-              ? history.gone(group)
-              : "there is no group " + group + "; the newest is " + history.newest());
+      throw group > 0 && group < history.oldest()
+          ? history.gone(group)
+          : new ApiException(
+              404, "there is no group " + group + "; the newest is " + history.newest());
     }
     return entry;
   }
 
   private CompletableFuture<Response> run(Call call) {
-    long from = call.number("from", history.oldest(), 1, Long.MAX_VALUE);
+    long from = call.number("from", GroupHistory.OLDEST, 1, Long.MAX_VALUE);
     long limit = Math.min(LONGEST_PAGE, call.number("limit", 1000, 1, Long.MAX_VALUE));
     Duration wait = call.duration("wait", Duration.ZERO);
     return configuration

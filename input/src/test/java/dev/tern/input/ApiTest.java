@@ -241,6 +241,33 @@ class ApiTest {
   }
 
   @Test
+  void aGroupThatHasLeftTheHistoryIsGoneAndNotMissing(@TempDir Path dir) throws IOException {
+    try (var one = new Inputs(dir, 1, Map.of("group_history_bytes", 1024L))) {
+      IntStream.range(0, 30).forEach(i -> one.api(0).addTenant("t" + i));
+      one.api(0).get("/v1/groups?from=1").expect(410);
+      one.api(0).get("/v1/groups/1").expect(410);
+      one.api(0).get("/v1/groups/0").expect(404);
+    }
+  }
+
+  @Test
+  void groupsWithoutFromBeginAtTheOldestWhileAFullHistoryMovesOn(@TempDir Path dir)
+      throws IOException {
+    var tuning = Map.of("group_history_bytes", 1024L, "election_timeout_ms", 1000L);
+    try (var three = new Inputs(dir, 3, tuning)) {
+      three.api(0).addTenant("first");
+      var writing =
+          CompletableFuture.runAsync(
+              () -> IntStream.range(0, 300).forEach(i -> three.api(0).addTenant("t" + i)),
+              Thread.ofPlatform()::start);
+      while (!writing.isDone()) {
+        assertThat(three.api(1).get("/v1/groups").ok().get("groups")).isNotEmpty();
+      }
+      writing.join();
+    }
+  }
+
+  @Test
   void withoutAMajorityCallsAreRefusedButStatusAnswers(@TempDir Path dir) throws IOException {
     try (var three = new Inputs(dir, 3, Map.of())) {
       CheckedApi last = three.api(0);
