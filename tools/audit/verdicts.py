@@ -21,7 +21,7 @@ PROMISES = {
     "events": "one event for each change, and only a tenant's own",
     "evidence": "the record is complete, and no controller died unasked",
 }
-SHOWN = 4
+SHOWN = 8
 PASSED, FAILED, INCOMPLETE = range(3)
 
 
