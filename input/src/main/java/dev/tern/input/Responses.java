@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,8 @@ final class Responses {
                     case INVALID -> 400;
                   },
                   refused.refusal().reason());
+          case RejectedExecutionException _ ->
+              Response.problem(504, "this input controller is stopping; retry at another");
           default -> {
             LOG.error("a call failed", cause);
             yield Response.problem(500, "an internal error; see this controller's log");
