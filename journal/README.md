@@ -8,6 +8,7 @@ Options that were built and lost are in [experiments/](../experiments).
 | --- | --- |
 | [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
 | [election-timeout](election-timeout.md) | A short timeout that grows while peers' pings come late |
+| [failing-leaders](failing-leaders.md) | Electing when a crashed leader's links close; a slow leader hands over |
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |

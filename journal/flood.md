@@ -91,8 +91,42 @@ the operator sent 40,000 changes a second at scale 0.25 and had 83% refused, whi
 at a time had 1 of 20 refused. In a flood's first seconds, the log's own bounds refuse anybody. No real run had
 several tenants' tokens flooding.
 
+## Two queues that no limit saw
+
+A flood that met a slowed leader on four cores still broke the bound. To look at it, the generator got cores of
+its own: `tern up --switches 400` on four cores, `tern load --scale 0.1 --rate 15000 --duration 20s`, and
+`tern chaos slow leader --for 12s`. That leaves each cold JVM a third of a core, and the machine was busy
+besides. Each figure is one run. The slow leader was [one cause](failing-leaders.md) of three.
+
+**The sockets.** In the flood's first second, attempts were saved after 4 to 7 s at the median and 7 to 15 s at
+worst, in four runs, though the log gives a change up after 8 s. Even 429s took 6 s. So requests lay unread in the kernel, and were
+then admitted as if fresh.
+
+| option | result |
+| --- | --- |
+| Probe each HTTP loop's lag | Not built. It says nothing of the accept queue, or of which request waited |
+| Ask the kernel when the request's bytes came (`TCP_INFO`), and refuse after 2 s | First-second attempts that were saved took 3.3 to 3.8 s at the median and 3.9 to 5.0 s at worst, in four runs. Chosen. It costs a system call for each request |
+
+A controller that is always over 2 s behind its sockets saves nothing. With 4,000 connections that takes fewer than
+about 1,600 refusals a second.
+
+**The backlog's floor.** Other runs had changes acknowledged in 2 s and installed after 24 s. It needed no fault: with the
+three chassis controllers pinned to one core, and 10,000 changes a second that were not retried, the layer wrote about
+1,300 a second. The floor of 8,000 was then five seconds of work at the median switch, and the switches with the largest
+bundles took twice that.
+
+| option | late changes | install p99 / worst, s | measured changes saved |
+| --- | --- | --- | --- |
+| The floor always applies | 5,636 | 12.3 / 19.1 | 30,844 |
+| An eighth of it, from when work has waited 1.5 s until refusals end. Chosen | none | 3.6 / 7.2 | 23,425 |
+
+The shorter queue saves a quarter fewer changes, probably because fewer updates merge. Going by the 90th percentile of
+switches was not built: one stalled machine of a tenth of them would stop every tenant. Nor was a lower floor for all
+times, which would refuse changes in an ordinary failover.
+
 ## What I got wrong
 
+- I blamed the slowed leader for the last late changes. Many were in the flood's first second, before the fault began.
 - I expected the late changes to be inside Tern. The client record showed that most were not.
 - Room for elections was first given for every 50 ms without progress. Gaps between large groups added up,
   and one node of three never limited its queue. The totals hid it; a table by node showed it.
