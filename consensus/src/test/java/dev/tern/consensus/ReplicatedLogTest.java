@@ -477,7 +477,10 @@ class ReplicatedLogTest {
             });
     taken.join();
     members.save(reader, "old");
-    long first = members.log(leader).status().lastIndex() + 1;
+    // The leader's own disk may trail an entry that the followers committed.
+    long first =
+        rest.stream().mapToLong(name -> members.log(name).status().lastIndex()).max().orElseThrow()
+            + 1;
     var _ = members.log(leader).changeMembers(Set.copyOf(rest));
     awaitEntry(rest, first);
     LockSupport.parkNanos(50_000_000);
@@ -487,6 +490,7 @@ class ReplicatedLogTest {
     members.hold(List.of(leader, reader), others);
 
     members.save(others.getFirst(), "new");
+    assertThat(members.read(others.getFirst())).containsExactly("old", "new");
     CompletableFuture<List<String>> seen =
         members
             .log(reader)
