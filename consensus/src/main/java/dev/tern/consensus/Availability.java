@@ -25,6 +25,7 @@ final class Availability {
   private final DataFolder folder;
   private final long patienceTicks;
   private final CatchUp catchUp;
+  private final Handover handover;
 
   private volatile @Nullable String refusal;
   private volatile boolean joined;
@@ -37,12 +38,14 @@ final class Availability {
       Doorkeeper doorkeeper,
       Peers peers,
       CatchUp catchUp,
+      Handover handover,
       DataFolder folder,
       Settings settings) {
     this.self = self;
     this.doorkeeper = doorkeeper;
     this.peers = peers;
     this.catchUp = catchUp;
+    this.handover = handover;
     this.folder = folder;
     this.patienceTicks = ELECTION_PATIENCE_NANOS / settings.tickNanos();
     this.refusal = self + " is starting";
@@ -99,6 +102,10 @@ final class Availability {
     }
     List<String> members = doorkeeper.members();
     boolean alone = !peers.hearsMajority(members);
+    if (leader != null && handover.outpacedBy(leader.name())) {
+      catchUp.fellBehind();
+      return self + " runs far slower than the leader";
+    }
     if (leader != null && !(alone && leader.name().equals(self))) {
       return caughtUp() ? null : self + " is catching up with the leader";
     }

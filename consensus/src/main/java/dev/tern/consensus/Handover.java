@@ -4,14 +4,17 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a leader that it is the slow one, and who should lead in its place. A leader that runs only
- * in snatches is never silent for long enough to be deposed, and holds every change to its pace.
+ * Tells a member that it is the slow one, so that it passes the lead and its clients to others. A
+ * leader that runs only in snatches is never silent for long enough to be deposed, and holds every
+ * change to its pace.
  *
- * <p>Each member pings at each of its ticks, and a stalled one skips ticks. So a leader that missed
+ * <p>Each member pings at each of its ticks, and a stalled one skips ticks. So a member that missed
  * half of its own, while a peer made twice as many, is slower than that peer. When all are starved
  * alike nobody moves. Used on the loop. Safety does not depend on it.
  */
@@ -23,6 +26,8 @@ final class Handover {
 
   private final long tickNanos;
   private final Map<String, Integer> pings = new HashMap<>();
+  private Set<String> quicker = Set.of();
+  private Set<String> quickerBefore = Set.of();
   private int ticks;
   private long roundBeganNanos;
   private long restUntilNanos;
@@ -48,7 +53,9 @@ final class Handover {
     if (dueTicks < ROUND_TICKS) {
       return null;
     }
-    String heir = 2L * ticks <= dueTicks && nowNanos - restUntilNanos >= 0 ? quickest(heirs) : null;
+    quickerBefore = quicker;
+    quicker = 2L * ticks <= dueTicks ? twiceAsQuick() : Set.of();
+    String heir = nowNanos - restUntilNanos >= 0 ? quickest(heirs) : null;
     if (heir != null) {
       restUntilNanos = nowNanos + REST_NANOS;
     }
@@ -58,9 +65,21 @@ final class Handover {
     return heir;
   }
 
+  /** Whether this member has been slower than the peer for longer than one pause explains. */
+  boolean outpacedBy(String peer) {
+    return quicker.contains(peer) && quickerBefore.contains(peer);
+  }
+
+  private Set<String> twiceAsQuick() {
+    return pings.entrySet().stream()
+        .filter(peer -> peer.getValue() >= Math.max(2 * ticks, ROUND_TICKS / 2))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
   private @Nullable String quickest(Collection<String> heirs) {
     return heirs.stream()
-        .filter(name -> pings.getOrDefault(name, 0) >= Math.max(2 * ticks, ROUND_TICKS / 2))
+        .filter(quicker::contains)
         .max(Comparator.comparing(name -> pings.getOrDefault(name, 0)))
         .orElse(null);
   }

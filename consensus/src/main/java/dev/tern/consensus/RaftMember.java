@@ -123,7 +123,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       doorkeeper = new Doorkeeper(self, node, folder, peers, found);
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
-      availability = new Availability(self, doorkeeper, peers, catchUp, folder, settings);
+      availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
       var rightOfWay = new RightOfWay(self, settings.tickNanos(), availability::joined);
       calls = new RaftCalls(node, folder, peers, doorkeeper.gate, rightOfWay, applier::snapshotEnd);
       built.complete(true);

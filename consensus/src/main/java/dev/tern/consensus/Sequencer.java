@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of proposing, for one term, on the loop. The next entry is whatever arrived
@@ -42,6 +43,7 @@ final class Sequencer {
   private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
   private final Queue<Batch> turnedAway = new ArrayDeque<>();
   private long queuedBytes;
+  private @Nullable Runnable whenIdle;
   private int rests;
   private boolean blocked;
   private boolean stopped;
@@ -85,6 +87,11 @@ final class Sequencer {
   }
 
   private void advance() {
+    Runnable task = whenIdle;
+    if (task != null && inFlightSinceNanos.isEmpty()) {
+      whenIdle = null;
+      task.run();
+    }
     while (!turnedAway.isEmpty() && rests == 0) {
       append(turnedAway.remove());
     }
@@ -108,12 +115,13 @@ final class Sequencer {
   }
 
   /**
-   * Appends nothing for a while, and runs the task once what was appended has had a tick to reach
-   * the followers. Their logs are then level, so either can win a vote.
+   * Appends nothing for a while, and runs the task once what was appended is committed. The
+   * followers' logs are then as good as level, so either can win a vote.
    */
   void restAndThen(Runnable task) {
     rest(2 * settings.tickNanos() * RaftMember.TICKS_PER_ELECTION_TIMEOUT);
-    loop.schedule(settings.tickNanos(), task);
+    whenIdle = task;
+    advance();
   }
 
   private void rest(long nanos) {
@@ -148,6 +156,7 @@ final class Sequencer {
 
   void stop() {
     stopped = true;
+    whenIdle = null;
     turnedAway.clear();
     queue.clear();
   }

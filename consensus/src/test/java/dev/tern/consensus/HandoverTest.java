@@ -16,7 +16,8 @@ class HandoverTest {
   /** Members a, b and c each make one tick in so many. Returns whom a asked to lead. */
   private List<String> run(int ticks, int a, int b, int c) {
     List<String> asked = new ArrayList<>();
-    for (long end = step + ticks; ++step <= end; ) {
+    for (int i = 0; i < ticks; i++) {
+      step++;
       if (step % b == 0) {
         handover.pinged("b");
       }
@@ -54,6 +55,24 @@ class HandoverTest {
   @Test
   void aLeaderThatIsLeftInItsPostAsksAgainEveryTenSeconds() {
     assertThat(run(1000, 4, 1, 4)).containsExactly("b", "b", "b");
+  }
+
+  @Test
+  void aMemberIsOutpacedWhileItKeepsStallingButNotForOnePause() {
+    run(400, 1, 1, 1);
+    step += 200;
+    for (int i = 0; i < 200; i++) {
+      handover.pinged("b");
+    }
+    for (int i = 0; i < 40; i++) {
+      run(1, 1, 1, 1);
+      assertThat(handover.outpacedBy("b")).isFalse();
+    }
+    run(80, 4, 1, 4);
+    assertThat(handover.outpacedBy("b")).isTrue();
+    assertThat(handover.outpacedBy("c")).isFalse();
+    run(40, 1, 1, 1);
+    assertThat(handover.outpacedBy("b")).isFalse();
   }
 
   @Test
