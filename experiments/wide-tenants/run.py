@@ -134,23 +134,29 @@ def changes(ports, switches, tenants=1, rules=0):
     yield "delete", paths.remove(*names)
 
 
+def cases(text):
+    shape, _, faults = text.partition(":")
+    return [(tuple(map(int, shape.split("x"))), fault) for fault in (faults.split(",") if faults else SIGNALS)]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("tern", help="a build's bin/tern")
-    parser.add_argument("shapes", nargs="+", type=lambda text: tuple(map(int, text.split("x"))))
-    parser.add_argument("--faults", default="calm,kill,pause", help="pause@2 strikes 2 s after the change is saved")
+    parser.add_argument("cases", nargs="+", type=cases, metavar="SHAPE[:FAULT,...]",
+                        help="faults: calm, kill and pause (default: all); kill@2 strikes 2 s after the change is saved")
     parser.add_argument("--base-port", default="0")
     options = parser.parse_args()
+    plan = sum(options.cases, [])
     with tempfile.TemporaryDirectory(prefix="tern-wide-") as name, tempfile.TemporaryDirectory(dir="/dev/shm") as logs:
         cluster = Cluster(options.tern, Path(name))
         threading.Thread(target=empty_logs, args=(Path(logs),), daemon=True).start()
         try:
-            count = max(shape[1] for shape in options.shapes)
+            count = max(shape[1] for shape, _ in plan)
             cluster.tern("up", f"--switches={count}", f"--switch-logs={logs}", "--base-port", options.base_port)
             cluster.tern("load", "--scale=0.25", "--warm-up=5s", "--duration=1s")
             cluster.api(0).install(paths.tenant("bystander", 1, ["hv-0"]))
-            print(f"{'shape':<20}{'fault':<10}{'change':<27}{'saved':>7}{'installed':>10}{'bystander':>10}{'load':>6}")
-            for shape, fault in itertools.product(options.shapes, options.faults.split(",")):
+            print(f"{'shape':<20}{'fault':<10}{'change':<27}{'saved':>7}{'installed':>10}{'bystander':>10}{'load':>6}", flush=True)
+            for shape, fault in plan:
                 kind, _, after = fault.partition("@")
                 for what, ops in changes(*shape):
                     saved, installed, stall = cluster.time(ops, kind, float(after or 0))
