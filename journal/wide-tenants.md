@@ -45,10 +45,64 @@ when it has 20,000 ports or more. Nothing crashed, no controller came near its h
 tenants waited under 2 s on the quiet machine. The switches share this machine's cores, so a deployment
 may be quicker; a slow network would make it slower. Neither was measured.
 
-So the limit of 20,000 ports on 1,000 switches stands below the break, but **the limit of 50 million rules
-does not quite**. 41 million would. It stays for now, and [resources.md](../docs/resources.md#limits) gives
-the safe size. The state machine enforces the limit, so a lower number would refuse, on replay, changes
-that a 0.1.0 log holds as saved. Lowering it needs a limit that takes effect at a point in the log.
+So the limit of 50 million rules on a tenant did not stand below the break.
+
+## A limit on the change
+
+Lowering the tenant's limit would not have been enough. An operator's change can rewrite many tenants,
+and a move to another *network* replaces both of a port's rules, twice the work of the moves above. Nor
+is it needed, since width alone breaks nothing. So the tenant's limits stay, and
+[one change](../docs/resources.md#large-changes) may count 23 million rules. That is just above the costliest
+change to the tenant that must be allowed, 5,000 ports on 1,000 switches moved to another network.
+
+These are single runs of `run.py TERN SHAPE:FAULT` with the limits raised, on 18 quiet cores, in seconds until
+installed. A fault hits the leader, a logical and a chassis controller as soon as the change is saved.
+The count is that of the move to another network.
+
+| shape | count | fault | create | another range | another network | delete |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5,000 × 1,000 | 21.9M | none | 0.5 | 0.6 | 1.2 | 0.3 |
+| | | kill | 0.6 | 0.6 | 1.4 | 0.4 |
+| | | pause | 0.6 | 0.6 | 1.3 | 0.3 |
+| 3 tenants of 16,000 × 25 | 22.5M | kill | | 1.1 | 1.7 | 0.5 |
+| | | pause | | 0.9 | 1.7 | 0.4 |
+| 10,000 × 1,000 | 44M | none | 1.5 | 1.2 | 2.7 | 0.8 |
+| | | kill | 1.1 | 1.1 | 3.2 | 1.0 |
+| | | pause | 1.2 | 1.2 | 3.0 | 0.7 |
+| 15,000 × 1,000 | 66M | pause | 1.6 | 2.5 | 6.9 | 1.5 |
+| 18,000 × 1,000, on 14 cores | 79M | kill | | 4.0 | **11.6** | 4.1 |
+
+Replacing two security groups of 1,000 rules on 1,000 switches counts 20M, and took 1.0 s with the pause.
+These runs are quicker than the earlier ones above; we did not find out why.
+
+The limit is under a third of this break, and under half of the earlier one. It does not make up for a lack
+of CPU. On 14 cores shared with other work, the 21.9M move took 5.3 s in calm and 7.8 s with the kill at a
+load average near 95, and 19 to 26 s near 200.
+
+**The weights.** The first count was of rules on switches alone. Nine tenants of 20,000 ports on 25 switches
+then fitted, at 19M, and on the busy machine their move took 28 s, or 50 s with the kill: each distinct rule
+is compiled, and each switch's bundle is huge. So a distinct rule counts 30 more. A security group's rule
+counts 5. Both were fitted to busy runs, and the quiet ones agree: three shapes near the limit take 1.0 to 1.7 s.
+
+**When it applies.** A 0.1.0 log may hold larger changes, and old and new nodes apply one log during an upgrade.
+
+| option | |
+| --- | --- |
+| a constant in the state machine | refuses saved changes on replay, and replicas diverge |
+| a check before the log | races with other changes; needs a read barrier and a second run of the change; could answer 413 to the retry of a saved one |
+| a limit in each command | 0.1.0 would ignore it and diverge, or stop. Holding it back needs the same knowledge as the next option, and a restart forgets that |
+| **a command that starts the limit** | the leader writes it once every member's `/status` says that it can apply it, and snapshots keep it |
+
+`upgrade.py` takes three real controllers through the upgrade: all save a 28M move while one is old, and
+all refuse it afterwards. The checker replays only saved changes, with no limit. A change to one resource
+skips the count; the benchmark's changes took 13.6 µs to apply against 13.2, within the noise of a busy machine.
+
+**What remains.** Large changes that are sent without waiting queue behind each other, and the backlog
+counts their records, not their rules. So several in a row can still pass 10 s. That was not measured.
+
+**What did not help.** In a profile of the nine tenants, three quarters of a chassis controller's samples were in `Delta.between`.
+`no-cancelling.patch` skips it for a lone large update. On the busy machine the 21.9M move fell from
+19–26 s to 5–8, but on the quiet one it took 1.5 s against 1.2, so the patch was left out.
 
 ## 20,000 switches
 

@@ -30,8 +30,9 @@ SIGNALS = {"calm": None, "kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 def empty_logs(logs):
     while True:
-        for log in logs.glob("*.jsonl"):
-            os.truncate(log, 0)
+        with contextlib.suppress(FileNotFoundError):
+            for log in logs.glob("*.jsonl"):
+                os.truncate(log, 0)
         time.sleep(1)
 
 
