@@ -83,16 +83,8 @@ public final class OperationParser {
    * Reads a one-operation change, whose URL names the resource.
    *
    * @param tenant null or empty for a switch or a tenant
-   * @param body the fields, and perhaps {@code if_revision} or {@code cascade}; may be empty
+   * @param body the fields, and perhaps {@code if_revision} or {@code cascade}
    */
-  public static Operation single(
-      Verb verb, Kind kind, @Nullable String tenant, String name, byte[] body) {
-    JsonNode root = read(body);
-    return single(
-        verb, kind, tenant, name, root.isMissingNode() ? MAPPER.createObjectNode() : root);
-  }
-
-  /** As above, for a body that was read already. */
   public static Operation single(
       Verb verb, Kind kind, @Nullable String tenant, String name, JsonNode body) {
     if (!(body instanceof ObjectNode object)) {

@@ -106,7 +106,11 @@ class OperationParserTest {
     assertThatThrownBy(
             () ->
                 OperationParser.single(
-                    Verb.PUT, Kind.NETWORK, "a", "n", "{\"tenant\": \"b\"}".getBytes(UTF_8)))
+                    Verb.PUT,
+                    Kind.NETWORK,
+                    "a",
+                    "n",
+                    OperationParser.read("{\"tenant\": \"b\"}".getBytes(UTF_8))))
         .hasMessageContaining("tenant: the body disagrees");
   }
 
