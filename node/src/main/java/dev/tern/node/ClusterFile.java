@@ -86,7 +86,13 @@ public record ClusterFile(
     return members().stream()
         .filter(member -> member.name().equals(name))
         .findFirst()
-        .orElseThrow(() -> new IllegalArgumentException("the cluster file has no node " + name));
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the cluster file has no node "
+                        + name
+                        + Suggestions.choices(
+                            name, members().stream().map(Member::name).toList())));
   }
 
   public Endpoint endpoint(Member member, Service service) {

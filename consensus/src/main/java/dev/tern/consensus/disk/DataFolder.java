@@ -14,6 +14,7 @@ import dev.tern.node.Member;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -44,6 +45,9 @@ public final class DataFolder implements Closeable {
    */
   public DataFolder(Path path, Member member, boolean alone, int segmentBytes) throws IOException {
     this.path = path.toAbsolutePath();
+    if (Files.isRegularFile(path)) {
+      throw new IOException("cannot use the data folder: " + path + " is a file");
+    }
     lock = lock(this.path);
     try {
       Recovery found = Recovery.of(this.path, member.name(), alone);
