@@ -8,11 +8,7 @@ import dev.tern.consensus.disk.NoteFile;
 import dev.tern.input.InputController;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
-import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
-import dev.tern.node.Member;
-import dev.tern.node.Sha256;
-import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +29,6 @@ import tools.jackson.databind.JsonNode;
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("system-tests/src/test/resources");
-  private static final String TOKEN = "the-operator-token";
 
   @TempDir Path data;
 
@@ -41,18 +36,9 @@ class StoredFormatTest {
   @CsvSource({"1, data", "1, backup", "2, data", "2, backup"})
   void stillGivesTheSameResources(int format, String source) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
-    try (Ports ports = Ports.reserve(3 * Member.PORTS)) {
-      var input = new Member("input-0", "127.0.0.1", ports.base());
-      var cluster =
-          new ClusterFile(
-              ClusterFile.FORMAT,
-              Sha256.hex(TOKEN),
-              null,
-              false,
-              List.of(input),
-              List.of(new Member("logical-0", "127.0.0.1", ports.base() + Member.PORTS)),
-              List.of(new Member("chassis-0", "127.0.0.1", ports.base() + 2 * Member.PORTS)),
-              Tuning.DEFAULTS);
+    try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
+      var cluster = SoleInput.cluster(ports);
+      var input = cluster.inputs().getFirst();
       if (source.equals("backup")) {
         Backups.restore(stored.resolve(source), cluster, input.name(), data);
       } else {
@@ -61,7 +47,8 @@ class StoredFormatTest {
       Files.deleteIfExists(NoteFile.pathOf(input));
 
       try (var _ = InputController.start(cluster, input.name(), data, false);
-          var client = new TernClient(Deployment.access(cluster, TOKEN), Duration.ofSeconds(60))) {
+          var client =
+              new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
         for (var kind : Json.MAPPER.readTree(stored.resolve("expected.json")).properties()) {
           assertThat(client.get("/v1/tenants/shop/" + kind.getKey()).path("items"))
               .isNotEmpty()

@@ -10,16 +10,11 @@ import dev.tern.input.InputController;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Waiting;
-import dev.tern.node.ClusterFile;
-import dev.tern.node.Member;
-import dev.tern.node.Sha256;
-import dev.tern.node.Tuning;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
@@ -34,30 +29,20 @@ import org.junit.jupiter.api.io.TempDir;
 class WideChangeTest {
   private static final Path FOLDER =
       Cli.ROOT.resolve("system-tests/src/test/resources/wide-0.1.0.zip");
-  private static final String TOKEN = "the-operator-token";
   private static final String DELETE = "/v1/tenants/wide?cascade=true";
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   @Test
   void whatAnOlderReleaseSavedStaysAndCanBeDeletedInParts(@TempDir Path data) throws IOException {
     try (var zip = FileSystems.newFileSystem(FOLDER);
-        Ports ports = Ports.reserve(3 * Member.PORTS)) {
+        Ports ports = Ports.reserve(SoleInput.PORTS)) {
       PathUtils.copyDirectory(zip.getPath("/"), data);
-      var input = new Member("input-0", "127.0.0.1", ports.base());
-      var cluster =
-          new ClusterFile(
-              ClusterFile.FORMAT,
-              Sha256.hex(TOKEN),
-              null,
-              false,
-              List.of(input),
-              List.of(new Member("logical-0", "127.0.0.1", ports.base() + Member.PORTS)),
-              List.of(new Member("chassis-0", "127.0.0.1", ports.base() + 2 * Member.PORTS)),
-              Tuning.DEFAULTS);
+      var cluster = SoleInput.cluster(ports);
+      var input = cluster.inputs().getFirst();
       Files.deleteIfExists(NoteFile.pathOf(input));
 
       try (var _ = InputController.start(cluster, input.name(), data, false);
-          var client = new TernClient(Deployment.access(cluster, TOKEN), PATIENCE)) {
+          var client = new TernClient(Deployment.access(cluster, SoleInput.TOKEN), PATIENCE)) {
         assertThat(client.get("/v1/tenants/wide/ports/p11999").path("ip").asString())
             .startsWith("10.9.");
         assertThat(
