@@ -124,6 +124,11 @@ The shorter queue saves a quarter fewer changes, probably because fewer updates 
 switches was not built: one stalled machine of a tenth of them would stop every tenant. Nor was a lower floor for all
 times, which would refuse changes in an ordinary failover.
 
+**Together.** On an otherwise idle machine, with refused changes retried for 30 s, the four-core run passed the checker
+twice out of two at `14eb756`. At `1fcf14c` it passed once, and once had 25,325 late changes. On the busy machine every run
+failed, with or without the first fix; none was made there with all three. A leader that wakes from a pause now
+refuses the stale requests in its sockets, which is probably why `--scenario pause` draws 21 to 184 429s where it drew one at most.
+
 ## What I got wrong
 
 - I blamed the slowed leader for the last late changes. Many were in the flood's first second, before the fault began.
