@@ -1,39 +1,26 @@
 package dev.tern.consensus;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.disk.Backups;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicatedLogTest {
   private static final Map<String, Long> SMALL_FILES =
       Map.of("snapshot_after_bytes", 4096L, "log_segment_bytes", 2048L);
-  private static final Map<String, Long> SINGLE_CHANGES =
-      Map.of("snapshot_after_bytes", 200_000L, "max_group_changes", 1L);
 
   @TempDir Path root;
   private Members members;
@@ -47,58 +34,10 @@ class ReplicatedLogTest {
     members.close();
   }
 
-  /** Proposes at every running member without pause, and checks each outcome at the end. */
-  private final class Load {
-    private final AtomicBoolean stopped = new AtomicBoolean();
-    private final Map<String, Outcome<Integer>> outcomes = new ConcurrentHashMap<>();
-    private final CompletableFuture<Void> done =
-        CompletableFuture.runAsync(this::run, Thread.ofPlatform()::start);
-
-    private void run() {
-      for (int round = 0; !stopped.get(); round++) {
-        List<CompletableFuture<?>> sent = new ArrayList<>();
-        for (var member : members.running.entrySet()) {
-          String command = member.getKey() + round;
-          var outcome = new CompletableFuture<Outcome<Integer>>();
-          member.getValue().log().propose(command.getBytes(UTF_8), outcome::complete);
-          sent.add(outcome.thenAccept(result -> outcomes.put(command, result)));
-        }
-        sent.forEach(CompletableFuture::join);
-      }
-    }
-
-    private long applied() {
-      return outcomes.values().stream().filter(Outcome.Applied.class::isInstance).count();
-    }
-
-    void awaitProgress() {
-      long target = applied() + 100;
-      members.await("progress", () -> applied() >= target);
-    }
-
-    void finishAndCheck() {
-      awaitProgress();
-      stopped.set(true);
-      done.join();
-      List<String> log = members.read(members.leader());
-      assertThat(log).doesNotHaveDuplicates();
-      Set<String> inLog = Set.copyOf(log);
-      outcomes.forEach(
-          (command, outcome) -> {
-            switch (outcome) {
-              case Outcome.Applied<Integer>(var at) -> assertThat(log.get(at)).isEqualTo(command);
-              case Outcome.Refused<Integer> _ -> assertThat(inLog.contains(command)).isFalse();
-              case Outcome.Unknown<Integer> _ -> {}
-            }
-          });
-      members.running.keySet().forEach(name -> assertThat(members.read(name)).isEqualTo(log));
-    }
-  }
-
   @Test
   void outcomesAreTrueThroughLeaderChanges() {
     found("a", "b", "c");
-    var load = new Load();
+    var load = new Load(members);
     for (int i = 0; i < 3; i++) {
       load.awaitProgress();
       String leader = members.leader();
@@ -117,174 +56,6 @@ class ReplicatedLogTest {
       members.save("abc".substring(i % 3, i % 3 + 1), "change " + i);
       assertThat(members.read("bca".substring(i % 3, i % 3 + 1))).endsWith("change " + i);
     }
-  }
-
-  @Test
-  void anEmptyMemberCatchesUpFromASnapshotAndTheLogIsCompacted() throws IOException {
-    found("a", "b", "c");
-    var load = new Load();
-    Path firstSegment = Path.of("log", "00000000000000000001.log");
-    members.await(
-        "compaction",
-        () ->
-            members.running.keySet().stream()
-                .noneMatch(name -> Files.exists(members.data(name).resolve(firstSegment))));
-    members.stop("c");
-    members.wipe("c");
-    members.start("c");
-    members.awaitReady();
-    assertThat(members.running.get("c").machine().restores()).isPositive();
-    long end = members.log("c").status().lastIndex();
-    members.await(
-        "the end of the snapshot that was sent",
-        () ->
-            files("c", "snapshot")
-                .map(folder -> folder.getName().replaceAll("\\D", ""))
-                .allMatch(index -> index.isEmpty() || Long.parseLong(index) > end));
-    load.finishAndCheck();
-  }
-
-  @Test
-  void aMemberIsSentOnlyThePartsOfASnapshotThatItLacks() throws IOException {
-    found("a", "b", "c");
-    var load = new Load();
-    members.await("a first part", () -> firstPart("c") != null);
-    members.stop("c");
-    Path kept = Files.createLink(root.resolve("kept"), requireNonNull(firstPart("c")));
-    long end = members.log("a").status().lastIndex();
-    members.await("compaction", () -> logStart("a") > end + 1 && logStart("b") > end + 1);
-    members.start("c");
-    load.finishAndCheck();
-    members.stop("c");
-    assertThat(Files.isSameFile(kept, requireNonNull(firstPart("c")))).isTrue();
-  }
-
-  @Test
-  void aCopyOfASnapshotThatLosesItsLeaderBeginsAgain() throws IOException {
-    found("a", "b", "c");
-    var load = new Load();
-    members.stop("c");
-    members.wipe("c");
-    members.await("compaction", () -> logStart("a") > 500 && logStart("b") > 500);
-    load.finishAndCheck();
-    members.slowDown(200_000);
-    members.stop("a", "b");
-    members.start("a", "b", "c");
-    members.await("a copy under way", () -> files("c", "snapshot/temp").count() > 5);
-    String leader = members.leader();
-    members.stop(leader);
-    members.start(leader);
-    assertThat(members.read("c")).isEqualTo(members.read("a"));
-  }
-
-  /** Asked for a snapshot with nothing new in it, JRaft drops the whole log instead. */
-  @Test
-  void aMemberWhoseSnapshotsHaveTakenItsWholeLogKnowsWhereThatEnded() {
-    members = new Members(root, SINGLE_CHANGES, "a", "b", "c").found();
-    String leader = members.leader();
-    emptyTheLogOf(leader);
-    LogStatus status = members.log(leader).status();
-    assertThat(status.lastIndex()).isEqualTo(status.appliedIndex());
-  }
-
-  /** The first change begins a snapshot, which has the second too, and that begins another. */
-  private void emptyTheLogOf(String name) {
-    String leader = members.leader();
-    members.running.get(name).machine().slow = true;
-    var _ = members.propose(leader, "first");
-    members.save(leader, "second");
-    members.await("an empty log", () -> logStart(name) == 0);
-    members.running.get(name).machine().slow = false;
-  }
-
-  /** The leader offers it entries or a snapshot that are older than what it has applied. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aMemberWhoseAnswersWereLostIsServedAgain(boolean bySnapshot) throws IOException {
-    members = new Members(root, SINGLE_CHANGES, "a", "b", "c");
-    members.slowDown(Long.MAX_VALUE);
-    String leader = members.found().leader();
-    String unheard = members.followers().getFirst();
-    members.hold(List.of(unheard), List.of("a", "b", "c"));
-    emptyTheLogOf(bySnapshot ? leader : unheard);
-    members.save(leader, "third");
-    LockSupport.parkNanos(6_000_000_000L);
-    members.heal();
-    members.save(leader, "fourth");
-    assertThat(members.read(unheard)).containsExactly("first", "second", "third", "fourth");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLeaderWritesItsSnapshotAnewIfItSentADamagedOne(boolean missing) throws IOException {
-    found("a", "b", "c");
-    String leader = members.leader();
-    String behind = members.followers().getFirst();
-    members.stop(behind);
-    saveUntil(leader, () -> logStart(leader) > 100);
-    damageFirstPart(leader, missing);
-    members.start(behind);
-    assertThat(members.read(behind)).isEqualTo(members.read(leader));
-  }
-
-  @Test
-  void aMemberIsSentAPartThatWentBadOnItsOwnDisk() throws IOException {
-    members = new Members(root, SMALL_FILES, "a", "b", "c");
-    members.slowDown(Long.MAX_VALUE);
-    String leader = members.found().leader();
-    String behind = members.followers().getFirst();
-    saveUntil(leader, () -> firstPart(behind) != null);
-    members.hold(List.of("a", "b", "c"), List.of(behind));
-    long end = members.log(leader).status().lastIndex();
-    saveUntil(leader, () -> logStart(leader) > end + 100);
-    damageFirstPart(behind, false);
-    members.heal();
-    assertThat(members.read(behind)).isEqualTo(members.read(leader));
-    assertThat(members.running.get(behind).machine().restores()).isPositive();
-  }
-
-  private void saveUntil(String name, BooleanSupplier condition) {
-    members.await(
-        "enough changes",
-        () -> {
-          members.save(name, "more");
-          return condition.getAsBoolean();
-        });
-  }
-
-  /** Waits first, so that no snapshot is on its way. */
-  private void damageFirstPart(String name, boolean missing) throws IOException {
-    LockSupport.parkNanos(500_000_000);
-    Path part = requireNonNull(firstPart(name));
-    if (missing) {
-      Files.delete(part);
-    } else {
-      Files.write(part, new byte[] {1}, StandardOpenOption.WRITE);
-    }
-  }
-
-  private @Nullable Path firstPart(String name) {
-    return files(name, "snapshot")
-        .filter(folder -> folder.getName().startsWith("snapshot_"))
-        .map(
-            folder ->
-                folder.toPath().resolve("part-%016x".formatted(ListMachine.COMMANDS_PER_PART)))
-        .filter(Files::exists)
-        .findAny()
-        .orElse(null);
-  }
-
-  private long logStart(String name) {
-    return files(name, "log")
-        .filter(file -> file.getName().endsWith(".log"))
-        .mapToLong(file -> Long.parseLong(file.getName().replace(".log", "")))
-        .min()
-        .orElse(0);
-  }
-
-  private Stream<File> files(String name, String folder) {
-    return Stream.ofNullable(members.data(name).resolve(folder).toFile().listFiles())
-        .flatMap(Stream::of);
   }
 
   @Test
@@ -422,7 +193,7 @@ class ReplicatedLogTest {
   @Test
   void membersAreReplacedAndAddedUnderLoad() {
     found("a", "b", "c");
-    var load = new Load();
+    var load = new Load(members);
     members.stop("c");
     assertThatThrownBy(() -> changeMembers("a", "b", "d")).hasMessageContaining("d is not running");
     members.describe("a", "b", "d");
