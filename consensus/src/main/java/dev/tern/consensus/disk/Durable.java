@@ -2,8 +2,10 @@ package dev.tern.consensus.disk;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import java.io.ByteArrayInputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -17,9 +19,27 @@ final class Durable {
   private Durable() {}
 
   static void replace(Path file, byte[] content) throws IOException {
+    replace(file, new ByteArrayInputStream(content));
+  }
+
+  /**
+   * Makes sure that what a file reads as is also on disk, when it is not known whether its last
+   * sync failed. Another sync would not do: Linux reports a failure once, and then counts those
+   * pages as written.
+   */
+  static void rewrite(Path file) throws IOException {
+    try (InputStream content = Files.newInputStream(file)) {
+      replace(file, content);
+    }
+  }
+
+  private static void replace(Path file, InputStream content) throws IOException {
     Path draft = file.resolveSibling(file.getFileName() + ".new");
     try (OutputStream out = create(draft)) {
-      out.write(content);
+      content.transferTo(out);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
     }
     rename(draft, file);
   }

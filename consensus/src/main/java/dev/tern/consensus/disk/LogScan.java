@@ -27,10 +27,7 @@ final class LogScan {
   private boolean torn;
 
   LogScan(Path folder, long snapshotIndex) throws IOException {
-    List<Path> files;
-    try (var listing = Files.list(folder)) {
-      files = listing.filter(file -> file.toString().endsWith(Segment.SUFFIX)).sorted().toList();
-    }
+    List<Path> files = files(folder);
     for (Path file : files) {
       try {
         if (damage == null) {
@@ -42,6 +39,13 @@ final class LogScan {
       if (damage != null) {
         damaged.add(file);
       }
+    }
+  }
+
+  /** The folder's segments, oldest first. */
+  static List<Path> files(Path folder) throws IOException {
+    try (var listing = Files.list(folder)) {
+      return listing.filter(file -> file.toString().endsWith(Segment.SUFFIX)).sorted().toList();
     }
   }
 

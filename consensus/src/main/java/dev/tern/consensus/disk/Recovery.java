@@ -36,6 +36,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
    * @param alone whether no peer could make up for damage, in which case it is refused
    */
   static Recovery of(Path folder, String member, boolean alone) throws IOException {
+    secureLastWrites(folder);
     Recovery found;
     try {
       found = read(folder, member);
@@ -56,6 +57,25 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
     }
     found.log.repair();
     return found;
+  }
+
+  /**
+   * The last process may have ended before a sync, or because one failed. Only the last segment is
+   * written in place. Every other file gets its name after a good sync, so only names can be
+   * unsure.
+   */
+  private static void secureLastWrites(Path folder) throws IOException {
+    Durable.createFolder(folder.resolve(LOG_FOLDER));
+    Durable.createFolder(folder.resolve(SNAPSHOT_FOLDER));
+    List<Path> segments = LogScan.files(folder.resolve(LOG_FOLDER));
+    if (!segments.isEmpty()) {
+      Durable.rewrite(segments.getLast());
+    }
+    Durable.syncParent(folder.resolve(Vote.FILE));
+    Path snapshot = newestSnapshot(folder.resolve(SNAPSHOT_FOLDER));
+    if (snapshot != null) {
+      Durable.syncParent(snapshot);
+    }
   }
 
   /** The voters as the folder has them; none if it is empty. */

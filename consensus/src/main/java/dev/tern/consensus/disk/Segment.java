@@ -130,14 +130,10 @@ final class Segment implements Closeable {
     for (long start = bytes(); records.hasRemaining(); ) {
       writer.write(records, start + records.position());
     }
-    sync();
+    writer.force(false);
     synchronized (this) {
       encoded.forEach(entry -> offsets.add(bytes() + RECORD_HEADER_BYTES + entry.length));
     }
-  }
-
-  void sync() throws IOException {
-    writer.force(false);
   }
 
   /** Returns null for an index that is not here. */

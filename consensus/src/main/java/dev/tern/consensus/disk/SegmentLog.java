@@ -57,8 +57,6 @@ final class SegmentLog implements Closeable {
     found.forEach(segment -> segments.put(segment.firstIndex, segment));
     spare = CompletableFuture.supplyAsync(this::fillSpare, background);
     if (!found.isEmpty()) {
-      // A killed process may have left records that were written but never synced.
-      found.getLast().sync();
       end = endAt(found.getLast().nextIndex() - 1);
     }
   }

@@ -16,6 +16,8 @@ import dev.tern.node.Fatal;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * and a copy that fails leaves nothing. The status and the reader may be read after that.
  *
  * <p>The copy is checked before it takes the place of this member's own snapshot. JRaft checks
- * nothing, and ignores a failure to write the end of a file.
+ * nothing, and ignores a failure to write the end of a file or to sync it.
  */
 final class SnapshotFetch extends SnapshotCopier {
   private static final int FILES_AT_ONCE = 4;
@@ -98,6 +100,7 @@ final class SnapshotFetch extends SnapshotCopier {
     if (writer == null) {
       throw new IOException("its folder cannot be made");
     }
+    List<Path> copied = new ArrayList<>();
     try (SnapshotReader own = storage.open()) {
       for (String name : files.listFiles()) {
         LocalFileMeta wanted = files.getFileMeta(name);
@@ -108,6 +111,7 @@ final class SnapshotFetch extends SnapshotCopier {
           Files.createLink(file, Path.of(own.getPath(), name));
         } else if (isOk()) {
           Session session = leader.startCopyToFile(name, file.toString(), null);
+          copied.add(file);
           watch(session);
           awaitAllBut(FILES_AT_ONCE - 1);
         }
@@ -116,6 +120,9 @@ final class SnapshotFetch extends SnapshotCopier {
     }
     awaitAllBut(0);
     if (isOk()) {
+      for (Path file : copied) {
+        Durable.rewrite(file);
+      }
       check(Path.of(writer.getPath()));
     }
     writer.saveMeta(files.getMeta());
