@@ -228,7 +228,9 @@ public final class Image {
         blocks.parallelStream()
             .flatMap(
                 block ->
-                    Wire.readList(Unpooled.wrappedBuffer(block), ResourceCodec::read).stream());
+                    Wire.readList(
+                        Unpooled.wrappedBuffer(block), ResourceCodec::readWithoutAdditions)
+                        .stream());
     sorted(decoded, Resource::tenant).forEach(store::add);
   }
 

@@ -41,7 +41,8 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
               fields.require(Field.TUNNEL_IP),
               continued instanceof Switch old ? old.createdGroup() : group,
               fields.getOr(Field.ADOPT_FROM, 0L),
-              false);
+              false,
+              null);
       case TENANT ->
           new Tenant(draft.key, name, revision, quota(fields.getOr(Field.QUOTA, Fields.EMPTY)));
       case NETWORK -> new Network(tenant, draft.key, name, revision);
@@ -71,7 +72,8 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
               binding(draft),
               groups(draft),
               fields.getOr(Field.FILTERED, true),
-              fields.getOr(Field.ENABLED, true));
+              fields.getOr(Field.ENABLED, true),
+              null);
     };
   }
 

@@ -73,7 +73,9 @@ final class Tombstones {
             in,
             from ->
                 new Tombstone(
-                    (Switch) ResourceCodec.read(from), from.readLong(), from.readBoolean()))) {
+                    (Switch) ResourceCodec.readWithoutAdditions(from),
+                    from.readLong(),
+                    from.readBoolean()))) {
       byDatapath.put(tombstone.node.datapathId(), tombstone);
       anySettled |= tombstone.settled;
     }

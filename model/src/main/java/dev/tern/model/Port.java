@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param mac 48 bits, unicast, unique in the network, and outside {@link Addresses#RESERVED_MACS}
  * @param binding null while the port is on no switch
  * @param securityGroups keys, each once, in the order that the caller gave
+ * @param ifaceId what the hypervisor writes in the interface's {@code external_ids:iface-id}. Null
+ *     only until the feature level of an upgraded cluster has risen
  */
 public record Port(
     int tenant,
@@ -21,17 +23,47 @@ public record Port(
     @Nullable Binding binding,
     List<Integer> securityGroups,
     boolean filtered,
-    boolean enabled)
+    boolean enabled,
+    @Nullable String ifaceId)
     implements Resource {
   /**
    * Where a port is plugged in. The switch's tunnel address is repeated here, so that a logical
    * controller needs no table of switches.
    *
-   * @param ofport from 1 to {@link #LAST_OFPORT}
+   * @param ofport the port's slot on its switch, from 1 to {@link #LAST_OFPORT}
+   * @param seat the OpenFlow port number that the rules use, unique on the switch. It is from
+   *     {@link #FIRST_SEAT} to {@link #LAST_OFPORT}, unless the port is plugged {@link #byNumber}
+   * @param zone where the switch tracks the port's connections, unique there. It is the first seat
+   *     that the port had on coming to the switch, and stays for as long as the port does
    */
-  public record Binding(int switchKey, int tunnelIp, int ofport) {
+  public record Binding(int switchKey, int tunnelIp, int ofport, int seat, int zone) {
     /** Higher numbers are kept for the tunnel and for OpenFlow's own ports. */
     public static final int LAST_OFPORT = 65_000;
+
+    /** Open vSwitch never chooses a number this high by itself. */
+    public static final int FIRST_SEAT = 32_769;
+
+    /** A binding {@link #byNumber}. */
+    public Binding(int switchKey, int tunnelIp, int ofport) {
+      this(switchKey, tunnelIp, ofport, ofport, ofport);
+    }
+
+    /**
+     * Whether the port was bound before there were seats, so that the interface at its ofport gets
+     * its traffic. Otherwise it has an {@link Port#ifaceId}, and that interface is given the seat.
+     */
+    public boolean byNumber() {
+      return seat == ofport;
+    }
+
+    public Binding at(int newSeat, int newZone) {
+      return new Binding(switchKey, tunnelIp, ofport, newSeat, newZone);
+    }
+  }
+
+  public Port with(@Nullable Binding at, @Nullable String id) {
+    return new Port(
+        tenant, key, name, revision, subnet, ip, mac, at, securityGroups, filtered, enabled, id);
   }
 
   @Override

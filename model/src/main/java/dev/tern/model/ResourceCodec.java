@@ -19,12 +19,18 @@ import java.util.List;
 
 /**
  * A resource as bytes: kind, tenant, key, name and revision, then its own fields in the order of
- * its record. Records and snapshots both use it, and each carries the version of the format.
+ * its record. Fields that came after release 0.2.0 follow as additions, each a tag and a value, and
+ * only if they are set. That release ignores them at the end of a record, and a resource without
+ * any has the bytes that it had there.
  */
 public final class ResourceCodec {
   private static final List<Kind> KINDS = List.of(Kind.values());
   private static final List<Direction> DIRECTIONS = List.of(Direction.values());
   private static final List<Protocol> PROTOCOLS = List.of(Protocol.values());
+
+  private static final int OVSDB = 1;
+  private static final int IFACE_ID = 2;
+  private static final int SEAT = 3;
 
   private ResourceCodec() {}
 
@@ -34,11 +40,11 @@ public final class ResourceCodec {
     writeVarLong(out, resource.revision());
     switch (resource) {
       case Switch node -> {
-        writeString(out.writeBoolean(node.address().tls()), node.address().host());
-        out.writeShort(node.address().port())
-            .writeLong(node.datapathId())
-            .writeInt(node.tunnelIp());
+        writeAddress(out, node.address()).writeLong(node.datapathId()).writeInt(node.tunnelIp());
         out.writeLong(node.createdGroup()).writeLong(node.adoptFrom()).writeBoolean(node.deleted());
+        if (node.ovsdb() != null) {
+          writeAddress(out.writeByte(OVSDB), node.ovsdb());
+        }
       }
       case Tenant tenant -> {
         Quota quota = tenant.quota();
@@ -60,7 +66,31 @@ public final class ResourceCodec {
     }
   }
 
+  /** Reads a resource that takes up the rest of the buffer. */
   public static Resource read(ByteBuf in) {
+    Resource resource = readWithoutAdditions(in);
+    while (in.isReadable()) {
+      resource = readAddition(resource, in);
+    }
+    return resource;
+  }
+
+  private static Resource readAddition(Resource resource, ByteBuf in) {
+    int tag = in.readByte();
+    return switch (resource) {
+      case Switch node when tag == OVSDB -> node.withOvsdb(readAddress(in));
+      case Port port when tag == IFACE_ID -> port.with(port.binding(), readString(in));
+      case Port port when tag == SEAT && port.binding() != null ->
+          port.with(
+              port.binding().at(in.readUnsignedShort(), in.readUnsignedShort()), port.ifaceId());
+      default ->
+          throw new IllegalArgumentException(
+              "field " + tag + " of a " + resource.kind() + " needs a newer version of Tern");
+    };
+  }
+
+  /** Reads a resource as releases up to 0.2.0 wrote it, which tells its own end. */
+  public static Resource readWithoutAdditions(ByteBuf in) {
     Kind kind = readKind(in);
     int tenant = readVarInt(in);
     int key = readVarInt(in);
@@ -72,12 +102,13 @@ public final class ResourceCodec {
               key,
               name,
               revision,
-              new SwitchAddress(in.readBoolean(), readString(in), in.readUnsignedShort()),
+              readAddress(in),
               in.readLong(),
               in.readInt(),
               in.readLong(),
               in.readLong(),
-              in.readBoolean());
+              in.readBoolean(),
+              null);
       case TENANT ->
           new Tenant(
               key,
@@ -107,12 +138,11 @@ public final class ResourceCodec {
               readVarInt(in),
               in.readInt(),
               in.readLong(),
-              in.readBoolean()
-                  ? new Binding(readVarInt(in), in.readInt(), in.readUnsignedShort())
-                  : null,
+              in.readBoolean() ? readBinding(in) : null,
               List.copyOf(readList(in, Wire::readVarInt)),
               in.readBoolean(),
-              in.readBoolean());
+              in.readBoolean(),
+              null);
     };
   }
 
@@ -136,6 +166,28 @@ public final class ResourceCodec {
     }
     writeList(out, port.securityGroups(), (to, key) -> writeVarLong(to, key));
     out.writeBoolean(port.filtered()).writeBoolean(port.enabled());
+    if (port.ifaceId() != null) {
+      writeString(out.writeByte(IFACE_ID), port.ifaceId());
+    }
+    if (binding != null && !binding.byNumber()) {
+      out.writeByte(SEAT).writeShort(binding.seat()).writeShort(binding.zone());
+    }
+  }
+
+  private static Binding readBinding(ByteBuf in) {
+    int switchKey = readVarInt(in);
+    int tunnelIp = in.readInt();
+    int ofport = in.readUnsignedShort();
+    return new Binding(switchKey, tunnelIp, ofport);
+  }
+
+  private static ByteBuf writeAddress(ByteBuf out, SwitchAddress address) {
+    writeString(out.writeBoolean(address.tls()), address.host());
+    return out.writeShort(address.port());
+  }
+
+  private static SwitchAddress readAddress(ByteBuf in) {
+    return new SwitchAddress(in.readBoolean(), readString(in), in.readUnsignedShort());
   }
 
   @SuppressWarnings("EnumOrdinal")

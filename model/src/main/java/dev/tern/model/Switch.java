@@ -1,5 +1,7 @@
 package dev.tern.model;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A hypervisor's switch.
  *
@@ -9,6 +11,7 @@ package dev.tern.model;
  * @param adoptFrom the id of another cluster whose rules on this switch may be replaced, or 0
  * @param deleted whether this is the tombstone of a deleted switch. No two switch records, live or
  *     deleted, share a datapath id
+ * @param ovsdb its database listener, or null if it has none, and then no interface is seated
  */
 public record Switch(
     int key,
@@ -19,7 +22,8 @@ public record Switch(
     int tunnelIp,
     long createdGroup,
     long adoptFrom,
-    boolean deleted)
+    boolean deleted,
+    @Nullable SwitchAddress ovsdb)
     implements Resource {
   @Override
   public Kind kind() {
@@ -33,6 +37,20 @@ public record Switch(
 
   public Switch tombstone(long deletedAt) {
     return new Switch(
-        key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true);
+        key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true, ovsdb);
+  }
+
+  Switch withOvsdb(SwitchAddress listener) {
+    return new Switch(
+        key,
+        name,
+        revision,
+        address,
+        datapathId,
+        tunnelIp,
+        createdGroup,
+        adoptFrom,
+        deleted,
+        listener);
   }
 }

@@ -1,0 +1,22 @@
+package dev.tern.node;
+
+/**
+ * What a cluster may use: kinds, fields, commands, record formats and limits. The level is saved in
+ * the log, and rises only once every controller can work at the new one. So whatever an older
+ * release cannot read, or would apply differently, must wait for its level.
+ */
+public final class FeatureLevel {
+  /** Release 0.1.0. */
+  public static final int FIRST = 1;
+
+  /** Release 0.2.0: the limit on the rules of one change. */
+  public static final int CHANGE_LIMIT = 2;
+
+  /** Interfaces are known by identity: {@code iface_id}, {@code ovsdb}, seats and {@code up}. */
+  public static final int IDENTITY = 3;
+
+  /** The highest level of this release, at which it founds a cluster. */
+  public static final int TOP = IDENTITY;
+
+  private FeatureLevel() {}
+}
