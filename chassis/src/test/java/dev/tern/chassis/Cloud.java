@@ -40,7 +40,14 @@ final class Cloud {
     switches.put(
         key,
         new SwitchPut(
-            key, "hv-" + key, machine.address(), machine.datapathId(), group, adoptFrom, false));
+            key,
+            "hv-" + key,
+            machine.address(),
+            machine.datapathId(),
+            group,
+            adoptFrom,
+            false,
+            null));
     return key;
   }
 
@@ -61,7 +68,8 @@ final class Cloud {
         old.datapathId(),
         old.createdGroup(),
         adoptFrom,
-        deleted);
+        deleted,
+        null);
   }
 
   List<Integer> liveSwitches() {

@@ -32,15 +32,19 @@ final class SystemTenant {
   }
 
   private static ChassisRecord describe(Switch saved) {
-    SwitchAddress address = saved.address();
     return new ChassisRecord.SwitchPut(
         saved.key(),
         saved.name(),
-        new Endpoint(address.host(), address.port(), address.tls()),
+        endpoint(saved.address()),
         saved.datapathId(),
         saved.createdGroup(),
         saved.adoptFrom(),
-        saved.deleted());
+        saved.deleted(),
+        saved.ovsdb() == null ? null : endpoint(saved.ovsdb()));
+  }
+
+  private static Endpoint endpoint(SwitchAddress address) {
+    return new Endpoint(address.host(), address.port(), address.tls());
   }
 
   Iterator<byte[]> snapshot(Shard destination) {

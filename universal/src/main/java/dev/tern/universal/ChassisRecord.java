@@ -1,6 +1,7 @@
 package dev.tern.universal;
 
 import dev.tern.node.Endpoint;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a logical shard tells a chassis shard. A group holds the net effect of its changes. Records
@@ -51,6 +52,7 @@ public sealed interface ChassisRecord {
    *
    * @param adoptFrom the id of another cluster whose rules on this switch may be replaced, or 0
    * @param deleted whether it is a tombstone: a switch to be emptied and then left alone
+   * @param ovsdb its database listener, if it has one
    */
   record SwitchPut(
       int key,
@@ -59,7 +61,8 @@ public sealed interface ChassisRecord {
       long datapathId,
       long createdGroup,
       long adoptFrom,
-      boolean deleted)
+      boolean deleted,
+      @Nullable Endpoint ovsdb)
       implements ChassisRecord {}
 
   /** The shard forgets the switch, if it knows it, and writes to it no more. */

@@ -57,10 +57,12 @@ final class ChassisRecordCodec {
       case SwitchPut put -> {
         begin(out, PUT_SWITCH, UniversalRule.SYSTEM_TENANT, put.key());
         Wire.writeString(out, put.name());
-        Wire.writeString(out, put.address().host());
-        out.writeShort(put.address().port()).writeBoolean(put.address().tls());
+        writeEndpoint(out, put.address());
         out.writeLong(put.datapathId()).writeLong(put.createdGroup());
         out.writeLong(put.adoptFrom()).writeBoolean(put.deleted());
+        if (put.ovsdb() != null) {
+          writeEndpoint(out, put.ovsdb());
+        }
       }
     }
   }
@@ -82,11 +84,12 @@ final class ChassisRecordCodec {
           new SwitchPut(
               switchKey,
               Wire.readString(in),
-              new Endpoint(Wire.readString(in), in.readUnsignedShort(), in.readBoolean()),
+              readEndpoint(in),
               in.readLong(),
               in.readLong(),
               in.readLong(),
-              in.readBoolean());
+              in.readBoolean(),
+              in.isReadable() ? readEndpoint(in) : null);
       default -> throw new ProtocolException("unknown chassis record type " + type);
     };
   }
@@ -106,6 +109,15 @@ final class ChassisRecordCodec {
     Wire.writeVarLong(out.writeByte(type), tenant);
     Wire.writeVarLong(out, switchKey);
     return out;
+  }
+
+  private static void writeEndpoint(ByteBuf out, Endpoint endpoint) {
+    Wire.writeString(out, endpoint.host());
+    out.writeShort(endpoint.port()).writeBoolean(endpoint.tls());
+  }
+
+  private static Endpoint readEndpoint(ByteBuf in) {
+    return new Endpoint(Wire.readString(in), in.readUnsignedShort(), in.readBoolean());
   }
 
   private static void writeRule(ByteBuf out, EncodedRule rule) {
