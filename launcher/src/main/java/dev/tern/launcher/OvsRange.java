@@ -20,6 +20,9 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
   /** The wires between them grow with the square of their number. */
   static final int MOST = 32;
 
+  /** How far above its OpenFlow port each one's database listens, as the script has it. */
+  static final int DATABASE_OFFSET = 32;
+
   private static final Duration WIRING_LIMIT = Duration.ofMinutes(1);
 
   List<Node> nodes() {
