@@ -7,17 +7,21 @@ import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.LocalCluster;
+import dev.tern.launcher.Node;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Startup;
 import dev.tern.launcher.UsageMeter;
 import dev.tern.launcher.UsageMeter.Usage;
+import dev.tern.load.Bullies;
 import dev.tern.load.Load;
 import dev.tern.load.LoadOptions;
 import dev.tern.load.LoadSummary;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -33,14 +37,18 @@ public record Bench(
     Consumer<String> progress) {
   private static final Duration SETTLE_LIMIT = Duration.ofSeconds(60);
 
-  private record Played(LoadSummary load, Map<Role, Usage> usage, @Nullable Recovery recovery) {}
+  private record Played(
+      LoadSummary load,
+      Map<Role, Usage> usage,
+      @Nullable Recovery recovery,
+      @Nullable Bullying bullying) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
   public BenchReport run(Scratch scratch, boolean keep) throws IOException {
     boolean passed = false;
     try {
       BenchReport report = run(scratch);
-      passed = report.check().passed();
+      passed = report.passed();
       return report;
     } finally {
       if ((keep || !passed) && LocalCluster.exists(scratch.dir()) && !Cleanup.exiting()) {
@@ -74,12 +82,14 @@ public record Bench(
         played.load,
         played.usage,
         played.recovery,
+        played.bullying,
         verdict);
   }
 
   private Played play(LocalCluster cluster, Path record) throws IOException {
     var chaos = new Chaos(cluster, progress);
-    try (var generator = new Load(cluster.access(), load, record, progress)) {
+    try (var generator = new Load(cluster.access(), load, record, progress);
+        var bullies = bullies(cluster, record)) {
       progress.accept("Loading tenants");
       generator.populate();
       var meter = new CompletableFuture<UsageMeter>();
@@ -87,6 +97,9 @@ public record Bench(
           meter.thenRunAsync(
               () -> disturbance.play(cluster, chaos, load.duration),
               Thread.ofPlatform().daemon()::start);
+      var bullied =
+          meter.thenApplyAsync(
+              _ -> bullies == null ? null : bully(bullies), Thread.ofPlatform().daemon()::start);
       progress.accept("Sending %,.0f changes a second".formatted(load.rate()));
       LoadSummary summary = generator.run(() -> meter.complete(new UsageMeter(cluster)));
       Map<Role, Usage> usage = meter.join().stop();
@@ -94,6 +107,8 @@ public record Bench(
         progress.accept("The load has ended; the rest of the scenario runs without it");
       }
       await(disturbed);
+      var answers = await(bullied);
+      Bullying bullying = answers == null ? null : aftermath(cluster, answers);
       cluster.awaitReady(cluster.nodes()); // A node that died by itself fails the run.
       Recovery recovery =
           switch (disturbance.scenario()) {
@@ -105,13 +120,38 @@ public record Bench(
         progress.accept("Some changes were still not installed a minute after the load");
       }
       cluster.saveMetrics();
-      return new Played(summary, usage, recovery);
+      return new Played(summary, usage, recovery, bullying);
     }
   }
 
-  private static void await(CompletableFuture<Void> step) {
+  private @Nullable Bullies bullies(LocalCluster cluster, Path record) throws IOException {
+    if (disturbance.scenario() != Scenario.BULLY) {
+      return null;
+    }
+    progress.accept("Loading bullies");
+    List<String> switches = cluster.nodes(Role.SWITCH).stream().map(Node::name).toList();
+    return new Bullies(cluster.access(), load, switches, record);
+  }
+
+  /** The first quarter stays calm, for comparison. */
+  private Map<String, Map<Integer, Long>> bully(Bullies bullies) {
+    Duration calm = load.duration.dividedBy(4);
+    Pause.sleep(calm);
+    progress.accept("The bullies begin");
+    return bullies.play(load.duration.minus(calm));
+  }
+
+  /** Controllers that died are started again, so that the run can still be checked. */
+  private static Bullying aftermath(LocalCluster cluster, Map<String, Map<Integer, Long>> answers) {
+    List<Node> died = LocalCluster.stopped(cluster.controllers());
+    long reloads = Bullying.reloadsIn(cluster);
+    cluster.start(died);
+    return new Bullying(answers, reloads, died.stream().map(Node::name).toList());
+  }
+
+  private static <T extends @Nullable Object> T await(CompletableFuture<T> step) {
     try {
-      step.join();
+      return step.join();
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

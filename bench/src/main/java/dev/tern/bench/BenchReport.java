@@ -28,7 +28,13 @@ public record BenchReport(
     LoadSummary load,
     Map<Role, Usage> usage,
     @Nullable Recovery recovery,
+    @Nullable Bullying bullying,
     CheckReport check) {
+
+  /** Whether no promise was broken, and no controller died. */
+  public boolean passed() {
+    return check.passed() && (bullying == null || bullying.died().isEmpty());
+  }
 
   /** Whether every change was saved, and the p99 of their install times is under a limit. */
   public boolean sustained(double p99LimitMs) {
@@ -37,6 +43,9 @@ public record BenchReport(
 
   public String text() {
     var text = new StringBuilder(load.text()).append('\n').append(check.text());
+    if (bullying != null) {
+      text.append('\n').append(bullying.text(check));
+    }
     text.append(format("%n%-10s %10s %10s %12s%n", "layer", "processes", "cores", "memory MB"));
     usage.forEach(
         (role, used) ->
@@ -71,6 +80,7 @@ public record BenchReport(
         + (scenario == Scenario.WIDE
             ? format("other tenants p99 %.2f ms; ", check.otherTenants().p99Ms())
             : "")
+        + (bullying == null ? "" : bullying.summary(check, load))
         + (recovery == null
             ? ""
             : format(

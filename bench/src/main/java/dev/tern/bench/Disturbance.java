@@ -26,6 +26,13 @@ public record Disturbance(Scenario scenario, List<String> targets, Duration hold
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
+      case BULLY -> {
+        if (!targets.isEmpty()) {
+          Pause.sleep(measured.dividedBy(2));
+          List<Node> nodes = choose(cluster);
+          chaos.inflict(Fault.KILL, nodes, hold);
+        }
+      }
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));

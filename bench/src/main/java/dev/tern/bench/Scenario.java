@@ -28,6 +28,8 @@ public enum Scenario {
   RANDOM(null),
   /** The widest tenant adds and drops 500 ports every few seconds. */
   WIDE(null),
+  /** Other tenants do their worst. Nodes are killed only if some are named. */
+  BULLY(null),
   /** After the load, all controllers restart at once. */
   RESTART_ALL(null),
   /** After the load, all switches restart empty. */

@@ -1,6 +1,7 @@
 package dev.tern.check;
 
 import dev.tern.check.CheckReport.Size;
+import dev.tern.load.Bullies;
 import dev.tern.load.ChangeId;
 import dev.tern.load.ChangeKind;
 import java.util.ArrayList;
@@ -32,6 +33,7 @@ final class ChangeAudit {
 
   /** Takes a change from the committed order, with the resources that its replay gave. */
   void committed(ListedGroup.Listed change, Effect effect, Supplier<JsonNode> resources) {
+    effect.bullying = change.tenant().startsWith(Bullies.PREFIX);
     ChangeId id = change.id();
     if (id == null) {
       return;
@@ -68,7 +70,9 @@ final class ChangeAudit {
       findings.add(Promise.ALL_OR_NOTHING, inGroup + ", though it was refused");
     } else if (sent.acknowledged() && sent.group() != effect.group) {
       findings.add(Promise.SAVED, inGroup + ", but was acknowledged in group " + sent.group());
-    } else if (sent.acknowledged() && sent.resources() != resources.get().hashCode()) {
+    } else if (sent.acknowledged()
+        && !effect.bullying // The replay gives an operator's answer, and a bully got a tenant's.
+        && sent.resources() != resources.get().hashCode()) {
       findings.add(Promise.RIGHT_ANSWERS, inGroup + ", but its answer was not " + resources.get());
     } else if (history.acknowledgedBefore(sent.firstSentUs()) >= effect.group) {
       findings.add(Promise.RIGHT_ANSWERS, inGroup + ", though sent after that was acknowledged");
@@ -123,7 +127,7 @@ final class ChangeAudit {
   Map<String, Size> sizes() {
     var sizes = new TreeMap<String, Size>();
     for (Committed change : committed.values()) {
-      if (change.id().measured()) {
+      if (change.id().measured() && change.id().kind() != ChangeKind.BULLY) {
         int switches = change.effect().switches();
         long rules = change.effect().rules();
         sizes.merge(
@@ -138,8 +142,16 @@ final class ChangeAudit {
     var timings = new Timings();
     var measured = new ArrayList<Committed>();
     long startUs = Long.MAX_VALUE;
+    long bulliedUs = SentChange.NEVER;
     for (Committed change : committed.values()) {
-      if (change.id().measured() && change.sent() != null) {
+      if (change.id().kind() == ChangeKind.BULLY && change.sent() != null) {
+        long sentUs = change.sent().scheduledUs();
+        bulliedUs = Math.min(bulliedUs, sentUs);
+        long installedUs = installedByLogs(change.sent(), change.effect());
+        if (allLogs && installedUs != SentChange.NEVER) {
+          timings.record(Neighbours.BULLIES.label(), installedUs - sentUs);
+        }
+      } else if (change.id().measured() && change.sent() != null) {
         measured.add(change);
         startUs = Math.min(startUs, change.sent().scheduledUs());
       }
@@ -159,6 +171,11 @@ final class ChangeAudit {
         timings.record(Timings.INSTALL, tookUs);
         timings.record(change.id().kind().label(), tookUs);
         timings.recordInSecond((int) ((sent.scheduledUs() - startUs) / 1_000_000), tookUs);
+        if (bulliedUs != SentChange.NEVER) {
+          Neighbours near = change.effect().metBully() ? Neighbours.SHARING : Neighbours.APART;
+          timings.record(
+              (sent.scheduledUs() < bulliedUs ? Neighbours.BEFORE : near).label(), tookUs);
+        }
         if (!surgingTenants.contains(change.tenant())) {
           timings.record(Timings.OTHER_TENANTS, tookUs);
         }

@@ -144,6 +144,13 @@ public record CheckReport(
         timings);
   }
 
+  /** Install time by nearness to the bullies. Their own changes are in no other figure. */
+  public Latency install(Neighbours near) {
+    var timings = new Timings();
+    timings.add(histograms, List.of());
+    return timings.latency(near.label());
+  }
+
   /** The mean number of switches that a measured change touched. */
   public double meanFanOut() {
     return sizeByKind.values().stream()

@@ -6,6 +6,11 @@ package dev.tern.check;
  */
 final class Effect {
   final long group;
+
+  /** Whether the tenant is a bully. Set before any log is read this far. */
+  volatile boolean bullying;
+
+  private boolean metBully;
   private int switches;
   private long rules;
   private int switchesDone;
@@ -20,9 +25,14 @@ final class Effect {
     rules += rulesRewritten;
   }
 
-  synchronized void installedAt(long timeUs) {
+  synchronized void installedAt(long timeUs, boolean besideBully) {
+    metBully |= besideBully;
     switchesDone++;
     lastInstallUs = Math.max(lastInstallUs, timeUs);
+  }
+
+  synchronized boolean metBully() {
+    return metBully;
   }
 
   synchronized int switches() {

@@ -23,6 +23,7 @@ final class SwitchAudit {
 
   private final List<Step> unsorted = new ArrayList<>();
   private final ArrayDeque<Step> due = new ArrayDeque<>();
+  private boolean bullied;
   private long expectedDigest;
   private int expectedSize;
 
@@ -108,7 +109,8 @@ final class SwitchAudit {
       Step step = due.remove();
       expectedDigest += step.digestChange();
       expectedSize += step.sizeChange();
-      step.effect().installedAt(entry.timeUs);
+      bullied |= step.effect().bullying;
+      step.effect().installedAt(entry.timeUs, bullied);
     }
     if (entry.to < highestVersion) {
       report(Promise.FORWARD_ONLY, "goes back from group " + highestVersion + " to " + entry.to);

@@ -42,6 +42,8 @@ import picocli.CommandLine.Option;
       "  resize          the logical and chassis layers each gain a shard",
       "  random          a seeded schedule of faults",
       "  wide            the widest tenant adds and drops 500 ports every few seconds",
+      "  bully           other tenants do their worst within the limits; with --targets, those",
+      "                  nodes are also killed halfway",
       "  restart-all     after the load, all controllers restart: time, and rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
       "  rate            calm runs at each of --rates, until p99 passes 100 ms"
@@ -96,7 +98,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     BenchReport report = run();
     print(report, report.text());
-    return report.check().passed() ? 0 : ExitCode.FAILED;
+    return report.passed() ? 0 : ExitCode.FAILED;
   }
 
   private int climb() throws IOException {

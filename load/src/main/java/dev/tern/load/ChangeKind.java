@@ -13,7 +13,8 @@ public enum ChangeKind {
   TENANT_DELETE,
   BURST,
   SUBNET_MOVE,
-  SURGE;
+  SURGE,
+  BULLY;
 
   private final String label = name().toLowerCase(Locale.ROOT).replace('_', '-');
 
