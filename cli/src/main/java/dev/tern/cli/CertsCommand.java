@@ -5,8 +5,10 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Option;
     name = "certs",
     description = {
       "Make the certificates that a cluster file's nodes lack, in its tls folder.",
-      "No file is replaced: to renew a node's certificate, delete its NAME.pem first."
+      "To give a node a new key, delete its NAME.pem first."
     })
 final class CertsCommand implements Runnable {
   @Mixin ClusterOption clusterFile = new ClusterOption();
@@ -29,6 +31,26 @@ final class CertsCommand implements Runnable {
       description = "Also for these switches.")
   List<String> switches = new ArrayList<>();
 
+  @Option(
+      names = "--renew",
+      description = "Give all certificates ten more years. Old and new ones work together.")
+  boolean renew;
+
+  @Option(
+      names = "--replace-authority",
+      paramLabel = "STEP",
+      description = {
+        "Void the certificates of former nodes, in three steps: add, sign, retire.",
+        "Bring each step's files to every node before the next step."
+      })
+  @Nullable Step step;
+
+  enum Step {
+    ADD,
+    SIGN,
+    RETIRE
+  }
+
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
@@ -40,7 +62,7 @@ final class CertsCommand implements Runnable {
           clusterFile.file + " names no folder; add \"tls\": \"tls\"");
     }
     var authority = Authority.open(Path.of(folder));
-    var made = new ArrayList<String>();
+    var made = new LinkedHashSet<String>();
     for (Member member : cluster.members()) {
       if (authority.issueIfMissing(member, cluster.inputs().contains(member))) {
         made.add(member.name());
@@ -54,12 +76,36 @@ final class CertsCommand implements Runnable {
         made.add(name);
       }
     }
+    List<String> controllers = cluster.members().stream().map(Member::name).toList();
+    if (renew) {
+      made.addAll(authority.renew(controllers));
+    }
+    switch (step) {
+      case null -> {}
+      case ADD -> authority.addSuccessor();
+      case SIGN -> made.addAll(authority.handOver(controllers));
+      case RETIRE -> authority.retirePredecessor();
+    }
+    if (authority.extended() || step == Step.ADD || step == Step.RETIRE) {
+      made.addFirst("ca");
+    }
     output.print(
         Map.of("folder", folder, "made", made),
-        out ->
+        out -> {
+          out.println(
+              made.isEmpty()
+                  ? folder + " already has every certificate."
+                  : "Made in " + folder + ": " + String.join(", ", made));
+          if (authority.extended()) {
             out.println(
-                made.isEmpty()
-                    ? folder + " already has every certificate."
-                    : "Made in " + folder + ": " + String.join(", ", made)));
+                "The authority would have expired first, so ca.pem now lasts longer. The old one"
+                    + " works until it expires; replace it on every node and client before then.");
+          }
+          if (renew || step != null) {
+            out.println(
+                "Copy the new files to their nodes, each certificate with its key, and restart the"
+                    + " controllers one at a time.");
+          }
+        });
   }
 }

@@ -4,6 +4,8 @@ import dev.tern.chassis.ChassisController;
 import dev.tern.input.InputController;
 import dev.tern.logical.LogicalController;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Expiries;
+import dev.tern.node.Fatal;
 import dev.tern.node.Member;
 import dev.tern.node.Member.Service;
 import dev.tern.node.NettyHost;
@@ -17,11 +19,14 @@ import io.prometheus.metrics.instrumentation.jvm.JvmCompilationMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -46,20 +51,27 @@ abstract class ControllerCommand implements Callable<Integer> {
   abstract void start(ClusterFile cluster);
 
   @Override
-  public final Integer call() throws InterruptedException {
+  public final Integer call() throws InterruptedException, IOException {
     HeapTarget.start();
+    Hosts.followMoves();
     ClusterFile cluster = clusterFile.read();
     Member self = cluster.member(name);
     if (!layer.apply(cluster).contains(self)) {
       throw new IllegalArgumentException(name + " belongs to another layer");
     }
+    var address = new OwnAddress(cluster, self, InetAddress::getAllByName);
     requireSecure(cluster);
     start(cluster);
     LoggerFactory.getLogger("tern")
         .info("{} is listening on {}:{}", name, self.host(), self.port());
     describeProcess();
-    new CountDownLatch(1).await();
-    return 0;
+    for (long second = 1; ; second++) {
+      Thread.sleep(Duration.ofSeconds(1));
+      address.moved().ifPresent(why -> Fatal.stop(new IllegalStateException(why)));
+      if (second % Duration.ofDays(1).toSeconds() == 0) {
+        Expiries.remind();
+      }
+    }
   }
 
   /** Not the library's whole set: its thread metrics stop every thread at each scrape. */
@@ -79,6 +91,12 @@ abstract class ControllerCommand implements Callable<Integer> {
           throw new IllegalArgumentException("cannot read " + file + ", which 'tern certs' makes");
         }
       }
+      Instant end = tls.certificateExpires();
+      if (end.isBefore(Instant.now())) {
+        throw new IllegalArgumentException(Expiries.warning(name, end).orElseThrow());
+      }
+      Expiries.watch(name, end);
+      Expiries.watch("the authority", tls.authorityExpires());
     } else if (!cluster.plaintext()) {
       for (Member member : cluster.members()) {
         if (!Hosts.isLoopback(member.host())) {

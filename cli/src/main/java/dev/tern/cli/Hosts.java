@@ -2,10 +2,21 @@ package dev.tern.cli;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.Security;
 
 /** Host names from the command line. */
 final class Hosts {
   private Hosts() {}
+
+  /**
+   * Has Java look a name up again after a second, not thirty, and keep the last address while the
+   * name server is away. Call before the first look-up.
+   */
+  static void followMoves() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
+    Security.setProperty("networkaddress.cache.stale.ttl", "86400");
+  }
 
   static boolean isLoopback(String host) {
     return resolve(host).isLoopbackAddress();

@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An input controller's end of the link from one chassis replica. */
@@ -21,6 +23,7 @@ final class ChassisLink implements LinkHandler {
   private final Loop loop;
   private final Tiers tiers;
   private final CommitPoint.Source commitPoints;
+  private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
   private final ReplicaView view = new ReplicaView();
   private List<String> rules = new ArrayList<>();
@@ -28,8 +31,16 @@ final class ChassisLink implements LinkHandler {
   private @Nullable Link link;
   private @Nullable Shard shard;
   private String node = "";
+  private int lastTypeRead;
+  private List<Endpoint> votersSent = List.of();
 
-  ChassisLink(Loop loop, Tiers tiers, CommitPoint.Source commitPoints, Runnable afterReport) {
+  ChassisLink(
+      Loop loop,
+      Tiers tiers,
+      CommitPoint.Source commitPoints,
+      Supplier<List<Endpoint>> voters,
+      Runnable afterReport) {
+    this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
     this.commitPoints = commitPoints;
@@ -78,6 +89,7 @@ final class ChassisLink implements LinkHandler {
       default -> {
         view.read(type, frame);
         afterReport.run();
+        tellVoters();
       }
     }
   }
@@ -92,8 +104,17 @@ final class ChassisLink implements LinkHandler {
       throw new ProtocolException("more than " + MAX_SHARDS + " chassis shards");
     }
     node = Wire.readString(frame);
+    lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
     shard = reported;
     tiers.add(reported, this);
+  }
+
+  private void tellVoters() {
+    List<Endpoint> now = voters.get();
+    if (lastTypeRead >= Frames.VOTERS && !now.equals(votersSent)) {
+      votersSent = now;
+      send(Frames.VOTERS, out -> Wire.writeList(out, now, (to, voter) -> voter.write(to)));
+    }
   }
 
   private void askLeader(long question) {

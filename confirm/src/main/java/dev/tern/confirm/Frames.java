@@ -4,7 +4,7 @@ package dev.tern.confirm;
 final class Frames {
   static final int FORMAT = 2;
 
-  /** Chassis: format, shard index, shard count, node name. */
+  /** Chassis: format, shard index, shard count, node name; since 0.3.0, the last type it reads. */
   static final int HELLO = 1;
 
   /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
@@ -30,6 +30,9 @@ final class Frames {
 
   /** Chassis: whether the switch exists, and the group. */
   static final int END_OF_RULES = 8;
+
+  /** Input: the hosts and ports of the input controllers that vote, whenever they change. */
+  static final int VOTERS = 9;
 
   private Frames() {}
 }

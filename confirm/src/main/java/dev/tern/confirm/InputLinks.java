@@ -13,12 +13,19 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A chassis replica's links to all input controllers. Everything here runs on the one loop. */
+/**
+ * A chassis replica's links to the input controllers of its cluster file, and to any other that one
+ * of them names. Everything here runs on the one loop.
+ */
 public final class InputLinks {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
   private static final int RULES_PER_FRAME = 16;
@@ -39,9 +46,12 @@ public final class InputLinks {
   private final Shard shard;
   private final Reporter reporter;
   private final List<ToInput> open = new ArrayList<>();
+  private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
+  private List<Endpoint> listed = List.of();
 
   // Questions about the commit point are numbered, and one is open at a time.
   private long asked;
+  private long askedAt;
   private long answered;
   private long wanted;
   private @Nullable CommitPoint lastAnswer;
@@ -54,8 +64,23 @@ public final class InputLinks {
   }
 
   public void start(List<Endpoint> inputs) {
-    inputs.forEach(input -> Links.dial(loop, input, ToInput::new));
+    listed = inputs;
+    dialAll();
     loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::ask));
+  }
+
+  private void dialAll() {
+    Set<Endpoint> wanted = new LinkedHashSet<>(listed);
+    open.forEach(input -> wanted.addAll(input.voters));
+    wanted.forEach(
+        input -> dialed.computeIfAbsent(input, _ -> Links.dial(loop, input, ToInput::new)));
+    dialed.forEach(
+        (input, dialing) -> {
+          if (!wanted.contains(input)) {
+            dialing.cancel();
+          }
+        });
+    dialed.keySet().retainAll(wanted);
   }
 
   public void changed(int switchKey) {
@@ -87,9 +112,15 @@ public final class InputLinks {
     return answered >= question ? lastAnswer : null;
   }
 
+  /** Whether the open question has waited this long, as when no input controller can be reached. */
+  public boolean unansweredFor(long nanos) {
+    return answered < asked && loop.nanoTime() - askedAt >= nanos;
+  }
+
   private void askNext() {
     if (answered == asked && wanted > asked) {
       asked++;
+      askedAt = loop.nanoTime();
       open.forEach(ToInput::ask);
     }
   }
@@ -110,6 +141,7 @@ public final class InputLinks {
     private ReportWriter writer;
 
     private boolean answeringRules;
+    private List<Endpoint> voters = List.of();
 
     @Override
     public void opened(Link link) {
@@ -123,6 +155,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shard.index());
             Wire.writeVarLong(out, shard.count());
             Wire.writeString(out, node);
+            Wire.writeVarLong(out, Frames.VOTERS);
           });
       open.add(this);
       writable();
@@ -147,6 +180,10 @@ public final class InputLinks {
       switch (type) {
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
+        case Frames.VOTERS -> {
+          voters = Wire.readList(frame, Endpoint::read);
+          dialAll();
+        }
         case Frames.ASK_RULES -> {
           if (answeringRules) {
             throw new ProtocolException("two questions about rules at once");

@@ -50,6 +50,7 @@ public final class Installs {
 
   private long installedOnLive;
   private volatile long installedThrough;
+  private volatile List<Endpoint> voters = List.of();
 
   /**
    * Starts listening for chassis controllers.
@@ -62,9 +63,17 @@ public final class Installs {
     this.log = log;
     loop.execute(
         () -> {
-          Links.serve(loop, local, () -> new ChassisLink(loop, tiers, commitPoints, this::heard));
+          Links.serve(
+              loop,
+              local,
+              () -> new ChassisLink(loop, tiers, commitPoints, () -> voters, this::heard));
           loop.every(TICK_NANOS, this::tick);
         });
+  }
+
+  /** Has chassis controllers report to these input controllers, whatever their own files list. */
+  public void announce(List<Endpoint> inputs) {
+    voters = inputs;
   }
 
   /** Every switch has confirmed every group through this one. It never falls, and trails a tick. */

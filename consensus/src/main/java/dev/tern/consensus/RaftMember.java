@@ -151,7 +151,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (closed) {
       return;
     }
-    int timeoutMillis = patience.timeoutMillis(leader, doorkeeper.members());
+    List<String> members = doorkeeper.members();
+    peers.noteVoters(members);
+    int timeoutMillis = patience.timeoutMillis(leader, members);
     // JRaft gives up a snapshot's transfer, at either end, when a heartbeat is a timeout late.
     boolean transferring = calls.installing() || (sequencer != null && laggards.any());
     int leastMillis = transferring ? TRANSFER_TIMEOUT_MILLIS : 0;
@@ -268,6 +270,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         applier.appliedIndex(),
         doorkeeper.members(),
         availability.refusal());
+  }
+
+  @Override
+  public List<Member> voters() {
+    return peers.voters();
   }
 
   @Override

@@ -2,9 +2,11 @@ package dev.tern.consensus;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
+import dev.tern.node.Member;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -63,6 +65,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   boolean ready();
 
   LogStatus status();
+
+  /** The voters that this member is in touch with, also those that its cluster file lacks. */
+  List<Member> voters();
 
   /**
    * Makes exactly these input controllers the voters, one step at a time. New ones must be running.

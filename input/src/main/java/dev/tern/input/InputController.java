@@ -108,6 +108,13 @@ public final class InputController implements AutoCloseable {
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> rollout.advance(monitor.own(), monitor.members()));
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(100),
+                () ->
+                    installs.announce(
+                        log.voters().stream()
+                            .map(voter -> cluster.endpoint(voter, Service.CONFIRMATIONS))
+                            .toList()));
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
             loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);

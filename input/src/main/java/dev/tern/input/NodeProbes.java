@@ -2,6 +2,8 @@ package dev.tern.input;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
+import dev.tern.node.Expiries;
+import dev.tern.node.Identity;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
@@ -9,8 +11,10 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Asks controllers for their {@code /status}, and only when an operator wants it. Callers share a
@@ -30,11 +35,13 @@ final class NodeProbes implements AutoCloseable {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
 
   private final ClusterFile cluster;
+  private final Instant authorityExpires;
   private final CompletableFuture<HttpClient> http;
   private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
 
   NodeProbes(ClusterFile cluster, @Nullable Tls tls) {
     this.cluster = cluster;
+    this.authorityExpires = tls == null ? Instant.MAX : tls.authorityExpires();
     this.http = CompletableFuture.supplyAsync(() -> client(tls));
   }
 
@@ -68,9 +75,30 @@ final class NodeProbes implements AutoCloseable {
                     .orTimeout(patience.toMillis() * 2, TimeUnit.MILLISECONDS))
         .thenApply(
             response ->
-                Optional.of(Json.MAPPER.readTree(response.body()))
+                Optional.of(withWarning(member, response))
                     .filter(_ -> response.statusCode() == 200))
-        .exceptionally(_ -> Optional.empty());
+        .exceptionally(
+            failure ->
+                Tls.outOfDate(failure)
+                    .map(
+                        why ->
+                            Json.MAPPER
+                                .createObjectNode()
+                                .put("state", "unreachable")
+                                .put("detail", why)));
+  }
+
+  /** A node that has nothing else to say is shown with a certificate that ends soon. */
+  private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {
+    JsonNode status = Json.MAPPER.readTree(response.body());
+    if (status instanceof ObjectNode fields && !status.hasNonNull("detail")) {
+      response
+          .sslSession()
+          .flatMap(session -> Expiries.warning(member.name(), Identity.of(session).expires()))
+          .or(() -> Expiries.warning("the authority", authorityExpires))
+          .ifPresent(warning -> fields.put("detail", warning));
+    }
+    return status;
   }
 
   private URI address(Member member) {

@@ -1,25 +1,18 @@
 package dev.tern.launcher;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.io.UncheckedIOException;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PrivateKey;
-import java.security.SecureRandom;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Date;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x500.X500NameBuilder;
 import org.bouncycastle.asn1.x500.style.BCStyle;
@@ -31,173 +24,198 @@ import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A cluster's certificate authority, kept as PEM files in one folder. It never replaces a file.
+ * A cluster's certificate authority, kept as PEM files in one folder.
  *
  * <p>A controller's certificate serves both ends of a link. A switch's serves only a listener and
  * names no host, so a hypervisor's key can neither dial a controller nor pass for one. Only an
  * input controller's is marked as such, and so may join the log.
+ *
+ * <p>Renewing keeps every key and name, so old and new files work together in any mix. Replacing
+ * the authority takes three steps, and the files of two neighbouring steps work together.
  */
 public final class Authority {
   static final String CERTIFICATE = "ca.pem";
+
   private static final String NAME = "ca";
   private static final Duration LIFE = Duration.ofDays(10 * 365);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
-  private static final SecureRandom RANDOM = new SecureRandom();
-
-  private record Signer(X509CertificateHolder certificate, PrivateKey key) {}
-
-  private interface Extensions {
-    void addTo(JcaX509v3CertificateBuilder certificate) throws IOException;
-  }
+  private static final Duration OWN_LIFE = LIFE.multipliedBy(3);
 
   private final Path folder;
+  private final Path key;
+  private final Path nextKey;
+  private boolean extended;
 
   private Authority(Path folder) {
     this.folder = folder;
+    this.key = folder.resolve(NAME + ".key");
+    this.nextKey = folder.resolve(NAME + ".key.next");
   }
 
   /** The folder's authority, made now if it has none. */
   public static Authority open(Path folder) {
     var authority = new Authority(Folders.create(folder));
     if (!Files.exists(folder.resolve(CERTIFICATE))) {
-      authority.issue(
-          NAME,
-          false,
-          null,
-          certificate ->
-              certificate
-                  .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-                  .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+      authority.trust(List.of(found(authority.key)));
     }
     return authority;
+  }
+
+  private static X509CertificateHolder found(Path keyFile) {
+    var claim =
+        new Signer.Claim(
+            subject(NAME, false),
+            Pem.newKey(keyFile),
+            List.of(
+                Signer.extension(Extension.basicConstraints, true, new BasicConstraints(0)),
+                Signer.extension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign))));
+    return new Signer(claim.subject(), claim.publicKey(), Pem.key(keyFile)).sign(claim, OWN_LIFE);
   }
 
   /** Writes a controller's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
   public boolean issueIfMissing(Member controller, boolean input) {
     int kind = IPAddress.isValid(controller.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
-    var host = new GeneralNames(new GeneralName(kind, controller.host()));
-    var uses = uses(List.of(KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth));
     return issueIfMissing(
         controller.name(),
         input,
-        certificate ->
-            certificate
-                .addExtension(Extension.subjectAlternativeName, false, host)
-                .addExtension(Extension.extendedKeyUsage, true, uses));
+        new GeneralName(kind, controller.host()),
+        KeyPurposeId.id_kp_serverAuth,
+        KeyPurposeId.id_kp_clientAuth);
   }
 
   /** The same for a switch. */
   public boolean issueToSwitchIfMissing(String name) {
     // With no DNS name here, a client would match a host against the common name.
-    var noHost = new GeneralNames(new GeneralName(GeneralName.dNSName, "switch.invalid"));
-    var uses = uses(List.of(KeyPurposeId.id_kp_serverAuth));
-    return issueIfMissing(
-        name,
-        false,
-        certificate ->
-            certificate
-                .addExtension(Extension.subjectAlternativeName, false, noHost)
-                .addExtension(Extension.extendedKeyUsage, true, uses));
+    var noHost = new GeneralName(GeneralName.dNSName, "switch.invalid");
+    return issueIfMissing(name, false, noHost, KeyPurposeId.id_kp_serverAuth);
   }
 
-  private static ExtendedKeyUsage uses(List<KeyPurposeId> purposes) {
-    return new ExtendedKeyUsage(purposes.toArray(KeyPurposeId[]::new));
-  }
-
-  private boolean issueIfMissing(String name, boolean input, Extensions extensions) {
-    if (name.equals(NAME) || !name.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+  private boolean issueIfMissing(
+      String name, boolean input, GeneralName host, KeyPurposeId... uses) {
+    if (name.equals(NAME) || !name.matches("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]*")) {
       throw new IllegalArgumentException("'" + name + "' cannot be the name of a certificate");
     }
-    if (Files.exists(folder.resolve(name + ".pem"))) {
+    if (Files.exists(fileOf(name))) {
       return false;
     }
-    issue(name, input, signer(), extensions);
+    Signer signer = signer(key);
+    // The key first: the certificate's presence says that the pair is whole.
+    var claim =
+        new Signer.Claim(
+            subject(name, input),
+            Pem.newKey(folder.resolve(name + ".key")),
+            List.of(
+                Signer.extension(Extension.subjectAlternativeName, false, new GeneralNames(host)),
+                Signer.extension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(uses))));
+    Pem.write(fileOf(name), List.of(signer.sign(claim, LIFE)));
     return true;
   }
 
-  private Signer signer() {
+  private static X500Name subject(String name, boolean input) {
+    var names = new X500NameBuilder().addRDN(BCStyle.O, "Tern");
+    if (input) {
+      names.addRDN(BCStyle.OU, Identity.INPUT_UNIT);
+    }
+    return names.addRDN(BCStyle.CN, name).build();
+  }
+
+  /** Whether {@code ca.pem} was given a later end, as it would not have outlasted a certificate. */
+  public boolean extended() {
+    return extended;
+  }
+
+  /** Gives these controllers and every switch a full life again, and returns their names. */
+  public List<String> renew(Collection<String> controllers) {
+    return signAgain(signer(key), controllers);
+  }
+
+  /** The first step of a replacement: {@code ca.pem} also trusts a new authority. */
+  public void addSuccessor() {
+    List<X509CertificateHolder> trusted = trusted();
+    if (trusted.size() > 1) {
+      throw new IllegalArgumentException("a replacement of the authority is already under way");
+    }
+    trust(List.of(trusted.getFirst(), found(nextKey)));
+  }
+
+  /** The second step: the new authority signs for these controllers and every switch. */
+  public List<String> handOver(Collection<String> controllers) {
+    if (trusted().size() == 1 || !Files.exists(nextKey)) {
+      throw new IllegalArgumentException("no new authority is waiting; that takes the step 'add'");
+    }
+    List<String> signed = signAgain(signer(nextKey), controllers);
     try {
-      var key = new PKCS8EncodedKeySpec(read(NAME + ".key", PrivateKeyInfo.class).getEncoded());
-      return new Signer(
-          read(CERTIFICATE, X509CertificateHolder.class),
-          KeyFactory.getInstance("EC").generatePrivate(key));
+      Files.move(nextKey, key, ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException(folder + "/ca.key is not an EC key", e);
     }
+    return signed;
   }
 
-  private <T> T read(String file, Class<T> type) throws IOException {
-    try (var pem = new PEMParser(Files.newBufferedReader(folder.resolve(file)))) {
-      Object content = pem.readObject();
-      if (!type.isInstance(content)) {
-        throw new IllegalArgumentException(
-            folder.resolve(file) + " is not as 'tern certs' wrote it");
-      }
-      return type.cast(content);
+  /** The last step: whatever only the old authority signed is no longer trusted. */
+  public void retirePredecessor() {
+    if (trusted().size() == 1 || Files.exists(nextKey)) {
+      throw new IllegalArgumentException("no old authority is left over by the step 'sign'");
     }
+    trust(List.of(trusted().getLast()));
   }
 
-  /** With no signer, the certificate signs itself. */
-  private void issue(String name, boolean input, @Nullable Signer signer, Extensions extensions) {
-    try {
-      var generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(256);
-      KeyPair keys = generator.generateKeyPair();
-      var names = new X500NameBuilder().addRDN(BCStyle.O, "Tern");
-      if (input) {
-        names.addRDN(BCStyle.OU, Identity.INPUT_UNIT);
+  /** Leaves out former controllers, and whatever an earlier replacement has left out. */
+  private List<String> signAgain(Signer signer, Collection<String> controllers) {
+    Signer present = Signer.of(key, trusted());
+    List<String> signed = new ArrayList<>();
+    for (String name : holders()) {
+      X509CertificateHolder old = Pem.read(fileOf(name), X509CertificateHolder.class).getFirst();
+      if ((present.signed(old) || signer.signed(old))
+          && (controllers.contains(name)
+              || !ExtendedKeyUsage.fromExtensions(old.getExtensions())
+                  .hasKeyPurposeId(KeyPurposeId.id_kp_clientAuth))) {
+        Pem.write(fileOf(name), List.of(signer.sign(Signer.Claim.of(old), LIFE)));
+        signed.add(name);
       }
-      X500Name subject = names.addRDN(BCStyle.CN, name).build();
-      Instant now = Instant.now();
-      var certificate =
-          new JcaX509v3CertificateBuilder(
-              signer == null ? subject : signer.certificate.getSubject(),
-              new BigInteger(127, RANDOM),
-              Date.from(now.minus(CLOCK_SKEW)),
-              Date.from(now.plus(LIFE)),
-              subject,
-              keys.getPublic());
-      var ids = new JcaX509ExtensionUtils();
-      certificate.addExtension(
-          Extension.subjectKeyIdentifier, false, ids.createSubjectKeyIdentifier(keys.getPublic()));
-      if (signer != null) {
-        certificate.addExtension(
-            Extension.authorityKeyIdentifier,
-            false,
-            ids.createAuthorityKeyIdentifier(signer.certificate.getSubjectPublicKeyInfo()));
-      }
-      extensions.addTo(certificate);
-      PrivateKey signing = signer == null ? keys.getPrivate() : signer.key;
-      // The key first: the certificate's presence says that the pair is whole.
-      write(name + ".key", new JcaPKCS8Generator(keys.getPrivate(), null));
-      write(
-          name + ".pem",
-          certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(signing)));
+    }
+    return signed;
+  }
+
+  private List<String> holders() {
+    try (var files = Files.list(folder)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(file -> file.endsWith(".pem") && !file.equals(CERTIFICATE))
+          .map(file -> file.substring(0, file.lastIndexOf('.')))
+          .sorted()
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    } catch (GeneralSecurityException | OperatorCreationException e) {
-      throw new IllegalStateException("cannot make a certificate for " + name, e);
     }
   }
 
-  private void write(String file, Object content) throws IOException {
-    var text = new StringWriter();
-    try (var pem = new JcaPEMWriter(text)) {
-      pem.writeObject(content);
+  /** One whose own certificate outlasts what it signs now. */
+  private Signer signer(Path keyFile) {
+    List<X509CertificateHolder> trusted = new ArrayList<>(trusted());
+    Signer signer = Signer.of(keyFile, trusted);
+    for (int i = 0; i < trusted.size(); i++) {
+      X509CertificateHolder own = trusted.get(i);
+      if (signer.signed(own) && own.getNotAfter().toInstant().isBefore(Instant.now().plus(LIFE))) {
+        trusted.set(i, signer.sign(Signer.Claim.of(own), OWN_LIFE));
+        trust(trusted);
+        extended = true;
+      }
     }
-    Folders.writePrivate(folder.resolve(file), text.toString());
+    return signer;
+  }
+
+  private List<X509CertificateHolder> trusted() {
+    return Pem.read(fileOf(NAME), X509CertificateHolder.class);
+  }
+
+  private void trust(List<X509CertificateHolder> authorities) {
+    Pem.write(fileOf(NAME), authorities);
+  }
+
+  private Path fileOf(String name) {
+    return folder.resolve(name + ".pem");
   }
 }

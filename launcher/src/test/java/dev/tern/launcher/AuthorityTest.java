@@ -14,7 +14,11 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +64,59 @@ class AuthorityTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThatThrownBy(() -> authority.issueToSwitchIfMissing("../up"))
         .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void renewedAndOldFilesWorkTogetherAndAnExpiredAuthorityIsExtended() throws IOException {
+    Path ca = dir.resolve("ca.pem");
+    var own = Pem.read(ca, X509CertificateHolder.class);
+    Signer signer = Signer.of(dir.resolve("ca.key"), own);
+    Pem.write(ca, List.of(signer.sign(Signer.Claim.of(own.getFirst()), Duration.ofDays(5))));
+    Tls before = copy("by-address", "before");
+
+    assertThat(authority.renew(List.of("by-name", "by-address")))
+        .containsExactly("by-address", "by-name", "one.example");
+
+    assertThat(authority.extended()).isTrue();
+    assertThat(files("by-name").authorityExpires()).isAfter(files("by-name").certificateExpires());
+    assertThat(link(before, files("by-name"))).isTrue();
+  }
+
+  @Test
+  void aReplacementKeepsEveryLinkAndVoidsAFormerNode() throws IOException {
+    authority.issueIfMissing(new Member("former", "192.0.2.7", 8400), true);
+    List<String> present = List.of("by-name", "by-address");
+    assertThatThrownBy(() -> authority.handOver(present)).hasMessageContaining("'add'");
+    for (Runnable step :
+        List.<Runnable>of(
+            authority::addSuccessor,
+            () -> {
+              assertThatThrownBy(authority::retirePredecessor).hasMessageContaining("'sign'");
+              authority.handOver(present);
+            },
+            authority::retirePredecessor)) {
+      assertThat(link(files("former"), files("by-name"))).isTrue();
+      Tls before = copy("by-address", "before");
+      step.run();
+      assertThat(link(before, files("by-name"))).isTrue();
+      assertThat(shakeHands(before.switchClient(), "192.0.2.9", files("one.example"))).isTrue();
+    }
+    assertThat(link(files("former"), files("by-name"))).isFalse();
+    assertThat(authority.renew(List.of("former"))).containsExactly("one.example");
+  }
+
+  private Tls copy(String name, String folder) throws IOException {
+    Path to = Files.createDirectories(dir.resolve(folder));
+    for (String file : List.of("ca.pem", name + ".pem", name + ".key")) {
+      Files.copy(dir.resolve(file), to.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+    }
+    return new Tls(to.resolve("ca.pem"), to.resolve(name + ".pem"), to.resolve(name + ".key"));
+  }
+
+  /** Whether each can dial the other. */
+  private static boolean link(Tls byAddress, Tls byName) {
+    return shakeHands(byAddress.client(), "one.example", byName)
+        && shakeHands(byName.client(), "192.0.2.7", byAddress);
   }
 
   private Tls files(String name) {

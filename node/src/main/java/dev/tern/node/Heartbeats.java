@@ -2,6 +2,8 @@ package dev.tern.node;
 
 import io.netty.buffer.ByteBuf;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +16,16 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
 
   private final Loop loop;
   private final LinkHandler handler;
-  private final Runnable afterClose;
+  private final Predicate<Identity> welcome;
+  private final Consumer<String> afterClose;
   private @Nullable Link link;
   private Loop.@Nullable Handle timer;
   private int silentTicks;
   private boolean cancelled;
 
-  Heartbeats(Loop loop, LinkHandler handler, Runnable afterClose) {
+  Heartbeats(
+      Loop loop, LinkHandler handler, Predicate<Identity> welcome, Consumer<String> afterClose) {
+    this.welcome = welcome;
     this.loop = loop;
     this.handler = handler;
     this.afterClose = afterClose;
@@ -31,6 +36,11 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
     this.link = link;
     if (cancelled) {
       cancel();
+      return;
+    }
+    Identity holder = link.peer();
+    if (holder != null && !welcome.test(holder)) {
+      link.close("the certificate of " + holder.name() + " is not for this port");
       return;
     }
     timer = loop.every(TICK_NANOS, () -> tick(link));
@@ -70,7 +80,7 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
       timer.cancel();
     }
     handler.closed(reason);
-    afterClose.run();
+    afterClose.accept(reason);
   }
 
   @Override

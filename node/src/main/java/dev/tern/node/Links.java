@@ -1,20 +1,34 @@
 package dev.tern.node;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Links between controllers. Both ends send heartbeats and close a silent link, and the dialing end
  * dials again. Handlers get each frame with its reader index at the type byte.
  */
 public final class Links {
+  private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private Links() {}
 
-  /** Accepts links from other controllers. Call on the loop. */
+  /**
+   * Accepts links from logical and chassis controllers. An input controller never dials these, so a
+   * removed one's certificate opens nothing here. Call on the loop.
+   */
   public static Loop.Handle serve(Loop loop, Endpoint local, Supplier<LinkHandler> handlers) {
-    return loop.listen(local, Framing.TERN, () -> new Heartbeats(loop, handlers.get(), () -> {}));
+    return serve(loop, local, holder -> !holder.input(), handlers);
+  }
+
+  /** Accepts links whose certificate, if there is TLS, passes the test. Call on the loop. */
+  public static Loop.Handle serve(
+      Loop loop, Endpoint local, Predicate<Identity> welcome, Supplier<LinkHandler> handlers) {
+    return loop.listen(
+        local, Framing.TERN, () -> new Heartbeats(loop, handlers.get(), welcome, _ -> {}));
   }
 
   /** Keeps one link to the remote up, with a new handler for each attempt. Call on the loop. */
@@ -28,6 +42,7 @@ public final class Links {
     private final Supplier<LinkHandler> handlers;
     private Loop.Handle current;
     private boolean cancelled;
+    private String lastTlsFailure = "";
 
     Dialer(Loop loop, Endpoint remote, Supplier<LinkHandler> handlers) {
       this.loop = loop;
@@ -37,12 +52,16 @@ public final class Links {
     }
 
     private void attempt() {
-      var attempt = new Heartbeats(loop, handlers.get(), this::retry);
+      var attempt = new Heartbeats(loop, handlers.get(), _ -> true, this::retry);
       current = attempt;
       loop.connect(remote, Framing.TERN, attempt);
     }
 
-    private void retry() {
+    private void retry(String reason) {
+      if (reason.startsWith(NettyLink.TLS_FAILED) && !reason.equals(lastTlsFailure)) {
+        lastTlsFailure = reason;
+        LOG.warn("cannot link to {}: {}", remote, reason);
+      }
       if (!cancelled) {
         current = loop.schedule(REDIAL_NANOS, this::attempt);
       }

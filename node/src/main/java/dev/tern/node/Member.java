@@ -1,8 +1,20 @@
 package dev.tern.node;
 
+import io.netty.buffer.ByteBuf;
+
 /** One controller in the cluster file. It uses {@link #PORTS} ports, from {@code port} up. */
 public record Member(String name, String host, int port) {
   public static final int PORTS = 4;
+
+  public void write(ByteBuf out) {
+    Wire.writeString(out, name);
+    Wire.writeString(out, host);
+    out.writeShort(port);
+  }
+
+  public static Member read(ByteBuf in) {
+    return new Member(Wire.readString(in), Wire.readString(in), in.readUnsignedShort());
+  }
 
   /** What a controller listens for. */
   public enum Service {

@@ -18,6 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /** A {@link Link} on a Netty channel. With TLS it opens only after the handshake. */
 final class NettyLink extends ByteToMessageDecoder implements Link {
+  static final String TLS_FAILED = "TLS failed: ";
+
   private static final Logger LOG = LoggerFactory.getLogger(NettyLink.class);
 
   /** The least time after which the kernel gives up delaying an acknowledgement. */
@@ -52,7 +54,8 @@ final class NettyLink extends ByteToMessageDecoder implements Link {
       if (handshake.isSuccess()) {
         begin(context);
       } else {
-        ended("TLS failed: " + describe(handshake.cause()));
+        Throwable cause = handshake.cause();
+        ended(TLS_FAILED + Tls.outOfDate(cause).orElseGet(() -> describe(cause)));
       }
     }
   }

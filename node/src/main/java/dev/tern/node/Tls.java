@@ -5,8 +5,18 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateNotYetValidException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +32,40 @@ public record Tls(Path authority, Path certificate, Path key) {
     Path folder = Path.of(tls);
     return new Tls(
         folder.resolve("ca.pem"), folder.resolve(name + ".pem"), folder.resolve(name + ".key"));
+  }
+
+  public Instant certificateExpires() {
+    return lastEnd(certificate);
+  }
+
+  /** While the authority is being replaced, this is the new one's end. */
+  public Instant authorityExpires() {
+    return lastEnd(authority);
+  }
+
+  private static Instant lastEnd(Path file) {
+    try (InputStream pem = Files.newInputStream(file)) {
+      return CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()
+          .map(each -> ((X509Certificate) each).getNotAfter().toInstant())
+          .max(Instant::compareTo)
+          .orElseThrow(() -> new CertificateException("it holds none"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(file + " is not a PEM certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** The cause, if a handshake failed because the other end's certificate is out of date. */
+  public static Optional<String> outOfDate(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateExpiredException) {
+        return Optional.of("its certificate has expired (" + cause.getMessage() + ")");
+      } else if (cause instanceof CertificateNotYetValidException) {
+        return Optional.of("its certificate is not valid yet (" + cause.getMessage() + ")");
+      }
+    }
+    return Optional.empty();
   }
 
   /** For a listener: {@code REQUIRE} between controllers, {@code NONE} for the API. */

@@ -8,15 +8,26 @@ import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.launcher.Authority;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Link;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
 import io.netty.buffer.ByteBuf;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Whose certificates open a link to the log of input-0, whose file also lists input-1. */
 class LogCertificatesTest {
   @TempDir Path tls;
+  private final Map<String, List<String>> voters = new HashMap<>();
 
   /** Certificates of version 0.1.0 do not say whether they are an input controller's. */
   @ParameterizedTest
@@ -48,10 +60,89 @@ class LogCertificatesTest {
       try (var firstHost = new NettyHost(running, first.name());
           var secondHost = new NettyHost(running, holder)) {
         start(firstHost, running, first);
-        assertThat(start(secondHost, cluster(first, second), second).get(60, TimeUnit.SECONDS))
+        assertThat(
+                start(secondHost, cluster(first, second), second)
+                    .admitted()
+                    .get(60, TimeUnit.SECONDS))
             .isEqualTo(admitted);
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"nobody, false", "input-0, true", "input-1, true", "input-old, false"})
+  void aPeerThatNoFileListsHasASayOnlyAsSomeMembersVoter(String voterAt, boolean heard)
+      throws Exception {
+    try (Ports ports = Ports.reserve(3 * Member.PORTS)) {
+      var first = new Member("input-0", "127.0.0.1", ports.base());
+      var second = new Member("input-1", "127.0.0.1", ports.base() + Member.PORTS);
+      var old = new Member("input-old", "127.0.0.1", ports.base() + 2 * Member.PORTS);
+      var authority = Authority.open(tls);
+      List.of(first, second, old).forEach(each -> authority.issueIfMissing(each, true));
+      voters.put(voterAt, List.of("input-0", "input-1", "input-old"));
+      ClusterFile running = cluster(first, second);
+      try (var firstHost = new NettyHost(running, first.name());
+          var secondHost = new NettyHost(running, second.name());
+          var oldHost = new NettyHost(running, old.name())) {
+        var frames = start(firstHost, running, first).frames();
+        start(secondHost, running, second);
+        start(oldHost, cluster(first, old), old);
+
+        // Each question follows a command on the same link.
+        assertThat(
+                Waiting.until(
+                    Duration.ofSeconds(60),
+                    () ->
+                        Collections.frequency(frames, "input-1 QUESTION") > 20
+                            && Collections.frequency(frames, "input-old QUESTION") > 40))
+            .isTrue();
+        assertThat(frames).contains("input-1 COMMANDS");
+        assertThat(frames.contains("input-old COMMANDS")).isEqualTo(heard);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void anInputControllersCertificateOpensNoOtherPort(boolean input, boolean opens)
+      throws Exception {
+    try (Ports ports = Ports.reserve(Member.PORTS)) {
+      var server = new Member("input-0", "127.0.0.1", ports.base());
+      var authority = Authority.open(tls);
+      authority.issueIfMissing(server, true);
+      authority.issueIfMissing(new Member("caller", "127.0.0.1", 1), input);
+      ClusterFile file = cluster(server);
+      Endpoint groups = file.endpoint(server, Member.Service.GROUPS);
+      var opened = new CompletableFuture<Boolean>();
+      try (var serving = new NettyHost(file, server.name());
+          var calling = new NettyHost(file, "caller")) {
+        Loop listener = serving.newLoop("listener");
+        Loop dialer = calling.newLoop("dialer");
+        listener.execute(() -> Links.serve(listener, groups, () -> reporting(opened)));
+        dialer.execute(
+            () -> Links.dial(dialer, groups, () -> reporting(new CompletableFuture<>())));
+        assertThat(opened.get(60, TimeUnit.SECONDS)).isEqualTo(opens);
+      }
+    }
+  }
+
+  private static LinkHandler reporting(CompletableFuture<Boolean> opened) {
+    return new LinkHandler() {
+      @Override
+      public void opened(Link link) {
+        opened.complete(true);
+      }
+
+      @Override
+      public void frame(ByteBuf frame) {}
+
+      @Override
+      public void closed(String reason) {
+        if (reason.contains("is not for this port")) {
+          opened.complete(false);
+        }
+      }
+    };
   }
 
   private ClusterFile cluster(Member... inputs) {
@@ -66,9 +157,11 @@ class LogCertificatesTest {
         Tuning.DEFAULTS);
   }
 
-  /** Tells whether the peer pings this member, or keeps hanging up on it. */
-  private static CompletableFuture<Boolean> start(
-      NettyHost host, ClusterFile cluster, Member self) {
+  /** Whether the peer pings this member or keeps hanging up on it, and the frames that got in. */
+  private record Heard(CompletableFuture<Boolean> admitted, Queue<String> frames) {}
+
+  private Heard start(NettyHost host, ClusterFile cluster, Member self) {
+    Queue<String> frames = new ConcurrentLinkedQueue<>();
     var admitted = new CompletableFuture<Boolean>();
     Loop loop = host.newLoop(self.name());
     var peers =
@@ -96,7 +189,9 @@ class LogCertificatesTest {
               public void called(PeerLink from, Message request, Consumer<Message> reply) {}
 
               @Override
-              public void frame(PeerLink from, FrameType type, ByteBuf body) {}
+              public void frame(PeerLink from, FrameType type, ByteBuf body) {
+                frames.add(from.name() + " " + type);
+              }
 
               @Override
               public void receiving(PeerLink from) {}
@@ -104,8 +199,17 @@ class LogCertificatesTest {
     loop.execute(
         () -> {
           peers.start(cluster);
-          loop.every(10_000_000, () -> peers.tick(100));
+          loop.every(
+              10_000_000,
+              () -> {
+                peers.noteVoters(voters.getOrDefault(self.name(), List.of()));
+                peers.tick(100);
+                for (PeerLink link : peers.links()) {
+                  link.send(FrameType.COMMANDS, _ -> {});
+                  link.send(FrameType.QUESTION, _ -> {});
+                }
+              });
         });
-    return admitted;
+    return new Heard(admitted, frames);
   }
 }

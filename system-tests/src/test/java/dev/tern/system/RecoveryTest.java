@@ -102,8 +102,9 @@ class RecoveryTest {
         () -> {
           cluster.chaos().inflict(Fault.WIPE, cluster.select("input-2"));
           inputs.set(2, newMachine(3));
-          addInputs(inputs, 1);
+          ClusterFile replaced = addInputs(inputs, 1);
           cluster.cli("members", "set", "input-0", "input-1", "input-3").ok();
+          assertInstallsAreHeardAt(replaced, 2);
 
           inputs.addAll(List.of(newMachine(4), newMachine(5)));
           files.add(addInputs(inputs, 2));
@@ -115,6 +116,15 @@ class RecoveryTest {
     try (var client = new TernClient(access, LIMIT)) {
       client.change(List.of(Ledger.create("saved-by-the-new-machines")));
       ledger.check(client);
+    }
+  }
+
+  /** No chassis controller has been restarted, so none has the new machine in its file. */
+  private void assertInstallsAreHeardAt(ClusterFile file, int input) {
+    ApiAccess access = Deployment.access(file, cluster.local().access().token());
+    try (var client = new TernClient(access.only(input), LIMIT)) {
+      var answer = client.changeAndWait(List.of(Ledger.create("heard")));
+      assertThat(answer.path("installed").asBoolean()).isTrue();
     }
   }
 

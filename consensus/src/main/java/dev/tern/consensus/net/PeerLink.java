@@ -3,6 +3,7 @@ package dev.tern.consensus.net;
 import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.google.protobuf.Message;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -46,6 +47,12 @@ public final class PeerLink implements LinkHandler {
   /** Empty until the peer has said hello. */
   private String name = "";
 
+  /** Once true it stays so, since a member that is being removed may have to finish that. */
+  private boolean hasSay;
+
+  private @Nullable Roster sent;
+  private @Nullable Roster heard;
+
   long process;
 
   /** The tick at which the last bytes came. */
@@ -76,6 +83,23 @@ public final class PeerLink implements LinkHandler {
             out.writeInt(checksum(out, start, out.writerIndex()));
           });
     }
+  }
+
+  void ping(long cluster, Roster own) {
+    send(
+        FrameType.PING,
+        out -> {
+          out.writeLong(cluster);
+          if (!own.equals(sent)) {
+            own.write(out);
+          }
+        });
+    sent = own;
+  }
+
+  /** The peer's latest, if it has a say. */
+  @Nullable Roster roster() {
+    return hasSay ? heard : null;
   }
 
   private static int checksum(ByteBuf frame, int from, int to) {
@@ -143,16 +167,22 @@ public final class PeerLink implements LinkHandler {
     }
     heardAtTick = peers.ticks;
     frameAtTick = peers.ticks;
+    hasSay = hasSay || (!name.isEmpty() && peers.vouchedFor(name));
     switch (type) {
       case HELLO -> hello(frame);
       case PING -> {
         if (peers.sameCluster(this, frame.readLong())) {
+          heard = frame.isReadable() ? Roster.read(frame) : heard;
           peers.listener.pinged(name);
         }
       }
       case CALL -> {
         long number = frame.readLong();
-        peers.listener.called(this, RaftMessages.read(frame), reply -> reply(number, reply));
+        Message request = RaftMessages.read(frame);
+        // A joining member fetches the snapshot that the leader has offered it.
+        if (hasSay || request instanceof GetFileRequest) {
+          peers.listener.called(this, request, reply -> reply(number, reply));
+        }
       }
       case REPLY -> {
         long number = frame.readLong();
@@ -162,7 +192,11 @@ public final class PeerLink implements LinkHandler {
           call.callback.complete(reply, null);
         }
       }
-      default -> peers.listener.frame(this, type, frame);
+      default -> {
+        if (hasSay || type == FrameType.QUESTION) {
+          peers.listener.frame(this, type, frame);
+        }
+      }
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * This member's links to the other input controllers, owned by the loop. It dials those in its
  * cluster file and accepts any other, if its certificate is an input controller's. A link serves
  * both directions, whoever dialed it, so running members reach a new machine without being told its
- * address. Requests to one peer keep to one link for as long as it lives, and so stay in order.
+ * address. Until it is {@link #vouchedFor}, such a peer can only be caught up. Requests to one peer
+ * keep to one link for as long as it lives, and so stay in order.
  */
 public final class Peers {
   /** What arrives, on the loop. */
@@ -61,6 +63,8 @@ public final class Peers {
   private final Set<String> strangers = new TreeSet<>();
   private final Set<String> turnedAway = new TreeSet<>();
   private List<Member> listed = List.of();
+  private Roster own;
+  private volatile List<Member> voters = List.of();
 
   /**
    * Creates it with no links.
@@ -71,6 +75,7 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
+    this.own = new Roster(self, List.of());
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -78,7 +83,9 @@ public final class Peers {
 
   public void start(ClusterFile cluster) {
     listed = cluster.inputs();
-    handles.add(Links.serve(loop, cluster.endpoint(self, Service.RAFT), () -> new PeerLink(this)));
+    handles.add(
+        Links.serve(
+            loop, cluster.endpoint(self, Service.RAFT), _ -> true, () -> new PeerLink(this)));
     for (Member peer : cluster.inputs()) {
       if (!peer.equals(self)) {
         handles.add(
@@ -101,9 +108,46 @@ public final class Peers {
     }
     for (PeerLink link : links()) {
       if (link.hasRoom()) {
-        link.send(FrameType.PING, out -> out.writeLong(clusterId.getAsLong()));
+        link.ping(clusterId.getAsLong(), own);
       }
     }
+  }
+
+  /** Takes the voters as this member's log has them. */
+  public void noteVoters(List<String> names) {
+    if (!names.equals(own.voters())) {
+      own = new Roster(self, names);
+    }
+    voters =
+        Stream.concat(Stream.of(own), rosters())
+            .map(Roster::speaker)
+            .filter(member -> names.contains(member.name()))
+            .distinct()
+            .toList();
+  }
+
+  /** The voters that are in touch, with the addresses that they gave. For any thread. */
+  public List<Member> voters() {
+    return voters;
+  }
+
+  /**
+   * Whether a peer of this name has a say in the log: the cluster file lists it, or it is a voter
+   * here or at a peer that has a say. The last case is for a member whose log is behind. So the
+   * certificate of a removed member is worth nothing once the file no longer lists it.
+   */
+  boolean vouchedFor(String name) {
+    return lists(name)
+        || Stream.concat(Stream.of(own), rosters())
+            .anyMatch(roster -> roster.voters().contains(name));
+  }
+
+  private Stream<Roster> rosters() {
+    return open.stream().flatMap(link -> Stream.ofNullable(link.roster()));
+  }
+
+  private boolean lists(String name) {
+    return listed.stream().anyMatch(peer -> peer.name().equals(name));
   }
 
   /** May be called from any thread. */
@@ -139,8 +183,7 @@ public final class Peers {
 
   /** Whether the holder of a certificate may take part in the log under this name. */
   boolean admits(Identity holder, String name) {
-    if (holder.name().equals(name)
-        && (holder.input() || listed.stream().anyMatch(peer -> peer.name().equals(name)))) {
+    if (holder.name().equals(name) && (holder.input() || lists(name))) {
       return true;
     }
     if (turnedAway.add(holder.name())) {
