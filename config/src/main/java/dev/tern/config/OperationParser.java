@@ -5,19 +5,17 @@ import static dev.tern.config.Refusal.invalid;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
+import dev.tern.node.Json;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.StreamReadConstraints;
-import tools.jackson.core.StreamReadFeature;
-import tools.jackson.core.TokenStreamLocation;
-import tools.jackson.core.exc.StreamConstraintsException;
-import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.JsonToken;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -25,17 +23,6 @@ import tools.jackson.databind.node.ObjectNode;
  * outside the log, and throws {@link Refusal}.
  */
 public final class OperationParser {
-  private static final JsonMapper MAPPER =
-      new JsonMapper(
-          JsonFactory.builder()
-              .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-              .streamReadConstraints(
-                  StreamReadConstraints.builder()
-                      .maxNestingDepth(Limits.JSON_DEPTH)
-                      .maxNumberLength(32)
-                      .build())
-              .build());
-
   private static final List<String> VERBS = Operation.VERBS.stream().map(Verb::toString).toList();
   private static final List<String> KINDS = Operation.KINDS.stream().map(Kind::toString).toList();
 
@@ -45,14 +32,24 @@ public final class OperationParser {
 
   private OperationParser() {}
 
-  /** Reads {@code {"ops": [...]}}. */
-  public static List<Operation> change(byte[] body) {
-    JsonNode root = read(body);
-    if (!root.isObject()) {
-      throw ValueType.mismatch("an object such as {\"ops\": [...]}", root);
-    }
-    Fields.parse(root, List.of(), List.of("ops"));
-    return operations(root.path("ops"));
+  /** Reads {@code {"ops": [...]}}, with only one operation's tree in memory at a time. */
+  public static List<Operation> change(byte[] bytes) {
+    return JsonBody.read(
+        bytes,
+        body -> {
+          if (!body.isExpectedStartObjectToken()) {
+            throw ValueType.mismatch("an object such as {\"ops\": [...]}", body.tree());
+          }
+          List<Operation> ops = null;
+          for (String name = body.nextName(); name != null; name = body.nextName()) {
+            Fields.parse(Json.MAPPER.createObjectNode().putNull(name), List.of(), List.of("ops"));
+            ops =
+                body.nextToken() == JsonToken.START_ARRAY
+                    ? operations(() -> body.nextToken() == JsonToken.END_ARRAY ? null : body.tree())
+                    : operations(body.tree());
+          }
+          return ops == null ? operations(MissingNode.getInstance()) : ops;
+        });
   }
 
   /** Reads the list that is the value of {@code ops}. */
@@ -60,23 +57,31 @@ public final class OperationParser {
     if (!list.isArray()) {
       throw ValueType.mismatch("a list of operations", list).in("ops");
     }
-    if (list.isEmpty()) {
-      throw invalid("a change needs at least one operation").in("ops");
-    }
-    if (list.size() > Limits.OPERATIONS_PER_CHANGE) {
-      throw new Refusal(
-              Code.TOO_LARGE,
-              "the change has "
-                  + list.size()
-                  + " operations, and the limit is "
-                  + Limits.OPERATIONS_PER_CHANGE)
-          .in("ops");
-    }
-    List<Operation> ops = new ArrayList<>(list.size());
-    for (JsonNode node : list) {
+    Iterator<JsonNode> items = list.iterator();
+    return operations(() -> items.hasNext() ? items.next() : null);
+  }
+
+  private static List<Operation> operations(Supplier<@Nullable JsonNode> next) {
+    List<Operation> ops = new ArrayList<>();
+    while (ops.size() <= Limits.OPERATIONS_PER_CHANGE) {
+      JsonNode node;
+      try {
+        node = next.get();
+      } catch (Refusal refusal) {
+        throw refusal.at(ops.size(), null);
+      }
+      if (node == null && ops.isEmpty()) {
+        throw invalid("a change needs at least one operation").in("ops");
+      }
+      if (node == null) {
+        return ops;
+      }
       ops.add(operation(ops.size(), node));
     }
-    return ops;
+    throw new Refusal(
+            Code.TOO_LARGE,
+            "the change has more operations than the limit, " + Limits.OPERATIONS_PER_CHANGE)
+        .in("ops");
   }
 
   /**
@@ -100,28 +105,11 @@ public final class OperationParser {
   }
 
   /**
-   * Reads JSON within the limits on nesting, and with no member twice. An empty body gives a
-   * missing node.
+   * Reads JSON within the limits on nesting and size, and with no member twice. An empty body gives
+   * a missing node.
    */
   public static JsonNode read(byte[] body) {
-    try {
-      return MAPPER.readTree(body);
-    } catch (StreamConstraintsException e) {
-      throw invalid(
-          "the body nests more than "
-              + Limits.JSON_DEPTH
-              + " levels deep, or has an overlong value");
-    } catch (JacksonException e) {
-      TokenStreamLocation at = e.getLocation();
-      String where =
-          at == null ? "" : " at line " + at.getLineNr() + ", column " + at.getColumnNr();
-      throw invalid(
-          "the body is not valid JSON"
-              + where
-              + ": "
-              + String.valueOf(e.getOriginalMessage())
-                  .replaceFirst("(?s) \\((start marker|for \\w+ starting|bound as).*", ""));
-    }
+    return JsonBody.read(body, JsonBody::tree);
   }
 
   private static void fromUrl(ObjectNode body, String field, String value) {

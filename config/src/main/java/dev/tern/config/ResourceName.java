@@ -1,13 +1,20 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
+import java.util.Comparator;
 
 /**
  * What callers know a resource by.
  *
  * @param tenant empty for a switch or a tenant
  */
-public record ResourceName(Kind kind, String tenant, String name) {
+public record ResourceName(Kind kind, String tenant, String name)
+    implements Comparable<ResourceName> {
+  private static final Comparator<ResourceName> ORDER =
+      Comparator.comparing(ResourceName::name)
+          .thenComparing(ResourceName::tenant)
+          .thenComparing(ResourceName::kind);
+
   public static ResourceName ofSwitch(String name) {
     return new ResourceName(Kind.SWITCH, "", name);
   }
@@ -31,6 +38,14 @@ public record ResourceName(Kind kind, String tenant, String name) {
   public int hashCode() {
     return (tenant.hashCode() * 0x9e3779b1 + name.hashCode()) * 0x9e3779b1
         + kind.collection().hashCode();
+  }
+
+  /**
+   * Anyone can choose names with one hash. A hash map keeps those in a tree, if it has an order.
+   */
+  @Override
+  public int compareTo(ResourceName other) {
+    return ORDER.compare(this, other);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
 /** A resource as one caller may see it, with names for its references. Any thread may print it. */
@@ -9,6 +10,14 @@ public record View(ResourceName id, long revision, Fields fields) implements Jso
     writeName(json.writeStartObject(), id);
     fields.writeProperties(json, Field.of(id.kind()));
     json.writeNumberProperty("revision", revision).writeEndObject();
+  }
+
+  /** One, and one more for each entry of its lists. What it costs to print follows from this. */
+  public int items() {
+    return 1
+        + fields.getOr(Field.RULES, List.of()).size()
+        + fields.getOr(Field.ROUTES, List.of()).size()
+        + fields.getOr(Field.SECURITY_GROUPS, List.of()).size();
   }
 
   static void writeName(JsonGenerator json, ResourceName id) {

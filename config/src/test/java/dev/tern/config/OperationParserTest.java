@@ -3,9 +3,12 @@ package dev.tern.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.management.ThreadMXBean;
 import dev.tern.config.Operation.Verb;
 import dev.tern.model.Kind;
+import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -99,6 +102,31 @@ class OperationParserTest {
                     Collections.nCopies(Limits.OPERATIONS_PER_CHANGE + 1, "put tenant a")
                         .toArray(String[]::new)))
         .startsWith("413 ops:");
+  }
+
+  /** As trees, these 8 MB would take hundreds. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      {"ops": [{"rules": [ | {},     | {}]}]}    | 413
+      {"ops": [{           | "a#":0, | "b":0}]}  | 413
+      {"ops": [            | {},     | {}]}      | 400
+      {                    | "a#":0, | "b":0}    | 400
+      [                    | [],     | []]       | 413
+      """)
+  void refusesAnOversizedBodyInLittleMemory(String start, String item, String end, int status) {
+    var text = new StringBuilder(start);
+    for (int i = 0; text.length() < 8_000_000; i++) {
+      text.append(item.replace("#", Integer.toString(i)));
+    }
+    byte[] body = text.append(end).toString().getBytes(UTF_8);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    Refusal refusal = catchThrowableOfType(Refusal.class, () -> OperationParser.change(body));
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(40_000_000);
+    assertThat(refusal.problem().status()).isEqualTo(status);
   }
 
   @Test

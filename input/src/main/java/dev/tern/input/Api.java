@@ -11,6 +11,7 @@ import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.RequestHandler;
 import dev.tern.node.http.Response;
+import dev.tern.node.http.Room;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,20 +59,8 @@ final class Api implements RequestHandler {
   @Override
   public CompletableFuture<Optional<Response>> screen(Request head) {
     return identify(head)
-        .thenApply(who -> reserveBody(head, who.access))
+        .thenApply(_ -> Optional.<Response>empty())
         .exceptionally(cause -> Optional.of(Responses.failure(cause)));
-  }
-
-  /** Long bodies share the server's memory, so a tenant gets only a part of it. */
-  private Optional<Response> reserveBody(Request head, Access sender) {
-    if (sender.isOperator()) {
-      return Optional.empty();
-    }
-    String declared = head.header("Content-Length");
-    long bytes = declared == null ? Long.MAX_VALUE : Long.parseLong(declared);
-    return limits.holdBody(sender.key(), bytes, head.over())
-        ? Optional.empty()
-        : Optional.of(overLimit(sender, 1));
   }
 
   static Response overLimit(Access tenant, long retrySeconds) {
@@ -84,7 +73,7 @@ final class Api implements RequestHandler {
   public void handle(Request request, Consumer<Response> respond) {
     Response asset = assets.find(request.path());
     if (asset != null) {
-      respond.accept(asset);
+      respond.accept(request.reads() ? asset : Response.notAllowed(request.path(), "GET, HEAD"));
     } else if (request.path().startsWith("/v1/")) {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
@@ -104,13 +93,19 @@ final class Api implements RequestHandler {
     Caller caller = token.equals(operatorToken) ? Caller.OPERATOR : token;
     Access known = configuration.accessOf(caller);
     if (known != null) {
-      return completedFuture(new Identity(caller, known));
+      return completedFuture(identified(request, caller, known));
     }
     // The token may have been issued a moment ago, through another input controller.
     return configuration
         .caughtUp()
         .thenApplyAsync(
-            _ -> new Identity(caller, authenticate(configuration, caller)), request.thread());
+            _ -> identified(request, caller, authenticate(configuration, caller)),
+            request.thread());
+  }
+
+  private static Identity identified(Request request, Caller caller, Access access) {
+    request.lease().chargeTo(access.key(), access.isOperator());
+    return new Identity(caller, access);
   }
 
   /** Who the caller is now; throws a 401 if its token is unknown or was revoked. */
@@ -135,6 +130,9 @@ final class Api implements RequestHandler {
     }
     if (route.cost() == 0) {
       throw new Refusal(Problem.Code.FORBIDDEN, "this call is for operators only");
+    }
+    if (request.lease().crowded()) {
+      return completedFuture(Room.FULL);
     }
     int tenant = who.access.key();
     int cost = call.flag("dry_run") ? TenantLimits.COMPILING_COST : route.cost();

@@ -68,6 +68,9 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
+    if (call.request().conditions().any()) {
+      throw new ApiException(400, "If-Match and If-None-Match are not supported; use if_revision");
+    }
     // A node that is not ready lets the log say so: a 503 sends the client to another.
     Response refusal =
         dryRun || !configuration.ready()
@@ -76,7 +79,7 @@ record ChangeRoutes(
     if (refusal != null) {
       return completedFuture(refusal);
     }
-    byte[] body = call.request().body();
+    byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
           List<Operation> ops = parser.apply(bytes);
@@ -84,7 +87,7 @@ record ChangeRoutes(
         };
     return body.length <= SHORT_BODY_BYTES
         ? rest.apply(body)
-        : completedFuture(body).thenComposeAsync(rest, workers.bulk());
+        : completedFuture(body).thenComposeAsync(rest, workers.bulk(call));
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
@@ -105,13 +108,13 @@ record ChangeRoutes(
               wait
                   ? waits.until(reach, deadline)
                   : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
-          return standing.thenApplyAsync(
-              stands -> {
-                InputMetrics.observe(InputMetrics.COMMIT, saved - parsed);
-                timeline.saved(saved - arrived);
-                return answer(call, accepted, stands);
-              },
-              workers.printer(call, accepted.resources().size()));
+          return new ChangeAnswers(workers)
+              .when(standing, call, accepted)
+              .whenComplete(
+                  (_, _) -> {
+                    InputMetrics.observe(InputMetrics.COMMIT, saved - parsed);
+                    timeline.saved(saved - arrived);
+                  });
         });
   }
 
@@ -129,20 +132,10 @@ record ChangeRoutes(
                     : completedFuture(result));
   }
 
-  private static Response answer(Call call, Result.Accepted accepted, Standing standing) {
-    return Responses.object(
-        json -> {
-          standing.writeTo(json.writeNumberProperty("group", accepted.group()), call.access());
-          Responses.writeList(json, "resources", accepted.resources());
-        });
-  }
-
   private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
-    return workers.compiling(
-        compiler ->
-            configuration
-                .read(machine -> machine.dryRun(call.caller(), ops))
-                .thenApplyAsync(run -> answer(call, run), compiler));
+    return configuration
+        .read(machine -> machine.dryRun(call.caller(), ops))
+        .thenApplyAsync(run -> answer(call, run), workers.compiler(call));
   }
 
   /** The counts follow from where ports are placed, so a tenant gets none. */

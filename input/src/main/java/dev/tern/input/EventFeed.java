@@ -28,6 +28,9 @@ record EventFeed(
 
   private static final int SCANNED_BYTES = 1 << 20;
 
+  /** A page ends with the event that brings its changes, as they are saved, to this size. */
+  private static final int PAGE_BYTES = 256 << 10;
+
   record Event(SavedChange change, boolean installed) {}
 
   record Page(List<Event> events, EventCursor cursor) {}
@@ -84,8 +87,9 @@ record EventFeed(
     List<Event> events = new ArrayList<>();
     var awaited = new ArrayDeque<Candidate>();
     Place next = end;
+    long bytes = 0;
     for (Candidate candidate : candidates) {
-      if (events.size() == limit) {
+      if (events.size() == limit || bytes >= PAGE_BYTES) {
         if (!last.awaited().contains(candidate.place())) {
           next = candidate.place();
           break;
@@ -96,6 +100,7 @@ record EventFeed(
       boolean installed = candidate.installed.join();
       if (installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS) {
         events.add(new Event(candidate.change, installed));
+        bytes += candidate.change.encoded().readableBytes();
         continue;
       }
       if (awaited.size() == EventCursor.MOST_AWAITED) {
@@ -103,6 +108,7 @@ record EventFeed(
           next = candidate.place();
           break;
         }
+        bytes += awaited.getFirst().change.encoded().readableBytes();
         events.add(new Event(awaited.removeFirst().change, false));
       }
       awaited.addLast(candidate);

@@ -43,13 +43,17 @@ record EventRoutes(
                 LongPoll.until(
                     call,
                     wait,
-                    workers.bulk(),
+                    workers.bulk(call),
                     new Page(List.of(), start(call)),
                     last -> feed.look(last.cursor(), limit, System.nanoTime()),
                     page -> !page.events().isEmpty()),
-            workers.bulk())
-        .thenApplyAsync(
-            page -> print(page, Api.authenticate(configuration, call.caller())), workers.bulk());
+            workers.bulk(call))
+        .thenCompose(
+            page ->
+                Workers.ifWanted(
+                    call,
+                    workers.bulk(call),
+                    () -> print(page, Api.authenticate(configuration, call.caller()))));
   }
 
   private EventCursor start(Call call) {

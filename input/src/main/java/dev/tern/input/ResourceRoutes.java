@@ -48,13 +48,13 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
     String after = call.request().parameter("after");
     return configuration
         .read(machine -> machine.list(call.caller(), kind, call.variable("tenant"), after, limit))
-        .thenApplyAsync(ResourceRoutes::print, workers.bulk());
+        .thenApplyAsync(ResourceRoutes::print, workers.bulk(call));
   }
 
   private CompletableFuture<Response> ports(Call call) {
     return configuration
         .read(machine -> new Page(machine.portsOn(call.caller(), call.variable("name")), null))
-        .thenApplyAsync(ResourceRoutes::print, workers.bulk());
+        .thenApplyAsync(ResourceRoutes::print, workers.bulk(call));
   }
 
   private static Response print(Page page) {
@@ -83,6 +83,6 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
                 rules.isPresent()
                     ? Response.json(rules.get())
                     : Response.problem(503, "no chassis controller has answered for " + name),
-            workers.bulk());
+            workers.bulk(call));
   }
 }

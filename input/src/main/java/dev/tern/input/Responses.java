@@ -7,7 +7,7 @@ import dev.tern.config.Result;
 import dev.tern.consensus.RefusedException;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
-import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.util.ByteArrayBuilder;
 
 /** Turns values and failures into responses. */
 final class Responses {
@@ -25,12 +26,21 @@ final class Responses {
 
   /** A 200 with one JSON object, whose members the argument writes. */
   static Response object(Consumer<JsonGenerator> members) {
-    var bytes = new ByteArrayOutputStream(512);
+    var bytes = new ByteArrayBuilder(512);
     try (JsonGenerator json = Json.MAPPER.createGenerator(bytes)) {
       members.accept(json.writeStartObject());
       json.writeEndObject();
     }
     return Response.of(Response.JSON, bytes.toByteArray());
+  }
+
+  /** One object with the members of two, of which neither is empty. */
+  static Response merge(Response first, Response second) {
+    int length = first.body().length;
+    byte[] both = Arrays.copyOf(first.body(), length + second.body().length - 1);
+    both[length - 1] = ',';
+    System.arraycopy(second.body(), 1, both, length, second.body().length - 1);
+    return Response.of(Response.JSON, both);
   }
 
   static void writeList(JsonGenerator json, String name, List<? extends JsonWritable> items) {

@@ -78,24 +78,42 @@ final class Routes {
   /** Finds the request's route, or throws a 404, a 405, or a 400 for an unknown parameter. */
   Match match(Request request) {
     List<String> path = segments(request.path());
+    String method = request.reads() ? "GET" : request.method();
     var methods = new TreeSet<String>();
     for (Route route : routes) {
       if (route.matches(path)) {
-        if (route.method.equals(request.method())) {
+        if (route.method.equals(method)) {
           checkParameters(route, request);
+          checkConditions(route, request);
           return new Match(route, route.variables(path));
         }
-        methods.add(route.method);
+        methods.add(route.method.equals("GET") ? "GET, HEAD" : route.method);
       }
     }
     if (methods.isEmpty()) {
       throw new ApiException(
           404, "there is nothing at " + request.path() + "; /v1/openapi.json lists the calls");
     }
-    String allowed = String.join(", ", methods);
-    throw new ApiException(
-        Response.problem(405, request.path() + " takes only " + allowed)
-            .withHeader("Allow", allowed));
+    throw new ApiException(Response.notAllowed(request.path(), String.join(", ", methods)));
+  }
+
+  /**
+   * The server applies a read's conditions. A write obeys them only if its route takes {@code
+   * if_revision}, and no resource has a date.
+   */
+  private static void checkConditions(Route route, Request request) {
+    if (request.reads()) {
+      return;
+    }
+    if (request.conditions().any() && !route.parameters.contains("if_revision")) {
+      throw new ApiException(
+          400,
+          "If-Match and If-None-Match apply only to one resource at its own URL; in a list of"
+              + " operations, use if_revision");
+    }
+    if (request.conditions().ifMatch() == null && request.header("If-Unmodified-Since") != null) {
+      throw new ApiException(400, "If-Unmodified-Since is not supported; use If-Match");
+    }
   }
 
   private static void checkParameters(Route route, Request request) {

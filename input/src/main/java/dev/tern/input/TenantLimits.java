@@ -3,21 +3,17 @@ package dev.tern.input;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 
 /**
  * Keeps one tenant from starving the rest of an input controller: a token bucket for its requests,
- * and bounds on how many are unanswered and on their bodies. A request may cost more than the
- * bucket holds, which puts the tenant in debt, so even the largest change can be made. Thread-safe.
+ * and a bound on how many are unanswered. A request may cost more than the bucket holds, which puts
+ * the tenant in debt, so even the largest change can be made. Thread-safe.
  */
 final class TenantLimits {
   /** The cost of a call that compiles a whole tenant; most calls cost 1. */
   static final int COMPILING_COST = 20;
-
-  /** Two of the longest bodies. */
-  private static final long BODY_BYTES = 16 << 20;
 
   private static final long SECOND_NANOS = 1_000_000_000L;
 
@@ -29,7 +25,6 @@ final class TenantLimits {
   }
 
   private final Map<Integer, Usage> byTenant = new ConcurrentHashMap<>();
-  private final Map<Integer, Long> bodyBytes = new ConcurrentHashMap<>();
   private final LongSupplier nanoTime;
   private final long unitNanos;
   private final long burstNanos;
@@ -67,22 +62,6 @@ final class TenantLimits {
           return usage;
         });
     return retrySeconds[0];
-  }
-
-  /** Counts a long body against the tenant until its request is over, if there is room for it. */
-  boolean holdBody(int tenant, long bytes, CompletableFuture<?> over) {
-    long counted = Math.min(bytes, BODY_BYTES / 2);
-    if (addBodyBytes(tenant, counted) > BODY_BYTES) {
-      addBodyBytes(tenant, -counted);
-      return false;
-    }
-    over.thenRun(() -> addBodyBytes(tenant, -counted));
-    return true;
-  }
-
-  private long addBodyBytes(int tenant, long bytes) {
-    Long held = bodyBytes.merge(tenant, bytes, (old, more) -> old + more == 0 ? null : old + more);
-    return held == null ? 0 : held;
   }
 
   void leave(int tenant) {

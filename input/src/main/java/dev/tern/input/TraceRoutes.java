@@ -49,6 +49,7 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
 
   private CompletableFuture<Response> trace(Call call) {
     return workers.compiling(
+        call,
         compiler ->
             configuration
                 .read(machine -> scene(call, machine))

@@ -1,56 +1,81 @@
 package dev.tern.input;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
+import dev.tern.config.View;
+import dev.tern.model.Resource;
+import dev.tern.node.http.Room;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Threads for work that would stall other changes. Their queues are bounded from outside: by the
- * limits on connections, bodies and reads, and by one snapshot for each logical replica.
+ * Threads for work that would stall other changes, shared fairly among callers. A tenant gets one
+ * thread of each pool at a time. Their queues are bounded from outside: by the limits on
+ * connections and memory, and by one snapshot for each logical replica.
  */
 final class Workers implements AutoCloseable {
-  /** Up to this many resources are quicker to print than to hand to another thread. */
-  private static final int FEW_RESOURCES = 50;
+  /** Up to this many resources and rules are quicker to print than to hand to another thread. */
+  private static final int FEW_ITEMS = 100;
 
-  private static final int COMPILATIONS = 16;
+  private static final int BULK_THREADS = 4;
+  private static final int HOUSEKEEPING = -1;
 
-  private final ExecutorService bulk = pool("bulk", 4);
-  private final ExecutorService compilers = pool("compile", 2);
-  private final Semaphore compilations = new Semaphore(COMPILATIONS);
+  private final FairPool bulk = new FairPool("bulk", BULK_THREADS);
+  private final FairPool compilers = new FairPool("compile", 2);
 
-  private static ExecutorService pool(String name, int threads) {
-    return Executors.newFixedThreadPool(
-        threads, Thread.ofPlatform().daemon().name(name + "-", 0).factory());
-  }
-
-  /** For parsing, printing and encoding at length. */
+  /** For parsing, printing and encoding at length, on behalf of operators. */
   Executor bulk() {
-    return bulk;
+    return job -> bulk.execute(Resource.SYSTEM_TENANT, BULK_THREADS - 1, job);
   }
 
-  /** Where to print an answer with this many resources. */
-  Executor printer(Call call, int resources) {
-    return resources <= FEW_RESOURCES ? call.request().thread() : bulk;
+  /** The same, on behalf of whoever made the call. */
+  Executor bulk(Call call) {
+    return call.access().isOperator() ? bulk() : job -> bulk.execute(call.access().key(), 1, job);
   }
 
-  /** Runs a job that compiles whole tenants on the given executor, or throws a 429 if many wait. */
-  <T> CompletableFuture<T> compiling(Function<Executor, CompletableFuture<T>> job) {
-    if (!compilations.tryAcquire()) {
-      throw new ApiException(429, "too many dry runs and traces are under way");
+  /** Runs a job that compiles whole tenants. */
+  <T> CompletableFuture<T> compiling(Call call, Function<Executor, CompletableFuture<T>> job) {
+    return job.apply(compiler(call));
+  }
+
+  /** For the controller's own periodic work. */
+  Executor housekeeping() {
+    return job -> bulk.execute(HOUSEKEEPING, 1, job);
+  }
+
+  /** For work that may compile whole tenants. */
+  Executor compiler(Call call) {
+    return job -> compilers.execute(call.access().key(), 1, job);
+  }
+
+  /** Whether these are quicker to print on the connection's thread. */
+  static boolean few(List<View> resources) {
+    int items = 0;
+    for (int i = 0; i < resources.size() && items <= FEW_ITEMS; i++) {
+      items += resources.get(i).items();
     }
-    return completedFuture((Executor) compilers)
-        .thenCompose(job)
-        .whenComplete((_, _) -> compilations.release());
+    return items <= FEW_ITEMS;
+  }
+
+  /**
+   * Runs a job that saves nothing, if its answer is still wanted when its turn comes and the caller
+   * has room for it.
+   */
+  static <T> CompletableFuture<T> ifWanted(Call call, Executor where, Supplier<T> job) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (call.request().over().isDone() || call.request().lease().crowded()) {
+            throw new ApiException(Room.FULL);
+          }
+          return job.get();
+        },
+        where);
   }
 
   @Override
   public void close() {
-    bulk.shutdownNow();
-    compilers.shutdownNow();
+    bulk.close();
+    compilers.close();
   }
 }

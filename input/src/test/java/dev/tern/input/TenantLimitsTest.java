@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Tuning;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class TenantLimitsTest {
@@ -44,17 +43,6 @@ class TenantLimitsTest {
     assertThat(admitted(100, false)).isEqualTo(10);
     limits.leave(1);
     assertThat(admitted(100, false)).isEqualTo(1);
-  }
-
-  @Test
-  void boundsEachTenantsLongBodies() {
-    var first = new CompletableFuture<Boolean>();
-    assertThat(limits.holdBody(1, Long.MAX_VALUE, first)).isTrue();
-    assertThat(limits.holdBody(1, 8 << 20, new CompletableFuture<>())).isTrue();
-    assertThat(limits.holdBody(1, 10_000, new CompletableFuture<>())).isFalse();
-    assertThat(limits.holdBody(2, 10_000, new CompletableFuture<>())).isTrue();
-    first.complete(true);
-    assertThat(limits.holdBody(1, 8 << 20, new CompletableFuture<>())).isTrue();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tern.node;
 
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
 
@@ -19,7 +20,7 @@ public final class Suggestions {
     int least = Math.clamp(typed.length() / 3, 1, 3) + 1;
     for (String candidate : candidates.stream().limit(MOST_COMPARED).toList()) {
       if (Math.abs(candidate.length() - typed.length()) < least && !candidate.equals(typed)) {
-        int distance = distance(lower, candidate.toLowerCase(Locale.ROOT));
+        int distance = distance(lower, candidate.toLowerCase(Locale.ROOT), least);
         if (distance < least) {
           least = distance;
           best = candidate;
@@ -57,25 +58,36 @@ public final class Suggestions {
         .toString();
   }
 
-  /** Edits between two words, where swapping neighbours counts as one. */
-  private static int distance(String a, String b) {
-    int[][] edits = new int[a.length() + 1][b.length() + 1];
+  /**
+   * Edits between two words, where swapping neighbours counts as one; or {@code enough} if there
+   * are as many. Only pairs of beginnings whose lengths differ by less can lead to fewer.
+   */
+  private static int distance(String a, String b, int enough) {
+    int[][] rows = new int[3][b.length() + 1];
     for (int i = 0; i <= a.length(); i++) {
-      for (int j = 0; j <= b.length(); j++) {
-        if (i == 0 || j == 0) {
-          edits[i][j] = i + j;
-          continue;
+      int[] row = rows[i % 3];
+      int[] above = rows[(i + 2) % 3];
+      Arrays.fill(row, enough);
+      int fewest = enough;
+      for (int j = Math.max(0, i - enough); j <= Math.min(b.length(), i + enough); j++) {
+        int edits = i + j;
+        if (i > 0 && j > 0) {
+          int replace = above[j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
+          edits = Math.min(replace, 1 + Math.min(above[j], row[j - 1]));
         }
-        int replace = edits[i - 1][j - 1] + (a.charAt(i - 1) == b.charAt(j - 1) ? 0 : 1);
-        edits[i][j] = Math.min(replace, 1 + Math.min(edits[i - 1][j], edits[i][j - 1]));
         if (i > 1
             && j > 1
             && a.charAt(i - 1) == b.charAt(j - 2)
             && a.charAt(i - 2) == b.charAt(j - 1)) {
-          edits[i][j] = Math.min(edits[i][j], edits[i - 2][j - 2] + 1);
+          edits = Math.min(edits, rows[(i + 1) % 3][j - 2] + 1);
         }
+        row[j] = Math.min(edits, enough);
+        fewest = Math.min(fewest, edits);
+      }
+      if (fewest == enough) {
+        return enough;
       }
     }
-    return edits[a.length()][b.length()];
+    return rows[a.length() % 3][b.length()];
   }
 }

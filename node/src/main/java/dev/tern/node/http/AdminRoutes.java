@@ -19,6 +19,10 @@ import java.util.function.Supplier;
 public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements RequestHandler {
   @Override
   public void handle(Request request, Consumer<Response> respond) {
+    if (!request.reads()) {
+      respond.accept(Response.notAllowed(request.path(), "GET, HEAD"));
+      return;
+    }
     respond.accept(
         switch (request.path()) {
           case "/metrics" -> metrics();

@@ -23,12 +23,15 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,13 +54,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .register();
   private static final byte[] EMPTY = {};
 
-  /** A body up to this size is neither screened nor counted against the shared bound. */
-  private static final int SHORT_BODY_BYTES = 8 << 10;
+  /** A body up to this size is not screened. */
+  private static final int SHORT_BODY_BYTES = Room.FREE_BYTES;
+
+  private static final Response ENCODED =
+      Response.problem(415, "Content-Encoding is not supported; send the body as it is")
+          .withHeader("Accept-Encoding", "identity");
 
   private final EpollSocketChannel channel;
   private final HttpLimits limits;
   private final Semaphore connections;
-  private final Semaphore bufferedBytes;
+  private final Room room;
   private final RequestHandler handler;
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
   private boolean admitted;
@@ -69,12 +76,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private byte[] body = EMPTY;
   private int bodyLength;
-  private int reservedBytes;
   private boolean keepAlive;
   private boolean screened;
 
   /** The handler has the current request, to screen it or to answer it. */
   private boolean paused;
+
+  /** The handler owes the current request an answer, and holds its memory until then. */
+  private boolean dispatched;
+
+  /** The lease of a long answer that has not left yet. */
+  private Room.@Nullable Lease sending;
 
   /** The client is sending a body, and may not read until it has sent all of it. */
   private boolean midBody;
@@ -89,12 +101,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       EpollSocketChannel channel,
       HttpLimits limits,
       Semaphore connections,
-      Semaphore bufferedBytes,
+      Room room,
       RequestHandler handler) {
     this.channel = channel;
     this.limits = limits;
     this.connections = connections;
-    this.bufferedBytes = bufferedBytes;
+    this.room = room;
     this.handler = handler;
   }
 
@@ -128,6 +140,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     held.forEach(ReferenceCountUtil::release);
     held.clear();
+    if (current != null && !dispatched) {
+      current.lease().end();
+    }
     forgetRequest(false);
   }
 
@@ -205,37 +220,57 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Request parsed;
     try {
-      var uri = new QueryStringDecoder(request.uri());
-      if (uri.rawPath().contains("%2F") || uri.rawPath().contains("%2f")) {
-        // Once decoded, a name with a slash would address another resource.
-        refuseAndClose(Response.problem(400, "a name in the URL contains a slash"));
-        return;
-      }
-      String method = request.method().name();
-      parsed =
-          new Request(
-              method,
-              uri.path(),
-              uri.parameters(),
-              request.headers(),
-              EMPTY,
-              activeNanos,
-              unreadNanos(),
-              channel.eventLoop(),
-              new CompletableFuture<>());
+      parsed = parse(request);
     } catch (IllegalArgumentException e) {
-      refuseAndClose(Response.problem(400, "the URL has a bad percent escape"));
+      refuseAndClose(Response.problem(400, String.valueOf(e.getMessage())));
       return;
     }
     long length = HttpUtil.getContentLength(request, 0L);
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
     current = parsed;
     screened = false;
-    if (length <= SHORT_BODY_BYTES) {
+    if (isEncoded(request)) {
+      admit(ENCODED, length, awaitsContinue);
+    } else if (length <= SHORT_BODY_BYTES) {
       admit(null, length, awaitsContinue);
     } else {
       screen(parsed, length, awaitsContinue);
     }
+  }
+
+  /** Throws {@link IllegalArgumentException} with a message for the client. */
+  private Request parse(HttpRequest request) {
+    var uri = new QueryStringDecoder(request.uri());
+    if (uri.rawPath().contains("%2F") || uri.rawPath().contains("%2f")) {
+      // Once decoded, a name with a slash would address another resource.
+      throw new IllegalArgumentException("a name in the URL contains a slash");
+    }
+    String path;
+    Map<String, List<String>> query;
+    try {
+      path = uri.path();
+      query = uri.parameters();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("the URL has a bad percent escape", e);
+    }
+    return new Request(
+        request.method().name(),
+        path,
+        query,
+        request.headers(),
+        Conditions.of(request.headers()),
+        new AtomicReference<>(EMPTY),
+        room.lease(lease -> onOwnThread(() -> evict(lease))),
+        activeNanos,
+        unreadNanos(),
+        channel.eventLoop(),
+        new CompletableFuture<>());
+  }
+
+  private static boolean isEncoded(HttpRequest request) {
+    return request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
+        && request.headers().getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
+            .anyMatch(coding -> !coding.isBlank() && !coding.equalsIgnoreCase("identity"));
   }
 
   /** Only the kernel knows this, and it includes the wait to be accepted. */
@@ -251,8 +286,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         .exceptionally(failure -> Optional.of(failed(failure)))
         .thenAcceptAsync(
             refusal -> {
-              paused = false;
-              if (!closing) {
+              if (!closing && isCurrent(request.lease())) {
+                paused = false;
                 admit(refusal.orElse(null), length, awaitsContinue);
                 drain();
               }
@@ -297,24 +332,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       return tooLong(413, "body", limits.bodyBytes());
     }
     int capacity = Math.clamp(2L * body.length, (int) bytes, limits.bodyBytes());
-    if (capacity > SHORT_BODY_BYTES) {
-      if (!bufferedBytes.tryAcquire(capacity - reservedBytes)) {
-        return Response.problem(429, "too many long requests are under way");
+    if (capacity > SHORT_BODY_BYTES && current != null) {
+      if (!current.lease().tryHold(capacity)) {
+        return Room.FULL;
       }
-      reservedBytes = capacity;
+      current.lease().idle(true);
     }
     body = Arrays.copyOf(body, capacity);
     return null;
   }
 
   private void forgetRequest(boolean answered) {
-    if (reservedBytes > 0) {
-      bufferedBytes.release(reservedBytes);
-    }
     if (current != null) {
       current.over().complete(answered);
     }
-    reservedBytes = 0;
+    dispatched = false;
     bodyLength = 0;
     body = EMPTY;
     current = null;
@@ -323,9 +355,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void dispatch(Request request) {
     paused = true;
-    byte[] whole = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    dispatched = true;
+    request.lease().idle(false);
+    request.content().set(body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength));
+    body = EMPTY;
     try {
-      handler.handle(request.withBody(whole), response -> answer(request, response));
+      handler.handle(request, response -> answer(request, response));
     } catch (RuntimeException e) {
       answer(request, failed(e));
     }
@@ -336,17 +371,50 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return Response.problem(500, "an internal error; see this controller's log");
   }
 
-  @SuppressWarnings("ReferenceEquality") // Equal requests on one connection are still two.
-  private void answer(Request request, Response response) {
-    if (!channel.eventLoop().inEventLoop()) {
-      try {
-        channel.eventLoop().execute(() -> answer(request, response));
-      } catch (RejectedExecutionException e) {
-        LOG.debug("an answer came after the server had closed");
-      }
-    } else if (current == request) {
+  /** The answer is counted on the thread that made it, before that can make another. */
+  private void answer(Request request, Response given) {
+    Response response = request.reads() ? request.conditions().applyTo(given) : given;
+    request.lease().idle(false);
+    request.lease().hold(response.body().length);
+    if (channel.eventLoop().inEventLoop()) {
+      deliver(request, response);
+    } else {
+      onOwnThread(() -> deliver(request, response));
+    }
+  }
+
+  private void deliver(Request request, Response response) {
+    if (isCurrent(request.lease())) {
       finish(response);
       drain();
+    } else if (!isSending(request.lease())) {
+      request.lease().end();
+    }
+  }
+
+  /** The room has been given to another caller. */
+  private void evict(Room.Lease lease) {
+    if (isCurrent(lease) && !dispatched) {
+      finish(Room.FULL);
+      drain();
+    } else if (isCurrent(lease) || isSending(lease)) {
+      channel.close();
+    }
+  }
+
+  private boolean isCurrent(Room.Lease lease) {
+    return current != null && current.lease().equals(lease);
+  }
+
+  private boolean isSending(Room.Lease lease) {
+    return lease.equals(sending);
+  }
+
+  private void onOwnThread(Runnable task) {
+    try {
+      channel.eventLoop().execute(task);
+    } catch (RejectedExecutionException e) {
+      LOG.debug("a request ended after the server had closed");
     }
   }
 
@@ -356,24 +424,47 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void finish(Response response) {
+    Request request = current;
+    boolean head = request != null && request.method().equals("HEAD");
     forgetRequest(true);
     var message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,
             HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(response.body()));
-    message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-    message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+            Unpooled.wrappedBuffer(head ? EMPTY : response.body()));
+    if (response.status() != HttpResponseStatus.NOT_MODIFIED.code()) {
+      message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
+      message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
+    }
     response.headers().forEach(message.headers()::set);
+    HttpUtil.setKeepAlive(message, keepAlive);
     RESPONSES.labelValues(message.status().codeAsText().toString()).inc();
     activeNanos = System.nanoTime();
-    if (keepAlive) {
-      channel.writeAndFlush(message, channel.voidPromise());
-    } else {
-      HttpUtil.setKeepAlive(message, false);
-      lastAnswer = channel.writeAndFlush(message);
-      closeAfterBody(lastAnswer);
+    // Writing may make the channel writable again, which must not begin the next request yet.
+    paused = true;
+    ChannelFuture written = channel.writeAndFlush(message);
+    paused = false;
+    if (request != null) {
+      holdUntil(written, request.lease());
     }
+    if (!keepAlive) {
+      lastAnswer = written;
+      closeAfterBody(written);
+    }
+  }
+
+  private void holdUntil(ChannelFuture written, Room.Lease lease) {
+    if (written.isDone()) {
+      lease.end();
+      return;
+    }
+    sending = lease;
+    lease.idle(true);
+    written.addListener(
+        _ -> {
+          sending = isSending(lease) ? null : sending;
+          lease.end();
+        });
   }
 
   /** Closing on unread bytes would reset the connection, and the client would miss the answer. */

@@ -8,15 +8,15 @@ import java.time.Duration;
  * What an HTTP server accepts.
  *
  * @param headBytes the most in a request line, and in the headers
- * @param bufferedBytes the most in all long bodies that are being read or handled
+ * @param roomBytes the size of the {@link Room}
  * @param idle the longest that a client may take to start a request, or to finish one
  */
 public record HttpLimits(
-    int threads, int connections, int headBytes, int bodyBytes, long bufferedBytes, Duration idle) {
+    int threads, int connections, int headBytes, int bodyBytes, long roomBytes, Duration idle) {
 
   /** For a server that has only the {@link AdminRoutes}. */
   public static final HttpLimits ADMIN =
-      new HttpLimits(1, 256, 16 << 10, 1 << 10, 1 << 20, Duration.ofMinutes(2));
+      new HttpLimits(1, 256, 16 << 10, 1 << 10, 32 << 20, Duration.ofMinutes(2));
 
   /** For the API. */
   public static HttpLimits api(Tuning tuning) {

@@ -2,10 +2,13 @@ package dev.tern.node.http;
 
 import dev.tern.node.Endpoint;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -49,7 +52,7 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
     var connections = new Semaphore(limits.connections());
-    var bufferedBytes = new Semaphore(Math.toIntExact(limits.bufferedBytes()));
+    var room = new Room(limits.roomBytes());
     var decoding =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(limits.headBytes())
@@ -60,6 +63,14 @@ public final class HttpServer implements AutoCloseable {
             .group(accepting, serving)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            // What a client has not read stays here, where it is counted, and not in the kernel.
+            .childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, 64L << 10)
+            .childOption(
+                ChannelOption.WRITE_BUFFER_WATER_MARK,
+                new WriteBufferWaterMark(Room.FREE_BYTES, Room.FREE_BYTES))
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(64, 2 << 10, 2 * Room.FREE_BYTES))
             .childHandler(
                 new ChannelInitializer<EpollSocketChannel>() {
                   @Override
@@ -71,8 +82,7 @@ public final class HttpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new HttpServerCodec(decoding, MOST_UNANSWERED),
-                            new HttpConnection(
-                                channel, limits, connections, bufferedBytes, handler));
+                            new HttpConnection(channel, limits, connections, room, handler));
                   }
                 })
             .bind(local.host(), local.port())

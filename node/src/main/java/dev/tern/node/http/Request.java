@@ -1,16 +1,21 @@
 package dev.tern.node.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One whole HTTP request. It may be read from any thread.
  *
  * @param path the decoded path, without the query
+ * @param content its body, until that is taken
+ * @param lease the memory that is counted for it
  * @param arrivedNanos when its first line was read, on {@link System#nanoTime}
  * @param unreadNanos how long it had lain in the kernel by then, to within a few milliseconds
  * @param thread its connection's thread, where an answer is sent without a further hop
@@ -21,7 +26,9 @@ public record Request(
     String path,
     Map<String, List<String>> query,
     HttpHeaders headers,
-    byte[] body,
+    Conditions conditions,
+    AtomicReference<byte[]> content,
+    Room.Lease lease,
     long arrivedNanos,
     long unreadNanos,
     ScheduledExecutorService thread,
@@ -37,8 +44,17 @@ public record Request(
     return values == null ? null : values.getLast();
   }
 
-  Request withBody(byte[] whole) {
-    return new Request(
-        method, path, query, headers, whole, arrivedNanos, unreadNanos, thread, over);
+  /** Whether it is a GET or a HEAD, which a handler answers alike. */
+  public boolean reads() {
+    return method.equals("GET") || method.equals("HEAD");
+  }
+
+  public byte[] body() {
+    return requireNonNull(content.get());
+  }
+
+  /** Gives the body and keeps none, so that a request that waits does not hold it. */
+  public byte[] takeBody() {
+    return requireNonNull(content.getAndSet(new byte[0]));
   }
 }

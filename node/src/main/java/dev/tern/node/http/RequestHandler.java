@@ -14,7 +14,7 @@ public interface RequestHandler {
 
   /**
    * May refuse a request with a long body from its head alone, so that the body is never held in
-   * memory. Reading pauses until this completes.
+   * memory, and may say whose {@link Request#lease} it is. Reading pauses until this completes.
    */
   default CompletableFuture<Optional<Response>> screen(Request head) {
     return CompletableFuture.completedFuture(Optional.empty());

@@ -44,6 +44,10 @@ public record Response(int status, String contentType, Map<String, String> heade
         Json.MAPPER.writeValueAsBytes(document));
   }
 
+  public static Response notAllowed(String path, String methods) {
+    return problem(405, path + " takes only " + methods).withHeader("Allow", methods);
+  }
+
   public Response withHeader(String name, String value) {
     var all = new LinkedHashMap<>(headers);
     all.put(name, value);
