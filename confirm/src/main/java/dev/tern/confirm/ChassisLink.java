@@ -22,6 +22,7 @@ final class ChassisLink implements LinkHandler {
 
   private final Loop loop;
   private final Tiers tiers;
+  private final SeatReports seats;
   private final CommitPoint.Source commitPoints;
   private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
@@ -37,12 +38,14 @@ final class ChassisLink implements LinkHandler {
   ChassisLink(
       Loop loop,
       Tiers tiers,
+      SeatReports seats,
       CommitPoint.Source commitPoints,
       Supplier<List<Endpoint>> voters,
       Runnable afterReport) {
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
+    this.seats = seats;
     this.commitPoints = commitPoints;
     this.afterReport = afterReport;
   }
@@ -79,6 +82,7 @@ final class ChassisLink implements LinkHandler {
     switch (type) {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
+      case Frames.SEATS -> seats.read(this, frame);
       case Frames.SOME_RULES -> {
         if (rulesWanted == null || rules.size() > MAX_RULES) {
           throw new ProtocolException("more rules than were asked for");
@@ -151,6 +155,7 @@ final class ChassisLink implements LinkHandler {
   public void closed(String reason) {
     if (shard != null) {
       tiers.remove(shard, this);
+      seats.closed(this);
     }
   }
 }

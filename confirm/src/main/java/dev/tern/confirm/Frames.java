@@ -34,5 +34,8 @@ final class Frames {
   /** Input: the hosts and ports of the input controllers that vote, whenever they change. */
   static final int VOTERS = 9;
 
+  /** Chassis: a switch's key, and a {@link SeatReport} unless the last one is taken back. */
+  static final int SEATS = 10;
+
   private Frames() {}
 }

@@ -17,7 +17,9 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ public final class InputLinks {
   private final Reporter reporter;
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
+  private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
 
   // Questions about the commit point are numbered, and one is open at a time.
@@ -87,6 +90,16 @@ public final class InputLinks {
     for (ToInput input : open) {
       input.writer.changed(switchKey);
     }
+  }
+
+  /** Replaces the word on a switch's seats from the next report on. Returns whether it differs. */
+  public boolean seats(int switchKey, @Nullable SeatReport report) {
+    SeatReport before = report == null ? seats.remove(switchKey) : seats.put(switchKey, report);
+    if (Objects.equals(before, report)) {
+      return false;
+    }
+    open.forEach(input -> input.seatsOwed.add(switchKey));
+    return true;
   }
 
   /** Sends a report on each link that can take one; the others get theirs when they drain. */
@@ -140,6 +153,7 @@ public final class InputLinks {
     @SuppressWarnings("NullAway.Init")
     private ReportWriter writer;
 
+    private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
     private boolean answeringRules;
     private List<Endpoint> voters = List.of();
 
@@ -157,6 +171,7 @@ public final class InputLinks {
             Wire.writeString(out, node);
             Wire.writeVarLong(out, Frames.VOTERS);
           });
+      seatsOwed.addAll(seats.keySet());
       open.add(this);
       writable();
       ask();
@@ -164,7 +179,12 @@ public final class InputLinks {
 
     void report(Progress progress) {
       if (link.writable()) {
-        link.send(writer.write(link.buffer(256), progress));
+        ByteBuf out = link.buffer(256);
+        while (!seatsOwed.isEmpty()) {
+          int switchKey = seatsOwed.removeFirst();
+          SeatReports.write(out, switchKey, seats.get(switchKey));
+        }
+        link.send(writer.write(out, progress));
       }
     }
 

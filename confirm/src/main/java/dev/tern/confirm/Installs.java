@@ -43,6 +43,7 @@ public final class Installs {
   private final Loop loop;
   private final Supplier<AppliedLog> log;
   private final Tiers tiers = new Tiers();
+  private final SeatReports seats = new SeatReports();
   private final List<Wait> young = new ArrayList<>();
   private final Queue<Wait> old = new ArrayDeque<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
@@ -66,7 +67,7 @@ public final class Installs {
           Links.serve(
               loop,
               local,
-              () -> new ChassisLink(loop, tiers, commitPoints, () -> voters, this::heard));
+              () -> new ChassisLink(loop, tiers, seats, commitPoints, () -> voters, this::heard));
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -74,6 +75,10 @@ public final class Installs {
   /** Has chassis controllers report to these input controllers, whatever their own files list. */
   public void announce(List<Endpoint> inputs) {
     voters = inputs;
+  }
+
+  public TakenSeats takenSeats() {
+    return seats.taken();
   }
 
   /** Every switch has confirmed every group through this one. It never falls, and trails a tick. */
@@ -154,6 +159,7 @@ public final class Installs {
   }
 
   private void tick() {
+    seats.follow(log.get().cluster());
     raiseFrontier();
     long now = loop.nanoTime();
     for (int open = Math.min(old.size(), OLD_WAITS_PER_TICK); open > 0 && !old.isEmpty(); ) {
