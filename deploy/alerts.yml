@@ -67,3 +67,8 @@ groups:
         expr: sum(increase(tern_chassis_bundles_total{result="repaired"}[30m])) > 0
         labels: {severity: ticket}
         annotations: {summary: An audit repaired a switch whose rules something else had changed.}
+
+      - alert: TernCertificateExpiring
+        expr: tern_certificate_expiry_timestamp_seconds - time() < 90 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A certificate that {{ $labels.instance }} relies on ends within 90 days."}
