@@ -99,8 +99,9 @@ final class Backlog {
       if (entry.update.group() <= from.group()) {
         break;
       }
-      edits.add(entry.update.shared());
-      edits.add(entry.update.local());
+      for (int i = 0; i < entry.update.edits().size(); i++) {
+        edits.add(entry.update.edits().get(i));
+      }
       digest = entry.update.digestBefore();
       size += entry.update.size();
       slack = Math.min(slack, slackNanos(entry.update));

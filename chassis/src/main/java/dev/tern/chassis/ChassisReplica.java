@@ -18,7 +18,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member.Service;
 import dev.tern.node.Replica;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.stream.GroupConsumer;
+import dev.tern.stream.BulkConsumer;
 import dev.tern.stream.Position;
 import dev.tern.stream.StreamReceiver;
 import dev.tern.universal.ChassisRecord;
@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One copy of one chassis shard: its compute loop, and the links that feed and follow it. */
-final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
+final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
   private static final Logger LOG = LoggerFactory.getLogger(ChassisReplica.class);
   private static final Gauge SWITCHES =
       Gauge.builder()
@@ -48,6 +48,9 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
 
   /** A replica that serves no switch only repeats its twin, so it reports this seldom. */
   private static final int TICKS_PER_STATUS = 5;
+
+  /** The records of held parts that are applied between two looks at the sockets. */
+  private static final int SLICE_RECORDS = 1000;
 
   private final Loop loop;
   private final Loop background;
@@ -60,6 +63,7 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
   private final StreamReceiver receiver;
   private RuleStore store;
   private @Nullable Fleet fleet;
+  private boolean sliceQueued;
   private long ticks;
   private volatile ShardStatus status;
 
@@ -155,9 +159,45 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
   @Override
   public void group(Position position, List<byte[]> records) {
     Fleet loaded = Objects.requireNonNull(fleet);
-    loaded.apply(position.group(), records);
+    loaded.apply(position, records);
     if (!records.isEmpty()) {
       Stage.COMPUTE.observe(loop.nanoTime() - loaded.now());
+    }
+  }
+
+  @Override
+  public boolean bulk(Position position, List<byte[]> records) {
+    queueSlice();
+    return store.deliver(position, records);
+  }
+
+  @Override
+  public boolean takesBulk() {
+    return store.waiting().takesBulk();
+  }
+
+  @Override
+  public boolean takesGroups() {
+    return store.waiting().takesGroups();
+  }
+
+  /** As a timer, since the loop would run a plain task before it looked at its sockets again. */
+  private void queueSlice() {
+    if (!sliceQueued) {
+      sliceQueued = true;
+      loop.schedule(1, this::slice);
+    }
+  }
+
+  private void slice() {
+    sliceQueued = false;
+    if (fleet != null) {
+      fleet.work(SLICE_RECORDS);
+      idle();
+      receiver.queueDrain();
+      if (store.waiting().hasWork()) {
+        queueSlice();
+      }
     }
   }
 
@@ -226,7 +266,7 @@ final class ChassisReplica implements GroupConsumer, InputLinks.Reporter {
       answer.accept(Optional.empty());
       return;
     }
-    long group = fleet.head();
+    long group = Math.min(fleet.head(), table.frontier());
     List<Edit> fill = table.fill();
     background.execute(
         () -> {

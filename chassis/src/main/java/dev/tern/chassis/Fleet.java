@@ -12,6 +12,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -78,11 +79,20 @@ final class Fleet implements RuleStore.Listener {
     switches.values().forEach(control -> control.startCold(head));
   }
 
-  void apply(long group, List<byte[]> records) {
+  void apply(Position position, List<byte[]> records) {
+    head = position.group();
+    compute(() -> store.apply(position, records, this));
+  }
+
+  /** Applies a slice of the parts that were held. */
+  void work(int records) {
+    compute(() -> store.work(records, this));
+  }
+
+  private void compute(Runnable step) {
     now = context.loop.nanoTime();
-    head = group;
     int queued = toDecide.size();
-    store.apply(group, records, this);
+    step.run();
     // A group that no driven switch must confirm is done, and waits may hang on just that news.
     progressed |= toDecide.size() == queued;
   }
@@ -138,7 +148,7 @@ final class Fleet implements RuleStore.Listener {
     allowance.tick();
     context.twin.judge(cluster, head);
     context.twin.takeChanges(switches.keySet(), this::stir);
-    long servedThrough = head;
+    long servedThrough = Math.min(head, store.waiting().firstGroup() - 1);
     var unwritten = new LongArrayList();
     for (SwitchControl control : restless.snapshot()) {
       control.tick();
@@ -186,8 +196,10 @@ final class Fleet implements RuleStore.Listener {
   /** Brings the lagging switches up to date too, so that the two cover every switch. */
   Progress progress() {
     publish();
+    Int2LongMap unconfirmed = inFlight.firstGroups();
+    store.waiting().addFirstGroups(unconfirmed);
     return new Progress(
-        cluster, head, Math.min(head, commonlyUnwritten - 1), inFlight.firstGroups(), forgotAt);
+        cluster, head, Math.min(head, commonlyUnwritten - 1), unconfirmed, forgotAt);
   }
 
   private void publish() {
@@ -265,7 +277,7 @@ final class Fleet implements RuleStore.Listener {
     return cluster;
   }
 
-  /** The last group computed. */
+  /** The last group taken from the streams. A switch's own frontier may stand before it. */
   long head() {
     return head;
   }

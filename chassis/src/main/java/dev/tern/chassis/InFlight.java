@@ -26,7 +26,6 @@ final class InFlight {
     }
   }
 
-  /** In order of group. */
   private final List<Step> steps = new ArrayList<>();
 
   /** Waits for one more switch. */
@@ -43,7 +42,7 @@ final class InFlight {
   Int2LongMap firstGroups() {
     steps.removeIf(step -> step.waitingFor == 0);
     var first = new Int2LongOpenHashMap(Math.min(steps.size(), 1024));
-    steps.forEach(step -> first.putIfAbsent(step.tenant, step.group));
+    steps.forEach(step -> first.mergeLong(step.tenant, step.group, Math::min));
     return first;
   }
 }

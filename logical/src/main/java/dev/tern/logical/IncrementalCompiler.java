@@ -4,34 +4,43 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.node.Shard;
 import dev.tern.stream.GroupOutput;
-import dev.tern.universal.ChassisRecord;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One logical shard's computation: configuration records in, chassis records out. Its output is a
  * function of the stored resources and the group in hand, so two replicas give the same bytes in
  * the same order whether they replayed the log or loaded a snapshot. One thread owns it.
  */
-public final class IncrementalCompiler {
+final class IncrementalCompiler {
+  /** A group's records for the prompt lane, and the parts that those only announce. */
+  record Compiled(GroupOutput prompt, @Nullable HeldParts held) {}
+
+  private static final int TINY_PARTS = 8;
+
   private final Shard self;
   private final int chassisShards;
+  private final int promptRules;
+  private final GroupRules groups = new GroupRules();
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
 
-  public IncrementalCompiler(Shard self, int chassisShards) {
+  IncrementalCompiler(Shard self, int chassisShards, int promptRules) {
+    this.promptRules = promptRules;
     this.self = self;
     this.chassisShards = chassisShards;
   }
 
   /** Stores a record without compiling anything. Its references need not resolve yet. */
-  public void load(ConfigRecord record) {
+  void load(ConfigRecord record) {
     if (record.tenant() == Resource.SYSTEM_TENANT) {
       system.store(record);
     } else {
@@ -42,7 +51,7 @@ public final class IncrementalCompiler {
   }
 
   /** Applies one whole group. */
-  public GroupOutput apply(List<ConfigRecord> records) {
+  Compiled apply(List<ConfigRecord> records) {
     var out = new ShardedOutput(chassisShards);
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
@@ -52,21 +61,40 @@ public final class IncrementalCompiler {
         byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
       }
     }
+    List<Part> parts = new ArrayList<>(byTenant.size());
     byTenant.forEach(
         (key, own) -> {
           TenantState state = tenant(key);
-          SpanRouter.update(state, own, out);
+          parts.add(TenantUpdate.apply(state, own, chassisShards));
           forgetIfEmpty(state);
         });
+    HeldParts held = writeOrHold(parts, out);
     LogicalMetrics.RECORDS_OUT.inc(out.records());
-    return out;
+    return new Compiled(out, held);
+  }
+
+  /** Builds the cheapest parts now, as far as the group's allowance goes, and every tiny one. */
+  private @Nullable HeldParts writeOrHold(List<Part> parts, ShardedOutput out) {
+    parts.sort(Comparator.comparingLong(Part::cost));
+    HeldParts held = null;
+    long cost = 0;
+    for (Part part : parts) {
+      cost += part.cost();
+      if (cost <= promptRules || part.cost() <= promptRules / TINY_PARTS) {
+        part.write(out, groups);
+      } else {
+        held = held == null ? new HeldParts(chassisShards, groups) : held;
+        held.add(part, out);
+      }
+    }
+    return held;
   }
 
   /**
    * The records that take a chassis shard from nothing to the present state. This call only copies
    * references to resources; rules are built as the iterator is read, and later groups do not show.
    */
-  public Iterator<byte[]> snapshot(Shard destination) {
+  Iterator<byte[]> snapshot(Shard destination) {
     List<Supplier<Iterator<byte[]>>> parts = new ArrayList<>();
     if (self.owns(Resource.SYSTEM_TENANT)) {
       Iterator<byte[]> records = system.snapshot(destination);
@@ -75,17 +103,17 @@ public final class IncrementalCompiler {
     for (TenantState state : tenants.values()) {
       if (state.reaches(destination.index())) {
         TenantImage image = state.image();
-        parts.add(() -> encoded(image.records(destination::owns)));
+        parts.add(() -> encoded(image.records(destination::owns, groups)));
       }
     }
     return new FlatIterator<>(parts.iterator(), Supplier::get);
   }
 
-  private static Iterator<byte[]> encoded(Iterator<ChassisRecord> records) {
-    return new FlatIterator<>(records, record -> List.of(record.encode()).iterator());
+  private static Iterator<byte[]> encoded(Iterator<TenantImage.Routed> records) {
+    return new FlatIterator<>(records, each -> List.of(each.record()).iterator());
   }
 
-  public int tenants() {
+  int tenants() {
     return tenants.size();
   }
 

@@ -28,6 +28,12 @@ public final class LogicalController {
    */
   public record Status(String name, boolean ready, long group, List<ShardStatus> shards) {}
 
+  /**
+   * How many rules a group may build before its larger parts go to the bulk lane. It shapes the
+   * output, so it is part of the rules version and cannot be tuned.
+   */
+  static final int PROMPT_RULES = Integer.MAX_VALUE;
+
   private final String name;
   private final List<LogicalReplica> replicas;
 
@@ -37,10 +43,17 @@ public final class LogicalController {
   }
 
   public static LogicalController start(Host host, ClusterFile cluster, String name) {
+    return start(host, cluster, name, PROMPT_RULES);
+  }
+
+  /** For simulations, whose changes are small. Every node of a layer must get the same number. */
+  public static LogicalController start(
+      Host host, ClusterFile cluster, String name, int promptRules) {
     List<LogicalReplica> replicas = new ArrayList<>();
     for (Replica replica : cluster.replicasOn(cluster.logical(), name)) {
       Loop loop = host.newLoop("logical-shard-" + replica.shard().index());
-      replicas.add(new LogicalReplica(loop, cluster, replica));
+      Loop builder = host.newLoop("logical-bulk-" + replica.shard().index());
+      replicas.add(new LogicalReplica(loop, builder, cluster, replica, promptRules));
     }
     replicas.forEach(LogicalReplica::start);
     return new LogicalController(name, replicas);

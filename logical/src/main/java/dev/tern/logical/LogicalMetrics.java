@@ -10,12 +10,14 @@ final class LogicalMetrics {
   static final Counter RECORDS_OUT = counter("records_out", "Records made for chassis shards");
   static final Counter CATCH_UPS =
       counter("catch_ups", "Times that a tenant's span first reached a chassis shard");
+  static final Counter BULK_BUILDS =
+      counter("bulk_builds", "Times that a group's large parts were built for the bulk lane");
   static final Counter SNAPSHOTS = counter("snapshots", "Snapshots begun for chassis replicas");
 
   static final Histogram COMPILE_SECONDS =
       Histogram.builder()
           .name("tern_logical_compile_seconds")
-          .help("Time to decode and compile one group")
+          .help("Time to decode and compile one group, without its large parts")
           .classicOnly()
           .classicExponentialUpperBounds(10e-6, 2, 16)
           .withoutExemplars()

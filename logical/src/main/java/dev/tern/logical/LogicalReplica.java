@@ -7,8 +7,8 @@ import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
+import dev.tern.node.Tunable;
 import dev.tern.stream.GroupConsumer;
-import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamReceiver;
@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One copy of a logical shard: a receiver, the compiler and a sender, all on one loop, so a group
- * is read, compiled and written without a change of thread. It serves nothing until it is loaded.
+ * is read, compiled and written without a change of thread. Only large parts are built elsewhere.
+ * It serves nothing until it is loaded.
  */
 final class LogicalReplica implements GroupConsumer, SnapshotSource {
   private static final Logger LOG = LoggerFactory.getLogger(LogicalReplica.class);
@@ -33,18 +34,21 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   private final Loop loop;
   private final Shard shard;
   private final int chassisShards;
+  private final int promptRules;
   private final StreamSender sender;
+  private final BulkBuilder bulk;
   private final StreamReceiver receiver;
   private final GaugeDataPoint groupGauge;
   private final GaugeDataPoint tenantsGauge;
   private IncrementalCompiler compiler;
   private @Nullable Position position;
 
-  LogicalReplica(Loop loop, ClusterFile cluster, Replica replica) {
+  LogicalReplica(Loop loop, Loop builder, ClusterFile cluster, Replica replica, int promptRules) {
+    this.promptRules = promptRules;
     this.loop = loop;
     this.shard = replica.shard();
     this.chassisShards = cluster.chassis().size();
-    this.compiler = new IncrementalCompiler(shard, chassisShards);
+    this.compiler = new IncrementalCompiler(shard, chassisShards, promptRules);
     this.groupGauge = LogicalMetrics.GROUP.labelValues(Integer.toString(shard.index()));
     this.tenantsGauge = LogicalMetrics.TENANTS.labelValues(Integer.toString(shard.index()));
     List<Endpoint> inputs =
@@ -52,6 +56,8 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
             .map(input -> cluster.endpoint(input, Member.Service.GROUPS))
             .toList();
     this.sender = new StreamSender(loop, replica.endpoint(), this, cluster.tuning());
+    long keptBytes = cluster.tuning().get(Tunable.STREAM_HISTORY_KB) << 10;
+    this.bulk = new BulkBuilder(loop, builder, keptBytes, sender::flushBulk);
     this.receiver = new StreamReceiver(loop, shard, List.of(inputs), this, cluster.tuning());
   }
 
@@ -70,7 +76,7 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   @Override
   public void reset() {
     sender.stop();
-    compiler = new IncrementalCompiler(shard, chassisShards);
+    compiler = new IncrementalCompiler(shard, chassisShards, promptRules);
     position = null;
     groupGauge.set(0);
   }
@@ -95,8 +101,9 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
       return;
     }
     long began = loop.nanoTime();
-    GroupOutput output = compiler.apply(records.stream().map(ConfigRecord::decode).toList());
-    sender.publish(at, output);
+    var output = compiler.apply(records.stream().map(ConfigRecord::decode).toList());
+    HeldParts held = output.held();
+    sender.publish(at, output.prompt(), held == null ? null : bulk.outputOf(held));
     LogicalMetrics.RECORDS_IN.inc(records.size());
     LogicalMetrics.COMPILE_SECONDS.observe(Unit.nanosToSeconds(loop.nanoTime() - began));
   }

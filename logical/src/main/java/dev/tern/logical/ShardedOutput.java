@@ -2,6 +2,7 @@ package dev.tern.logical;
 
 import dev.tern.node.Shard;
 import dev.tern.stream.GroupOutput;
+import dev.tern.universal.ChassisRecord;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -21,17 +22,41 @@ final class ShardedOutput implements GroupOutput {
     bytes = LIST_BYTES + (long) REFERENCE_BYTES * shards;
   }
 
+  /** The memory that a record takes. */
+  static int size(byte[] record) {
+    return ARRAY_OVERHEAD_BYTES + record.length;
+  }
+
+  /** Adds a record for the shard of one switch, or one for the whole span to these shards. */
+  void route(int switchKey, int[] spanShards, byte[] record) {
+    if (switchKey == ChassisRecord.WHOLE_SPAN) {
+      toShards(spanShards, record);
+    } else {
+      toSwitch(switchKey, record);
+    }
+  }
+
   /** Adds a record for the shard of one switch. */
   void toSwitch(int switchKey, byte[] record) {
-    bytes += ARRAY_OVERHEAD_BYTES + record.length;
+    bytes += size(record);
     append(Shard.of(switchKey, byShard.size()), record);
   }
 
   void toShards(int[] shards, byte[] record) {
-    bytes += ARRAY_OVERHEAD_BYTES + record.length;
+    bytes += size(record);
     for (int shard : shards) {
       append(shard, record);
     }
+  }
+
+  void addAll(ShardedOutput other) {
+    long both = bytes + other.bytes;
+    for (int shard = 0; shard < byShard.size(); shard++) {
+      for (byte[] record : other.byShard.get(shard)) {
+        append(shard, record);
+      }
+    }
+    bytes = both;
   }
 
   private void append(int shard, byte[] record) {
@@ -42,10 +67,6 @@ final class ShardedOutput implements GroupOutput {
     byShard.get(shard).add(record);
     bytes += REFERENCE_BYTES;
     records++;
-  }
-
-  int shards() {
-    return byShard.size();
   }
 
   /** The number of records, over all shards. */

@@ -2,10 +2,9 @@ package dev.tern.logical;
 
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.openflow.EncodedRule;
+import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
@@ -15,11 +14,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 
 /**
  * A tenant's resources at one moment, and the records that take a chassis shard from knowing
@@ -28,56 +29,85 @@ import java.util.function.IntPredicate;
  * long pause.
  */
 final class TenantImage {
+  /**
+   * An encoded record, and where it goes.
+   *
+   * @param switchKey a switch of its shard, or {@link ChassisRecord#WHOLE_SPAN} for every shard
+   */
+  record Routed(int switchKey, byte[] record) {
+    Routed(ChassisRecord record) {
+      this(record.switchKey(), record.encode());
+    }
+  }
+
   private static final Comparator<Resource> REFERRED_TO_FIRST =
       Comparator.comparing(Resource::kind).thenComparingInt(Resource::key);
 
   private final int tenant;
+  private final int chassisShards;
   private final Resource[] resources;
 
-  TenantImage(int tenant, Resource[] resources) {
+  TenantImage(int tenant, int chassisShards, Resource[] resources) {
     this.tenant = tenant;
+    this.chassisShards = chassisShards;
     this.resources = resources;
   }
 
-  /** The rules of the whole span, and the joins and local rules of the chosen switches. */
-  Iterator<ChassisRecord> records(IntPredicate chosen) {
-    Arrays.sort(resources, REFERRED_TO_FIRST);
-    var reading = new Reading(chosen);
-    return new FlatIterator<>(
-        Arrays.asList(resources).iterator(), resource -> reading.recordsOf(resource).iterator());
+  /** About how many rules it has, without those of security groups. */
+  long cost() {
+    return Arrays.stream(resources).mapToLong(Placed::cost).sum();
+  }
+
+  long bytes() {
+    return Arrays.stream(resources).mapToLong(Placed::bytes).sum();
+  }
+
+  /** The rules of the whole span, and what is particular to the chosen switches. */
+  Iterator<Routed> records(IntPredicate chosen, GroupRules groups) {
+    Resource[] sorted = resources.clone();
+    Arrays.sort(sorted, REFERRED_TO_FIRST);
+    var reading = new Reading(chosen, groups);
+    List<Supplier<Iterator<Routed>>> rulesFirst =
+        List.of(
+            () ->
+                new FlatIterator<>(
+                    Arrays.asList(sorted).iterator(), each -> reading.rulesOf(each).iterator()),
+            () -> reading.memberships.stream().map(Routed::new).iterator());
+    return new FlatIterator<>(rulesFirst.iterator(), Supplier::get);
   }
 
   /** What one pass over the resources has seen so far. */
   private final class Reading {
-    private record Hosted(int group, int switchKey) {}
+    private record Hosted(int group, int shard) {}
 
     private final IntPredicate chosen;
+    private final GroupRules groupRules;
     private final Map<Integer, Integer> networkOfSubnet = new HashMap<>();
-    private final Map<Integer, Set<EncodedRule>> rulesOfGroup = new HashMap<>();
-    private final Set<Integer> joined = new HashSet<>();
+    private final Map<Integer, SecurityGroup> groups = new HashMap<>();
     private final Set<Hosted> hosted = new HashSet<>();
+    private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
 
-    Reading(IntPredicate chosen) {
+    Reading(IntPredicate chosen, GroupRules groupRules) {
       this.chosen = chosen;
+      this.groupRules = groupRules;
     }
 
-    List<ChassisRecord> recordsOf(Resource resource) {
-      List<ChassisRecord> records = new ArrayList<>();
+    List<Routed> rulesOf(Resource resource) {
+      List<Routed> records = new ArrayList<>();
       switch (resource) {
-        case Router router -> add(Pipeline.spanRules(router), records);
-        case Subnet subnet -> {
-          networkOfSubnet.put(subnet.key(), subnet.network());
-          add(Pipeline.spanRules(subnet), records);
-        }
-        case SecurityGroup group ->
-            rulesOfGroup.put(group.key(), Pipeline.allowRules(group).keySet());
         case Port port -> addPort(port, records);
-        default -> {}
+        case SecurityGroup group -> groups.put(group.key(), group);
+        default -> {
+          if (resource instanceof Subnet subnet) {
+            networkOfSubnet.put(subnet.key(), subnet.network());
+          }
+          add(new Placed(resource, Resource.NO_KEY).rules(), records);
+        }
       }
       return records;
     }
 
-    private void addPort(Port port, List<ChassisRecord> records) {
+    private void addPort(Port port, List<Routed> records) {
       int network = Objects.requireNonNull(networkOfSubnet.get(port.subnet()));
       add(Pipeline.spanRules(port, network), records);
       Port.Binding binding = port.binding();
@@ -85,21 +115,20 @@ final class TenantImage {
         return;
       }
       int home = binding.switchKey();
-      if (joined.add(home)) {
-        records.add(new ChassisRecord.SpanJoin(tenant, home));
-      }
+      memberships.add(new ChassisRecord.SpanJoin(tenant, home));
       add(Pipeline.localRules(port, network), records);
       for (int group : Pipeline.enforcedGroups(port)) {
-        if (hosted.add(new Hosted(group, home))) {
-          for (EncodedRule rule : Objects.requireNonNull(rulesOfGroup.get(group))) {
-            records.add(new ChassisRecord.RuleAdd(new UniversalRule.Local(tenant, home, rule)));
+        memberships.add(new ChassisRecord.Enforce(tenant, home, group));
+        if (hosted.add(new Hosted(group, Shard.of(home, chassisShards)))) {
+          for (byte[] record : groupRules.of(Objects.requireNonNull(groups.get(group)))) {
+            records.add(new Routed(home, record));
           }
         }
       }
     }
 
-    private static void add(List<UniversalRule> rules, List<ChassisRecord> records) {
-      rules.forEach(rule -> records.add(new ChassisRecord.RuleAdd(rule)));
+    private static void add(List<UniversalRule> rules, List<Routed> records) {
+      rules.forEach(rule -> records.add(new Routed(new ChassisRecord.RuleAdd(rule))));
     }
   }
 }

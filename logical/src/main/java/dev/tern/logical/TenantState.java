@@ -29,12 +29,21 @@ final class TenantState {
     default void span(int switchKey) {}
 
     default void host(int group, int switchKey) {}
+
+    default void hostShard(int group, int shard) {}
+  }
+
+  /** Where a security group is enforced: members by switch, and such switches by chassis shard. */
+  record Hosts(Tally switches, Tally shards) {
+    Hosts() {
+      this(new Tally(), new Tally());
+    }
   }
 
   private final int key;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
   private final Int2ObjectMap<IntSet> portsOfSubnet = new Int2ObjectOpenHashMap<>(2);
-  private final Int2ObjectMap<Tally> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
+  private final Int2ObjectMap<Hosts> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
   private final Tally span = new Tally();
   private final int[] portsInShard;
 
@@ -77,16 +86,20 @@ final class TenantState {
       return;
     }
     int home = binding.switchKey();
-    portsInShard[Shard.of(home, portsInShard.length)] += step;
+    int shard = Shard.of(home, portsInShard.length);
+    portsInShard[shard] += step;
     if (span.add(home, step)) {
       flips.span(home);
     }
     for (int group : Pipeline.enforcedGroups(port)) {
-      Tally hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Tally());
-      if (hosts.add(home, step)) {
+      Hosts hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Hosts());
+      if (hosts.switches.add(home, step)) {
         flips.host(group, home);
+        if (hosts.shards.add(shard, step)) {
+          flips.hostShard(group, shard);
+        }
       }
-      if (hosts.isEmpty()) {
+      if (hosts.switches.isEmpty()) {
         hostsOfGroup.remove(group);
       }
     }
@@ -110,9 +123,9 @@ final class TenantState {
     return portsOfSubnet.getOrDefault(subnet, IntSet.of());
   }
 
-  Tally hostsOf(int group) {
-    Tally hosts = hostsOfGroup.get(group);
-    return hosts == null ? new Tally() : hosts;
+  Hosts hostsOf(int group) {
+    Hosts hosts = hostsOfGroup.get(group);
+    return hosts == null ? new Hosts() : hosts;
   }
 
   boolean spans(int switchKey) {
@@ -125,6 +138,6 @@ final class TenantState {
 
   /** Copies references and nothing more, so it is quick. */
   TenantImage image() {
-    return new TenantImage(key, resources.values().toArray(new Resource[0]));
+    return new TenantImage(key, portsInShard.length, resources.values().toArray(new Resource[0]));
   }
 }

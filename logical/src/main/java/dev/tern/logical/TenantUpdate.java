@@ -4,142 +4,150 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.openflow.EncodedRule;
-import dev.tern.pipeline.Pipeline;
-import dev.tern.universal.UniversalRule;
+import dev.tern.node.Shard;
+import dev.tern.universal.ChassisRecord;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One group's records, applied to one tenant. The net change in its rules comes from building the
- * rules of the touched resources as they were and as they are, and comparing. Everything is visited
- * in key order, so the result does not depend on how the state came to be.
+ * Applies one group's records to one tenant, and works out its {@link Part} without building a
+ * rule. A chassis shard that the span stays in gets the difference, one that it first reaches gets
+ * everything, and one that it leaves gets only the leaves. Which of these it is follows from the
+ * log alone, never from what a receiver holds. Everything is visited in key order, so the result
+ * does not depend on how the state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
-  record Difference(List<UniversalRule> removed, List<UniversalRule> added) {}
+  /** Where a security group gained its first member or lost its last. */
+  private record GroupFlips(IntSortedSet switches, IntSortedSet shards) {}
 
   private final TenantState state;
-  private final SortedSet<Long> touched = new TreeSet<>();
-  private final List<Supplier<List<UniversalRule>>> rulesBefore;
+  private final boolean[] reachedBefore;
+  private final LongArrayList touched = new LongArrayList();
 
   /** The groups that were written, as they were. */
   private final Map<Integer, @Nullable Resource> groupsBefore = new HashMap<>();
 
-  private final SortedSet<Integer> spanFlips = new TreeSet<>();
-  private final SortedMap<Integer, SortedSet<Integer>> hostFlips = new TreeMap<>();
+  private final IntSortedSet spanFlips = new IntAVLTreeSet();
+  private final SortedMap<Integer, GroupFlips> groupFlips = new TreeMap<>();
 
-  /** Stores the records. No rule is built yet. */
-  TenantUpdate(TenantState state, List<ConfigRecord> records) {
+  private TenantUpdate(TenantState state, int chassisShards) {
     this.state = state;
+    this.reachedBefore = new boolean[chassisShards];
+    for (int shard = 0; shard < chassisShards; shard++) {
+      reachedBefore[shard] = state.reaches(shard);
+    }
+  }
+
+  static Part apply(TenantState state, List<ConfigRecord> records, int chassisShards) {
+    return new TenantUpdate(state, chassisShards).apply(records);
+  }
+
+  private Part apply(List<ConfigRecord> records) {
     records.forEach(this::note);
-    this.rulesBefore = touched.stream().map(this::rulesOf).toList();
+    long[] ids = touchedInOrder();
+    List<Placed> before = place(ids);
     records.forEach(record -> state.store(record, this));
-  }
-
-  /** The switches that came into the span. */
-  List<Integer> joined() {
-    return spanFlips.stream().filter(state::spans).toList();
-  }
-
-  /** The switches that went out of the span. */
-  List<Integer> left() {
-    return spanFlips.stream().filter(switchKey -> !state.spans(switchKey)).toList();
-  }
-
-  Difference difference() {
-    Set<UniversalRule> gone = new LinkedHashSet<>();
-    rulesBefore.forEach(rules -> gone.addAll(rules.get()));
-    List<UniversalRule> added = new ArrayList<>();
-    for (long id : touched) {
-      for (UniversalRule rule : rulesOf(id).get()) {
-        if (!gone.remove(rule)) {
-          added.add(rule);
-        }
+    var part = new Part(state.key(), reachedBefore.length, shards(this::stays));
+    part.rewrite(before, place(ids));
+    int[] fresh = shards(shard -> !reachedBefore[shard] && state.reaches(shard));
+    if (fresh.length > 0) {
+      LogicalMetrics.CATCH_UPS.inc(fresh.length);
+      part.catchUp(state.image(), fresh);
+    }
+    for (int switchKey : spanFlips) {
+      if (state.spans(switchKey)) {
+        part.add(new ChassisRecord.SpanJoin(state.key(), switchKey));
       }
     }
-    var difference = new Difference(new ArrayList<>(gone), added);
-    hostFlips.forEach((group, flipped) -> compareGroup(group, flipped, difference));
-    return difference;
+    groupFlips.forEach((group, flips) -> compareGroup(group, flips, part));
+    for (int switchKey : spanFlips) {
+      if (!state.spans(switchKey)) {
+        part.add(new ChassisRecord.SpanLeave(state.key(), switchKey));
+      }
+    }
+    return part;
   }
 
   /** Notes what a record will affect, before any is stored. */
   private void note(ConfigRecord record) {
     long id = TenantState.id(record.kind(), record.key());
-    touched.add(id);
     if (record.kind() == Kind.SECURITY_GROUP) {
       groupsBefore.put(record.key(), state.get(id));
-      hostFlips.put(record.key(), new TreeSet<>());
-    } else if (record instanceof ConfigRecord.Put(Subnet now)
+      flipsOf(record.key());
+      return;
+    }
+    touched.add(id);
+    if (record instanceof ConfigRecord.Put(Subnet now)
         && state.get(id) instanceof Subnet before
         && before.network() != now.network()) {
       state.portsOf(now.key()).forEach(port -> touched.add(TenantState.id(Kind.PORT, port)));
     }
   }
 
-  /** The rules of a resource as it is stored now, to be built later if they are needed. */
-  private Supplier<List<UniversalRule>> rulesOf(long id) {
-    return switch (state.get(id)) {
-      case Port port -> {
-        int network = state.networkOf(port);
-        yield () ->
-            Stream.concat(
-                    Pipeline.spanRules(port, network).stream(),
-                    Pipeline.localRules(port, network).stream())
-                .toList();
-      }
-      case Subnet subnet -> () -> Pipeline.spanRules(subnet);
-      case Router router -> () -> Pipeline.spanRules(router);
-      case null, default -> List::of;
-    };
+  private long[] touchedInOrder() {
+    touched.unstableSort(null);
+    return IntStream.range(0, touched.size())
+        .filter(i -> i == 0 || touched.getLong(i) != touched.getLong(i - 1))
+        .mapToLong(touched::getLong)
+        .toArray();
   }
 
-  private void compareGroup(int group, SortedSet<Integer> flipped, Difference into) {
-    boolean edited = groupsBefore.containsKey(group);
-    if (!edited && flipped.isEmpty()) {
-      return;
+  private List<Placed> place(long[] ids) {
+    var placed = new ArrayList<Placed>(ids.length);
+    for (long id : ids) {
+      Resource resource = state.get(id);
+      int network = resource instanceof Port port ? state.networkOf(port) : Resource.NO_KEY;
+      placed.add(new Placed(resource, network));
     }
-    Set<EncodedRule> now = allowRules(state.get(TenantState.id(Kind.SECURITY_GROUP, group)));
-    Set<EncodedRule> before = edited ? allowRules(groupsBefore.get(group)) : now;
-    Tally hosts = state.hostsOf(group);
-    for (int host : flipped) {
-      if (hosts.has(host)) {
-        place(now, host, into.added);
-      } else {
-        place(before, host, into.removed);
+    return placed;
+  }
+
+  private void compareGroup(int key, GroupFlips flips, Part part) {
+    TenantState.Hosts hosts = state.hostsOf(key);
+    if (state.get(TenantState.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
+      int[] first = flips.shards.intStream().filter(hosts.shards()::has).toArray();
+      part.introduce(now, first);
+      if (groupsBefore.get(key) instanceof SecurityGroup before
+          && !before.rules().equals(now.rules())) {
+        part.edit(
+            before,
+            now,
+            IntStream.of(hosts.switches().keys())
+                .filter(host -> !flips.shards.contains(shardOf(host)))
+                .toArray());
       }
     }
-    if (edited) {
-      List<EncodedRule> revoked = before.stream().filter(rule -> !now.contains(rule)).toList();
-      List<EncodedRule> granted = now.stream().filter(rule -> !before.contains(rule)).toList();
-      for (int host : hosts.switches()) {
-        if (!flipped.contains(host)) {
-          place(revoked, host, into.removed);
-          place(granted, host, into.added);
-        }
+    for (int host : flips.switches) {
+      if (hosts.switches().has(host)) {
+        part.add(new ChassisRecord.Enforce(state.key(), host, key));
+      } else if (state.spans(host)) {
+        part.add(new ChassisRecord.Lift(state.key(), host, key));
       }
     }
   }
 
-  private static Set<EncodedRule> allowRules(@Nullable Resource stored) {
-    return stored instanceof SecurityGroup group ? Pipeline.allowRules(group).keySet() : Set.of();
+  private boolean stays(int shard) {
+    return reachedBefore[shard] && state.reaches(shard);
   }
 
-  private void place(Iterable<EncodedRule> rules, int host, List<UniversalRule> into) {
-    rules.forEach(rule -> into.add(new UniversalRule.Local(state.key(), host, rule)));
+  private int shardOf(int switchKey) {
+    return Shard.of(switchKey, reachedBefore.length);
+  }
+
+  private int[] shards(IntPredicate which) {
+    return IntStream.range(0, reachedBefore.length).filter(which).toArray();
   }
 
   @Override
@@ -149,13 +157,23 @@ final class TenantUpdate implements TenantState.Flips {
 
   @Override
   public void host(int group, int switchKey) {
-    toggle(hostFlips.computeIfAbsent(group, _ -> new TreeSet<>()), switchKey);
+    toggle(flipsOf(group).switches, switchKey);
   }
 
-  /** A switch that flips twice within a group has not changed. */
-  private static void toggle(Set<Integer> flipped, int switchKey) {
-    if (!flipped.add(switchKey)) {
-      flipped.remove(switchKey);
+  @Override
+  public void hostShard(int group, int shard) {
+    toggle(flipsOf(group).shards, shard);
+  }
+
+  private GroupFlips flipsOf(int group) {
+    return groupFlips.computeIfAbsent(
+        group, _ -> new GroupFlips(new IntAVLTreeSet(), new IntAVLTreeSet()));
+  }
+
+  /** What flips twice within a group has not changed. */
+  private static void toggle(IntSortedSet flipped, int key) {
+    if (!flipped.add(key)) {
+      flipped.remove(key);
     }
   }
 }

@@ -17,7 +17,6 @@ import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.pipeline.Saved;
-import dev.tern.stream.GroupOutput;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,7 +45,7 @@ class IncrementalCompilerTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void equalsThePlainCompilerAfterEveryGroup(int seed) {
-    var run = new Run(1 + seed % 5);
+    var run = new Run(1 + seed % 5, seed);
     for (List<JsonNode> batch : batches(changes(seed), new Random(seed), 4)) {
       run.apply(batch);
       assertThat(run.tables()).isEqualTo(fromScratch(run.saved.machine));
@@ -58,7 +57,7 @@ class IncrementalCompilerTest {
   @MethodSource("seeds")
   void compilesWhateverTheStateMachineAcceptsWithinItsEstimate(int seed) {
     var source = new RandomChanges(seed, RandomChanges.Shape.SMALL);
-    var run = new Run(1 + seed % 3);
+    var run = new Run(1 + seed % 3, seed);
     for (int i = 0; i < CHANGES; i++) {
       run.compile(source.nextGroup(4));
       assertThat(run.tables()).isEqualTo(fromScratch(source.machine()));
@@ -68,9 +67,9 @@ class IncrementalCompilerTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void givesTheSameTablesForAnyBatchingAndSharding(int seed) {
-    var single = new Run(1);
+    var single = new Run(1, seed + 1);
     changes(seed).forEach(change -> single.apply(List.of(change)));
-    var batched = new Run(2 + seed % 7);
+    var batched = new Run(2 + seed % 7, seed);
     batches(changes(seed), new Random(seed), 60).forEach(batched::apply);
 
     assertThat(batched.tables()).isNotEmpty().isEqualTo(single.tables());
@@ -80,16 +79,16 @@ class IncrementalCompilerTest {
   @MethodSource("seeds")
   void aRestoredReplicaGivesTheSameBytesAsOneThatReplayed(int seed) {
     var random = new Random(seed);
-    var run = new Run(2 + seed % 4);
+    var run = new Run(2 + seed % 4, seed);
     IncrementalCompiler restored = run.restore(random);
     for (List<JsonNode> batch : batches(changes(seed), random, 4)) {
       Group group = run.saved.offer(batch).group();
       if (group != null) {
-        GroupOutput replayed = run.compiler.apply(group.records());
-        GroupOutput other = restored.apply(group.records());
+        Lanes replayed = Lanes.of(run.compiler, group.records(), run.shards.size());
+        Lanes other = Lanes.of(restored, group.records(), run.shards.size());
         for (Shard shard : run.shards) {
-          assertThat(bytes(other.recordsFor(shard).iterator()))
-              .isEqualTo(bytes(replayed.recordsFor(shard).iterator()));
+          assertThat(bytes(other.both(shard).iterator()))
+              .isEqualTo(bytes(replayed.both(shard).iterator()));
         }
       }
       if (random.nextInt(8) == 0) {
@@ -105,7 +104,7 @@ class IncrementalCompilerTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void aSnapshotShowsTheMomentOfItsCaptureHoweverLateItIsRead(int seed) {
-    var run = new Run(1 + seed % 3);
+    var run = new Run(1 + seed % 3, seed);
     List<JsonNode> changes = changes(seed);
     run.apply(changes.subList(0, CHANGES / 2));
     var expected = fromScratch(run.saved.machine);
@@ -115,7 +114,7 @@ class IncrementalCompilerTest {
     Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
     for (Shard shard : run.shards) {
       var cold = new StrictChassis(shard);
-      snapshots.get(shard.index()).forEachRemaining(cold::apply);
+      cold.apply(list(snapshots.get(shard.index())), List.of());
       tables.putAll(cold.tables());
     }
     assertThat(tables).isEqualTo(expected).isNotEqualTo(run.tables());
@@ -169,8 +168,12 @@ class IncrementalCompilerTest {
   }
 
   private static List<ByteBuffer> bytes(Iterator<byte[]> records) {
-    List<ByteBuffer> all = new ArrayList<>();
-    records.forEachRemaining(record -> all.add(ByteBuffer.wrap(record)));
+    return list(records).stream().map(ByteBuffer::wrap).toList();
+  }
+
+  private static List<byte[]> list(Iterator<byte[]> records) {
+    List<byte[]> all = new ArrayList<>();
+    records.forEachRemaining(all::add);
     return all;
   }
 
@@ -180,13 +183,15 @@ class IncrementalCompilerTest {
     final List<Shard> shards;
     final IncrementalCompiler compiler;
     final List<StrictChassis> chassis;
+    final int promptRules;
     int accepted;
 
-    Run(int count) {
+    Run(int count, int seed) {
+      promptRules = List.of(0, 16, 48, LogicalController.PROMPT_RULES).get(seed / 2 % 4);
       shards = IntStream.range(0, count).mapToObj(index -> new Shard(index, count)).toList();
-      compiler = new IncrementalCompiler(WHOLE, count);
+      compiler = new IncrementalCompiler(WHOLE, count, promptRules);
       chassis = shards.stream().map(StrictChassis::new).toList();
-      shards.forEach(s -> compiler.snapshot(s).forEachRemaining(chassis.get(s.index())::apply));
+      shards.forEach(s -> chassis.get(s.index()).apply(list(compiler.snapshot(s)), List.of()));
     }
 
     void apply(List<JsonNode> changes) {
@@ -198,14 +203,18 @@ class IncrementalCompilerTest {
 
     void compile(Group group) {
       accepted++;
-      GroupOutput output = compiler.apply(group.records());
-      shards.forEach(shard -> output.recordsFor(shard).forEach(chassis.get(shard.index())::apply));
+      Lanes output = Lanes.of(compiler, group.records(), shards.size());
+      for (Shard shard : shards) {
+        chassis
+            .get(shard.index())
+            .apply(output.prompt().recordsFor(shard), output.bulk().recordsFor(shard));
+      }
     }
 
     IncrementalCompiler restore(Random random) {
       var records = new ArrayList<>(saved.machine.capture().records(WHOLE));
       Collections.shuffle(records, random);
-      var restored = new IncrementalCompiler(WHOLE, shards.size());
+      var restored = new IncrementalCompiler(WHOLE, shards.size(), promptRules);
       records.forEach(record -> restored.load(ConfigRecord.decode(record)));
       return restored;
     }

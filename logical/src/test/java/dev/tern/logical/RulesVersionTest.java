@@ -44,11 +44,11 @@ class RulesVersionTest {
   @Test
   void theOutputIsThatOfTheDeclaredVersion() {
     var saved = new Saved();
-    var compiler = new IncrementalCompiler(WHOLE, 1);
+    var compiler = new IncrementalCompiler(WHOLE, 1, LogicalController.PROMPT_RULES);
     List<byte[]> records = new ArrayList<>();
     for (Group group :
         List.of(saved.accept(Saved.putSwitches(3)), saved.accept(TENANT), saved.accept(EDITS))) {
-      records.addAll(compiler.apply(group.records()).recordsFor(WHOLE));
+      records.addAll(Lanes.of(compiler, group.records(), 1).both(WHOLE));
     }
     compiler.snapshot(WHOLE).forEachRemaining(records::add);
     long digest = 0;

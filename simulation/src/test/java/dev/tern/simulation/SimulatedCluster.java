@@ -30,8 +30,12 @@ final class SimulatedCluster {
   final List<ModelSwitch> switches = new ArrayList<>();
   final ClusterFile file;
 
+  /** So few that most runs send many of their small changes through the bulk lane. */
+  private final int promptRules;
+
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
     this.world = world;
+    this.promptRules = Integer.MAX_VALUE;
     this.file =
         new ClusterFile(
             ClusterFile.FORMAT,
@@ -68,7 +72,7 @@ final class SimulatedCluster {
       int onDisk = world.random().nextInt(log.size() + 1);
       inputs.put(name, new SimulatedInput(host, file, member, log, onDisk));
     } else if (file.logical().contains(member)) {
-      LogicalController.start(host, file, name);
+      LogicalController.start(host, file, name, promptRules);
     } else {
       ChassisController.start(host, file, name);
     }

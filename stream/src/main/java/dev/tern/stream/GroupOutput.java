@@ -8,6 +8,14 @@ public interface GroupOutput {
   /** The records for one destination: the same bytes in the same order on every replica. */
   List<byte[]> recordsFor(Shard destination);
 
+  /**
+   * Whether {@link #recordsFor} can be called now. An output in the bulk lane may say no, build the
+   * records, and then call {@link StreamSender#flushBulk}.
+   */
+  default boolean prepare(Shard destination) {
+    return true;
+  }
+
   /** About how much memory this holds, which bounds the history. */
   long bytes();
 }

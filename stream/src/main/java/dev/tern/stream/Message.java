@@ -19,8 +19,8 @@ public sealed interface Message {
    */
   record Receiver(Shard shard, int recordVersion) {}
 
-  /** Receiver to sender: send every group after this position, and keep sending. */
-  record Subscribe(Receiver receiver, Position after) implements Message {}
+  /** Receiver to sender: send every group of the lane after this position, and keep sending. */
+  record Subscribe(Receiver receiver, Lane lane, Position after) implements Message {}
 
   /** Receiver to sender: send one snapshot. */
   record SnapshotRequest(Receiver receiver) implements Message {}
@@ -56,7 +56,10 @@ public sealed interface Message {
   default ByteBuf writeTo(ByteBuf out) {
     return switch (this) {
       case Subscribe m ->
-          Wire.frame(out, 1, _ -> writePosition(writeRequest(out, m.receiver), m.after));
+          Wire.frame(
+              out,
+              m.lane == Lane.PROMPT ? 1 : 6,
+              _ -> writePosition(writeRequest(out, m.receiver), m.after));
       case SnapshotRequest m -> Wire.frame(out, 2, _ -> writeRequest(out, m.receiver));
       case Answer m ->
           Wire.frame(out, 3, _ -> out.writeByte(m.verdict.name().charAt(0)).writeLong(m.head));
@@ -90,7 +93,7 @@ public sealed interface Message {
     int type = in.readByte();
     Message message =
         switch (type) {
-          case 1 -> new Subscribe(readRequest(in), readPosition(in));
+          case 1 -> new Subscribe(readRequest(in), Lane.PROMPT, readPosition(in));
           case 2 -> new SnapshotRequest(readRequest(in));
           case 3 -> new Answer(readVerdict(in), in.readLong());
           case 4 ->
@@ -107,6 +110,7 @@ public sealed interface Message {
                   in.readLong(),
                   Wire.readVarInt(in),
                   in.readLong());
+          case 6 -> new Subscribe(readRequest(in), Lane.BULK, readPosition(in));
           default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {

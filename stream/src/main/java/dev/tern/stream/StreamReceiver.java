@@ -7,7 +7,10 @@ import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Feeds a controller from all its streams. A group is released only when every stream is complete
  * through it, and nothing is released until the streams' snapshots stand at the same group.
+ *
+ * <p>A {@link BulkConsumer} also gets the streams' bulk lanes. Once it is loaded, a group does not
+ * wait for its bulk records: they follow when they are whole.
  */
 public final class StreamReceiver {
   /**
@@ -32,6 +38,9 @@ public final class StreamReceiver {
   private final Shard self;
   private final GroupConsumer consumer;
   private final List<Subscription> streams;
+
+  /** One for each stream, or none if the consumer takes no bulk. */
+  private final List<Subscription> bulkLanes;
 
   /** The newest snapshot so far, which all streams must reach. */
   private @Nullable Position level;
@@ -52,10 +61,13 @@ public final class StreamReceiver {
     this.self = self;
     this.consumer = consumer;
     var receiver = new Message.Receiver(self, consumer.consumedVersion());
-    this.streams =
-        sendersByStream.stream()
-            .map(senders -> new Subscription(receiver, senders, tuning, this::queueDrain))
-            .toList();
+    Function<Lane, List<Subscription>> subscribe =
+        lane ->
+            sendersByStream.stream()
+                .map(senders -> new Subscription(receiver, lane, senders, tuning, this::queueDrain))
+                .toList();
+    this.streams = subscribe.apply(Lane.PROMPT);
+    this.bulkLanes = consumer instanceof BulkConsumer ? subscribe.apply(Lane.BULK) : List.of();
   }
 
   /** Dials the senders. Any thread may call this. */
@@ -63,6 +75,7 @@ public final class StreamReceiver {
     loop.execute(
         () -> {
           streams.forEach(stream -> stream.start(loop));
+          bulkLanes.forEach(lane -> lane.start(loop));
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -73,7 +86,8 @@ public final class StreamReceiver {
   }
 
   private void tick() {
-    if (!streams.stream().allMatch(Subscription::tick)) {
+    if (!streams.stream().allMatch(Subscription::tick)
+        || !bulkLanes.stream().allMatch(Subscription::tick)) {
       reload("no sender can continue from here");
     }
     status =
@@ -87,13 +101,17 @@ public final class StreamReceiver {
     LOG.warn("shard {} loads again from snapshots: {}", self, reason);
     StreamMetrics.RELOADS.inc();
     streams.forEach(Subscription::reset);
+    bulkLanes.forEach(Subscription::reset);
     level = null;
     released = null;
     consumer.reset();
   }
 
-  /** As a task, so that all frames read in this turn of the loop are handled together. */
-  private void queueDrain() {
+  /**
+   * Offers the consumer whatever is whole. As a task, so that all frames read in this turn of the
+   * loop are handled together.
+   */
+  public void queueDrain() {
     if (!drainQueued) {
       drainQueued = true;
       loop.execute(
@@ -129,19 +147,34 @@ public final class StreamReceiver {
     if (frontier == null || level == null || frontier.group() < level.group()) {
       return;
     }
-    if (released == null) {
+    Position before = released;
+    if (before == null) {
+      if (!IntStream.range(0, streams.size()).allMatch(this::isLevel)) {
+        return;
+      }
       released = level;
       consumer.loaded(level);
-    } else if (frontier.group() == released.group()) {
-      return;
     }
     release(queues, frontier);
-    consumer.idle();
+    releaseBulk();
+    if (!Objects.equals(before, released)) {
+      consumer.idle();
+    }
+  }
+
+  private boolean isLevel(int stream) {
+    return level != null && wholeThrough(stream) >= level.group();
+  }
+
+  /** The group through which the stream is complete in both lanes. */
+  private long wholeThrough(int stream) {
+    long prompt = streams.get(stream).completeThrough();
+    return bulkLanes.isEmpty() ? prompt : Math.min(prompt, bulkLanes.get(stream).completeThrough());
   }
 
   private boolean loadSnapshots() {
-    for (Subscription stream : streams) {
-      WholeGroup snapshot = stream.takeSnapshot();
+    for (int stream = 0; stream < streams.size(); stream++) {
+      WholeGroup snapshot = streams.get(stream).takeSnapshot();
       if (snapshot != null) {
         Position position = snapshot.position();
         if (level != null && level.cluster() != position.cluster()) {
@@ -150,17 +183,43 @@ public final class StreamReceiver {
         if (level == null || position.group() > level.group()) {
           level = position;
         }
+        if (!bulkLanes.isEmpty()) {
+          bulkLanes.get(stream).follow(position);
+        }
         consumer.load(snapshot.records());
       }
     }
     // At once and not when all are level: the groups in between may not fit in a stream's queue.
-    for (Subscription stream : streams) {
-      Assembler queue = stream.assembler();
-      while (queue != null && level != null && queue.nextGroup() <= level.group()) {
-        consumer.load(queue.take().records());
-      }
+    for (int stream = 0; stream < streams.size() && level != null; stream++) {
+      loadThrough(stream, Math.min(level.group(), wholeThrough(stream)));
     }
     return true;
+  }
+
+  private void loadThrough(int stream, long last) {
+    Assembler queue = streams.get(stream).assembler();
+    Assembler bulk = bulkLanes.isEmpty() ? null : bulkLanes.get(stream).assembler();
+    while (queue != null && queue.nextGroup() <= last) {
+      long group = queue.nextGroup();
+      consumer.load(queue.take().records());
+      if (bulk != null && bulk.nextGroup() == group) {
+        consumer.load(bulk.take().records());
+      }
+    }
+  }
+
+  private void releaseBulk() throws Mismatch {
+    if (released != null && consumer instanceof BulkConsumer taker) {
+      for (Subscription lane : bulkLanes) {
+        Assembler queue = lane.assembler();
+        while (queue != null && queue.nextGroup() <= released.group() && taker.takesBulk()) {
+          WholeGroup next = queue.take();
+          if (!taker.bulk(next.position(), next.records())) {
+            throw new Mismatch(next.position().group(), "bulk records were not announced");
+          }
+        }
+      }
+    }
   }
 
   private void release(List<Assembler> queues, Position frontier) throws Mismatch {
@@ -171,6 +230,9 @@ public final class StreamReceiver {
       }
       if (next > frontier.group()) {
         break;
+      }
+      if (consumer instanceof BulkConsumer taker && !taker.takesGroups()) {
+        return;
       }
       releaseGroup(queues, next);
     }

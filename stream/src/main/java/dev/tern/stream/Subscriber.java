@@ -26,6 +26,7 @@ final class Subscriber implements LinkHandler {
   private final SnapshotSource snapshots;
   private @Nullable Link link;
   private Shard destination = new Shard(0, 1);
+  private Lane lane = Lane.PROMPT;
 
   /** Where the receiver will stand once {@link #writer} is done; null when not subscribed. */
   private @Nullable Position cursor;
@@ -55,6 +56,7 @@ final class Subscriber implements LinkHandler {
       case Message.Subscribe subscribe -> {
         forget();
         destination = served(subscribe.receiver());
+        lane = subscribe.lane();
         cursor = subscribe.after();
         judge();
         queueTurn();
@@ -86,7 +88,7 @@ final class Subscriber implements LinkHandler {
     if (wanted != request) {
       return;
     }
-    if (sender.history() == null || !snapshots.offersSnapshots()) {
+    if (sender.history(lane) == null || !snapshots.offersSnapshots()) {
       answer(Verdict.COLD);
     } else {
       snapshots.capture(shard, snapshot -> loop.execute(() -> captured(snapshot, wanted)));
@@ -102,7 +104,7 @@ final class Subscriber implements LinkHandler {
 
   /** Tells the receiver whether its subscription stands. A cold sender keeps it for later. */
   private void judge() {
-    History history = sender.history();
+    History history = sender.history(lane);
     if (cursor != null) {
       answer(history == null ? Verdict.COLD : history.judge(cursor));
     }
@@ -112,7 +114,7 @@ final class Subscriber implements LinkHandler {
     if (verdict != Verdict.ACCEPTED && verdict != Verdict.COLD) {
       forget();
     }
-    History history = sender.history();
+    History history = sender.history(lane);
     if (link != null) {
       new Answer(verdict, history == null ? 0 : history.head().group()).sendOn(link);
     }
@@ -122,6 +124,10 @@ final class Subscriber implements LinkHandler {
     request++;
     cursor = null;
     writer = null;
+  }
+
+  Lane lane() {
+    return lane;
   }
 
   void historyReplaced() {
@@ -160,7 +166,7 @@ final class Subscriber implements LinkHandler {
 
   /** Starts on the next group that has records for the receiver, or else on a cumulative marker. */
   private boolean nextGroup() {
-    History history = sender.history();
+    History history = sender.history(lane);
     Position from = cursor;
     if (history == null || from == null || from.group() >= history.head().group()) {
       return false;
@@ -171,6 +177,9 @@ final class Subscriber implements LinkHandler {
       return false;
     }
     for (History.Entry entry : history.after(from.group())) {
+      if (!entry.output().prepare(destination)) {
+        return false;
+      }
       List<byte[]> records = entry.output().recordsFor(destination);
       if (!records.isEmpty()) {
         cursor = entry.position();

@@ -18,9 +18,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One stream, heard from all its senders at once. It takes a snapshot from one of them, so that the
- * others stay free, and then takes each record from whichever has it first. Its timers only decide
- * when to ask again.
+ * One lane of a stream, heard from all its senders at once. It takes a snapshot from one of them,
+ * so that the others stay free, and then takes each record from whichever has it first. A bulk lane
+ * takes no snapshot, and is told where to start. The timers only decide when to ask again.
  */
 final class Subscription {
   private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
@@ -39,6 +39,7 @@ final class Subscription {
   private static final long MAX_PARTIAL_BYTES = 1L << 30;
 
   private final Receiver self;
+  private final Lane lane;
   private final Runnable onProgress;
   private final long maxQueuedBytes;
   private final List<SenderLink> senders = new ArrayList<>();
@@ -50,8 +51,10 @@ final class Subscription {
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
 
-  Subscription(Receiver self, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
+  Subscription(
+      Receiver self, Lane lane, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
     this.self = self;
+    this.lane = lane;
     this.onProgress = onProgress;
     this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
     this.nextSnapshotSender = self.shard().index();
@@ -65,6 +68,11 @@ final class Subscription {
   /** Null until the snapshot is whole. */
   @Nullable Assembler assembler() {
     return assembler;
+  }
+
+  /** The last group that is whole, or -1 before the snapshot. */
+  long completeThrough() {
+    return assembler == null ? -1 : assembler.complete().group();
   }
 
   /** Returns the snapshot once, when it is whole. */
@@ -92,7 +100,7 @@ final class Subscription {
 
   private void subscribe(SenderLink sender) {
     if (assembler != null && !full) {
-      sender.send(new Message.Subscribe(self, assembler.complete()));
+      sender.send(new Message.Subscribe(self, lane, assembler.complete()));
     }
   }
 
@@ -144,10 +152,16 @@ final class Subscription {
       snapshot = new WholeGroup(position, fetch.records(), 0);
       fetch = null;
       snapshotTicks = PATIENCE_TICKS;
-      assembler = new Assembler(position);
-      senders.forEach(this::subscribe);
+      follow(position);
       onProgress.run();
     }
+  }
+
+  /** Asks every sender for the groups after the position. */
+  void follow(Position position) {
+    quietTicks = 0;
+    assembler = new Assembler(position);
+    senders.forEach(this::subscribe);
   }
 
   private void groupPart(SenderLink sender, Message part) throws Mismatch {
@@ -188,7 +202,7 @@ final class Subscription {
         snapshotTicks = Math.min(2 * snapshotTicks, LONGEST_SNAPSHOT_TICKS);
         fetch.sender().hangUp("no snapshot came");
       }
-      if (fetch == null || !fetch.sender().connected()) {
+      if (lane == Lane.PROMPT && (fetch == null || !fetch.sender().connected())) {
         fetchSnapshot();
       }
       return true;

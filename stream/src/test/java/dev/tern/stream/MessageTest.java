@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class MessageTest {
   private static final Position START = new Position(7, 3, 99);
   private static final Message SUBSCRIBE =
-      new Message.Subscribe(new Message.Receiver(new Shard(1, 2), 0), START);
+      new Message.Subscribe(new Message.Receiver(new Shard(1, 2), 0), Lane.PROMPT, START);
   private static final List<Message> SAMPLES =
       List.of(
           SUBSCRIBE,

@@ -5,6 +5,12 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.ChassisRecord.Enforce;
+import dev.tern.universal.ChassisRecord.GroupRuleAdd;
+import dev.tern.universal.ChassisRecord.GroupRuleRemove;
+import dev.tern.universal.ChassisRecord.HeldPart;
+import dev.tern.universal.ChassisRecord.Hold;
+import dev.tern.universal.ChassisRecord.Lift;
 import dev.tern.universal.ChassisRecord.RuleAdd;
 import dev.tern.universal.ChassisRecord.RuleRemove;
 import dev.tern.universal.ChassisRecord.SpanJoin;
@@ -18,8 +24,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 
 /**
- * Every record starts with a type byte, a tenant's key and a switch's key. A changed layout takes a
- * new type, so the type is also the format's version.
+ * Every record starts with a type byte, a tenant's key and one more number, mostly a switch's key.
+ * A changed layout takes a new type, so the type is also the format's version.
  */
 final class ChassisRecordCodec {
   private static final int ADD_SHARED = 1;
@@ -30,6 +36,12 @@ final class ChassisRecordCodec {
   private static final int LEAVE = 6;
   private static final int PUT_SWITCH = 7;
   private static final int DROP_SWITCH = 8;
+  private static final int ADD_TO_GROUP = 9;
+  private static final int REMOVE_FROM_GROUP = 10;
+  private static final int ENFORCE = 11;
+  private static final int LIFT = 12;
+  private static final int HOLD = 13;
+  private static final int HELD_PART = 14;
 
   private ChassisRecordCodec() {}
 
@@ -51,6 +63,16 @@ final class ChassisRecordCodec {
       }
       case RuleRemove(int tenant, int switchKey, long id) ->
           begin(out, REMOVE, tenant, switchKey).writeLong(id);
+      case GroupRuleAdd(int tenant, int group, EncodedRule rule) ->
+          writeRule(begin(out, ADD_TO_GROUP, tenant, group), rule);
+      case GroupRuleRemove(int tenant, int group, long id) ->
+          begin(out, REMOVE_FROM_GROUP, tenant, group).writeLong(id);
+      case Enforce(int tenant, int switchKey, int group) ->
+          Wire.writeVarLong(begin(out, ENFORCE, tenant, switchKey), group);
+      case Lift(int tenant, int switchKey, int group) ->
+          Wire.writeVarLong(begin(out, LIFT, tenant, switchKey), group);
+      case Hold(int tenant, int switchKey) -> begin(out, HOLD, tenant, switchKey);
+      case HeldPart(int tenant, int records) -> begin(out, HELD_PART, tenant, records);
       case SpanJoin(int tenant, int switchKey) -> begin(out, JOIN, tenant, switchKey);
       case SpanLeave(int tenant, int switchKey) -> begin(out, LEAVE, tenant, switchKey);
       case SwitchDrop(int key) -> begin(out, DROP_SWITCH, UniversalRule.SYSTEM_TENANT, key);
@@ -71,18 +93,24 @@ final class ChassisRecordCodec {
     ByteBuf in = Unpooled.wrappedBuffer(record);
     int type = in.readByte();
     int tenant = Wire.readVarInt(in);
-    int switchKey = Wire.readVarInt(in);
+    int key = Wire.readVarInt(in);
     return switch (type) {
       case ADD_SHARED -> new RuleAdd(new Shared(tenant, readRule(in)));
-      case ADD_LOCAL -> new RuleAdd(new Local(tenant, switchKey, readRule(in)));
-      case ADD_LOCATED -> new RuleAdd(new Located(tenant, switchKey, readRule(in), readRule(in)));
-      case REMOVE -> new RuleRemove(tenant, switchKey, in.readLong());
-      case JOIN -> new SpanJoin(tenant, switchKey);
-      case LEAVE -> new SpanLeave(tenant, switchKey);
-      case DROP_SWITCH -> new SwitchDrop(switchKey);
+      case ADD_LOCAL -> new RuleAdd(new Local(tenant, key, readRule(in)));
+      case ADD_LOCATED -> new RuleAdd(new Located(tenant, key, readRule(in), readRule(in)));
+      case REMOVE -> new RuleRemove(tenant, key, in.readLong());
+      case ADD_TO_GROUP -> new GroupRuleAdd(tenant, key, readRule(in));
+      case REMOVE_FROM_GROUP -> new GroupRuleRemove(tenant, key, in.readLong());
+      case ENFORCE -> new Enforce(tenant, key, Wire.readVarInt(in));
+      case LIFT -> new Lift(tenant, key, Wire.readVarInt(in));
+      case HOLD -> new Hold(tenant, key);
+      case HELD_PART -> new HeldPart(tenant, key);
+      case JOIN -> new SpanJoin(tenant, key);
+      case LEAVE -> new SpanLeave(tenant, key);
+      case DROP_SWITCH -> new SwitchDrop(key);
       case PUT_SWITCH ->
           new SwitchPut(
-              switchKey,
+              key,
               Wire.readString(in),
               readEndpoint(in),
               in.readLong(),
@@ -97,12 +125,17 @@ final class ChassisRecordCodec {
   static byte[] removalOf(byte[] addRecord) {
     ByteBuf in = Unpooled.wrappedBuffer(addRecord);
     int type = in.readByte();
-    if (type != ADD_SHARED && type != ADD_LOCAL && type != ADD_LOCATED) {
-      throw new IllegalArgumentException("a record of type " + type + " adds no rule");
-    }
     int tenant = Wire.readVarInt(in);
-    int switchKey = type == ADD_LOCAL ? Wire.readVarInt(in) : ChassisRecord.WHOLE_SPAN;
-    return encode(new RuleRemove(tenant, switchKey, Digests.of(addRecord)));
+    int key = Wire.readVarInt(in);
+    long id = Digests.of(addRecord);
+    return encode(
+        switch (type) {
+          case ADD_SHARED, ADD_LOCATED -> new RuleRemove(tenant, ChassisRecord.WHOLE_SPAN, id);
+          case ADD_LOCAL -> new RuleRemove(tenant, key, id);
+          case ADD_TO_GROUP -> new GroupRuleRemove(tenant, key, id);
+          default ->
+              throw new IllegalArgumentException("a record of type " + type + " adds no rule");
+        });
   }
 
   private static ByteBuf begin(ByteBuf out, int type, int tenant, int switchKey) {

@@ -12,16 +12,19 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One switch at the last computed group. Its digest is the sum of its rules' digests, so a change
- * moves it without a look at the other rules.
+ * One switch at the last computed group, or at its {@link #frontier} if that is earlier. Its digest
+ * is the sum of its rules' digests, so a change moves it without a look at the other rules.
  */
 public final class DesiredTable {
   final int key;
   final Int2ObjectMap<TenantRules> tenants = new Int2ObjectLinkedOpenHashMap<>();
-  long digest;
+  private long digest;
 
   /** Null while only spans name the switch: its own record comes on another stream. */
   @Nullable SwitchPut record;
+
+  /** Null unless a waiting part may write the switch. */
+  @Nullable Parking parking;
 
   DesiredTable(int key) {
     this.key = key;
@@ -29,6 +32,35 @@ public final class DesiredTable {
 
   static long digestOf(EncodedRule rule) {
     return Digests.of(rule.bytes());
+  }
+
+  /** Moves on by the next change, in order of group. */
+  void take(long group, Change change, RuleStore.@Nullable Listener listener) {
+    switch (change) {
+      case Change.Registration(SwitchPut next) -> {
+        record = next;
+        if (listener != null && next != null) {
+          listener.put(next, this);
+        } else if (listener != null) {
+          listener.dropped(key);
+        }
+      }
+      case Change.Rules(int tenant, long moved, List<Edit> edits, int width, boolean leaves) -> {
+        if (listener != null && record != null) {
+          int size = 0;
+          for (int i = 0; i < edits.size(); i++) {
+            size += edits.get(i).size();
+          }
+          listener.updated(key, new Update(group, tenant, digest, edits, size, width, leaves));
+        }
+        digest += moved;
+      }
+    }
+  }
+
+  /** The last group before a waiting part that may write the switch, or {@link Long#MAX_VALUE}. */
+  public long frontier() {
+    return parking == null ? Long.MAX_VALUE : parking.frontier();
   }
 
   public long digest() {
@@ -39,6 +71,7 @@ public final class DesiredTable {
     return IntSets.unmodifiable(tenants.keySet());
   }
 
+  /** Behind a frontier, this is only about right. */
   public int size() {
     int size = 0;
     for (TenantRules tenant : tenants.values()) {
@@ -47,10 +80,13 @@ public final class DesiredTable {
     return size;
   }
 
-  /** The edits that fill an empty table. Later groups do not change them. */
+  /** The edits that, merged, fill an empty table. Later groups do not change them. */
   public List<Edit> fill() {
     var edits = new ArrayList<Edit>();
     tenants.values().forEach(tenant -> tenant.addFill(key, edits));
+    if (parking != null) {
+      parking.addUndo(edits);
+    }
     return edits;
   }
 }

@@ -15,6 +15,10 @@ public record Edit(List<UniversalRule> removed, List<UniversalRule> added) {
     return new Edit(rules, List.of());
   }
 
+  Edit reversed() {
+    return new Edit(added, removed);
+  }
+
   public int size() {
     return removed.size() + added.size();
   }

@@ -51,6 +51,14 @@ final class RuleSet {
     return byId.size();
   }
 
+  /** Adds edits that make the rules as they were when the last edit was taken. */
+  void addFill(List<Edit> edits) {
+    edits.add(Edit.adding(snapshot()));
+    if (edited()) {
+      edits.add(new Edit(List.copyOf(edit.added()), List.copyOf(edit.removed())));
+    }
+  }
+
   /** All the rules, as a list that is shared until the next change. */
   List<UniversalRule> snapshot() {
     if (snapshot == null) {

@@ -1,10 +1,18 @@
 package dev.tern.chassis.table;
 
+import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 import static dev.tern.universal.UniversalRule.SYSTEM_TENANT;
 
 import dev.tern.node.Digests;
 import dev.tern.node.Shard;
+import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.ChassisRecord.Enforce;
+import dev.tern.universal.ChassisRecord.GroupRuleAdd;
+import dev.tern.universal.ChassisRecord.GroupRuleRemove;
+import dev.tern.universal.ChassisRecord.HeldPart;
+import dev.tern.universal.ChassisRecord.Hold;
+import dev.tern.universal.ChassisRecord.Lift;
 import dev.tern.universal.ChassisRecord.RuleAdd;
 import dev.tern.universal.ChassisRecord.RuleRemove;
 import dev.tern.universal.ChassisRecord.SpanJoin;
@@ -17,15 +25,20 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A chassis shard's rules, spans and switches: a pure function of the records it is given. Records
  * that contradict what it holds are a broken invariant.
+ *
+ * <p>Tenants move on separately. A held part stops only its own tenant, and the switches that it
+ * may write; there, other tenants' later changes are parked. So the listener hears each switch's
+ * changes in order of group, and a table is always that of its {@link DesiredTable#frontier}.
  */
 public final class RuleStore {
-  /** Hears what a group does, while it is being applied. */
+  /** Hears what the groups do. */
   public interface Listener {
     /** The switch is new or has a new record. An update for it follows. */
     void put(SwitchPut record, DesiredTable table);
@@ -39,14 +52,21 @@ public final class RuleStore {
   private final Int2ObjectMap<TenantRules> tenants = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<TenantRules> changed = new LinkedHashSet<>();
+  private final Waiting waiting = new Waiting();
 
   public RuleStore(Shard shard) {
     this.shard = shard;
   }
 
-  /** Takes records while cold. Streams may interleave in any way. */
+  public Waiting waiting() {
+    return waiting;
+  }
+
+  /** Takes records while cold. Streams may interleave in any way, and a held part comes at once. */
   public void load(List<byte[]> records) {
-    apply(records, new Group(0, null));
+    var group = new Group(0, null, null);
+    records.forEach(record -> apply(ChassisRecord.decode(record), record, group));
+    flush(group);
   }
 
   /** Tells the listener of every switch, with no updates. */
@@ -58,23 +78,138 @@ public final class RuleStore {
     }
   }
 
-  /** Takes one whole group. */
-  public void apply(long group, List<byte[]> records, Listener listener) {
-    apply(records, new Group(group, listener));
-  }
-
-  private void apply(List<byte[]> records, Group group) {
-    for (byte[] record : records) {
-      switch (ChassisRecord.decode(record)) {
-        case RuleAdd(UniversalRule rule) -> changing(rule.tenant()).add(Digests.of(record), rule);
-        case RuleRemove(int tenant, int switchKey, long id) ->
-            changing(tenant).remove(switchKey, id);
-        case SpanJoin(int tenant, int switchKey) -> changing(tenant).join(table(switchKey));
-        case SpanLeave(int tenant, int switchKey) -> leave(tenant, table(switchKey), group);
-        case SwitchPut put -> put(put, group);
-        case SwitchDrop(int key) -> drop(table(key), group);
+  /** Takes one whole group of the prompt lanes. */
+  public void apply(Position at, List<byte[]> records, Listener listener) {
+    var decoded = new ChassisRecord[records.size()];
+    // All holds are placed first, since they stop the other tenants' parts of this group too.
+    for (int i = 0; i < decoded.length; i++) {
+      ChassisRecord record = ChassisRecord.decode(records.get(i));
+      if (record instanceof Hold || waiting.has(record.tenant())) {
+        putOff(record, records.get(i), waiting.partOf(record.tenant(), at));
+      } else {
+        decoded[i] = record;
       }
     }
+    var group = new Group(at.group(), listener, null);
+    for (int i = 0; i < decoded.length; i++) {
+      if (decoded[i] != null) {
+        apply(decoded[i], records.get(i), group);
+      }
+    }
+    flush(group);
+  }
+
+  private void putOff(ChassisRecord record, byte[] bytes, WaitingPart part) {
+    if (record instanceof Hold) {
+      part.announced = true;
+    } else {
+      waiting.add(part, bytes);
+    }
+    if (record.switchKey() != WHOLE_SPAN) {
+      waiting.named(part.tenant).add(record.switchKey());
+      hold(table(record.switchKey()), part);
+    } else if (!part.holdsSpan) {
+      part.holdsSpan = true;
+      waiting.named(part.tenant).forEach(switchKey -> hold(table(switchKey), part));
+      TenantRules rules = tenants.get(part.tenant);
+      if (rules != null) {
+        rules.forEachTable(table -> hold(table, part));
+      }
+    }
+  }
+
+  private static void hold(DesiredTable table, WaitingPart part) {
+    if (part.tables.add(table)) {
+      if (table.parking == null) {
+        table.parking = new Parking();
+      }
+      table.parking.hold(part);
+    }
+  }
+
+  /**
+   * Takes one stream's held parts of one group, for {@link #work} to apply.
+   *
+   * @return false if the group did not announce them
+   */
+  public boolean deliver(Position at, List<byte[]> records) {
+    for (int from = 0; from < records.size(); ) {
+      var header = (HeldPart) ChassisRecord.decode(records.get(from++));
+      if (!waiting.deliver(header.tenant(), at, records.subList(from, from + header.records()))) {
+        return false;
+      }
+      from += header.records();
+    }
+    return true;
+  }
+
+  /** Applies about so many records of the waiting parts that are at hand. */
+  public void work(int records, Listener listener) {
+    int left = records;
+    for (WaitingPart part; left > 0 && (part = waiting.takeTurn()) != null; ) {
+      int before = part.applied;
+      applySome(part, left, new Group(part.at.group(), listener, part));
+      left -= part.applied - before + (part.done ? part.tables.size() : 0);
+      waiting.endTurn(part);
+    }
+  }
+
+  /** Stops only among the leading rules, which no table shows before they are flushed. */
+  private void applySome(WaitingPart part, int most, Group group) {
+    boolean mayStop = true;
+    for (int taken = 0; part.applied < part.records.size(); taken++) {
+      if (mayStop && taken == most) {
+        changed.remove(tenants.get(part.tenant));
+        return;
+      }
+      byte[] bytes = part.records.get(part.applied++);
+      ChassisRecord record = ChassisRecord.decode(bytes);
+      mayStop &= isRule(record);
+      apply(record, bytes, group);
+    }
+    flush(group);
+    part.done = true;
+    part.tables.forEach(table -> release(table, Objects.requireNonNull(group.listener)));
+  }
+
+  private static boolean isRule(ChassisRecord record) {
+    return record instanceof RuleAdd
+        || record instanceof RuleRemove
+        || record instanceof GroupRuleAdd
+        || record instanceof GroupRuleRemove;
+  }
+
+  private void release(DesiredTable table, Listener listener) {
+    Parking parking = Objects.requireNonNull(table.parking);
+    for (var whole = parking.takeWhole(); whole != null; whole = parking.takeWhole()) {
+      for (Change change : whole.getValue()) {
+        waiting.count(change.tenant(), whole.getKey(), -1);
+        table.take(whole.getKey(), change, listener);
+      }
+    }
+    if (parking.frontier() == Long.MAX_VALUE) {
+      table.parking = null;
+      forgetIfUnused(table);
+    }
+  }
+
+  private void apply(ChassisRecord record, byte[] bytes, Group group) {
+    switch (record) {
+      case RuleAdd(UniversalRule rule) -> changing(rule.tenant()).add(Digests.of(bytes), rule);
+      case RuleRemove(int tenant, int switchKey, long id) -> changing(tenant).remove(switchKey, id);
+      case GroupRuleAdd add -> changing(add.tenant()).add(Digests.of(bytes), add);
+      case GroupRuleRemove remove -> changing(remove.tenant()).remove(remove);
+      case Enforce(int tenant, int switchKey, int key) -> changing(tenant).enforce(switchKey, key);
+      case Lift(int tenant, int switchKey, int key) -> changing(tenant).lift(switchKey, key);
+      case SpanJoin(int tenant, int switchKey) -> changing(tenant).join(table(switchKey));
+      case SpanLeave(int tenant, int switchKey) -> leave(tenant, table(switchKey), group);
+      case SwitchPut put -> put(put, group);
+      case SwitchDrop(int key) -> drop(table(key), group);
+      case Hold _, HeldPart _ -> {} // Only while loading, when the part itself follows.
+    }
+  }
+
+  private void flush(Group group) {
     // Clearing a set that was once large would cost its old size on every group.
     for (var each = changed.iterator(); each.hasNext(); each.remove()) {
       each.next().flush(group);
@@ -83,11 +218,8 @@ public final class RuleStore {
 
   private void put(SwitchPut record, Group group) {
     DesiredTable table = table(record.key());
-    table.record = record;
-    if (group.listener != null) {
-      group.listener.put(record, table);
-      group.update(table, SYSTEM_TENANT, Edit.NONE, Edit.NONE, 1, false);
-    }
+    group.change(table, new Change.Registration(record));
+    group.change(table, new Change.Rules(SYSTEM_TENANT, 0, List.of(), 1, false));
     boolean live = table.tenants.containsKey(SYSTEM_TENANT);
     if (live && record.deleted()) {
       leave(SYSTEM_TENANT, table, group);
@@ -97,10 +229,7 @@ public final class RuleStore {
   }
 
   private void drop(DesiredTable table, Group group) {
-    table.record = null;
-    if (group.listener != null) {
-      group.listener.dropped(table.key);
-    }
+    group.change(table, new Change.Registration(null));
     if (table.tenants.containsKey(SYSTEM_TENANT)) {
       leave(SYSTEM_TENANT, table, group);
     }
@@ -117,7 +246,7 @@ public final class RuleStore {
   }
 
   private void forgetIfUnused(DesiredTable table) {
-    if (table.record == null && table.tenants.isEmpty()) {
+    if (table.record == null && table.tenants.isEmpty() && table.parking == null) {
       tables.remove(table.key);
     }
   }
@@ -135,20 +264,33 @@ public final class RuleStore {
     return tables.computeIfAbsent(switchKey, DesiredTable::new);
   }
 
-  private record Group(long number, @Nullable Listener listener) implements TenantRules.Output {
+  /** Passes on the changes of one group, or of one waiting part of it. */
+  private final class Group implements TenantRules.Output {
+    private final long number;
+    private final @Nullable Listener listener;
+    private final @Nullable WaitingPart part;
+
+    Group(long number, @Nullable Listener listener, @Nullable WaitingPart part) {
+      this.number = number;
+      this.listener = listener;
+      this.part = part;
+    }
+
     @Override
     public boolean wanted() {
       return listener != null;
     }
 
     @Override
-    public void update(
-        DesiredTable table, int tenant, Edit shared, Edit local, int width, boolean leaves) {
-      if (listener != null && table.record != null) {
-        int size = shared.size() + local.size();
-        listener.updated(
-            table.key,
-            new Update(number, tenant, table.digest, shared, local, size, width, leaves));
+    public void change(DesiredTable table, Change change) {
+      if (part != null && !part.tables.contains(table)) {
+        throw new IllegalStateException("group " + number + " did not hold switch " + table.key);
+      }
+      if (table.parking == null) {
+        table.take(number, change, listener);
+      } else {
+        table.parking.park(number, change);
+        waiting.count(change.tenant(), number, 1);
       }
     }
   }

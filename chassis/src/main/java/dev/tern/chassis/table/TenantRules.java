@@ -10,9 +10,11 @@ import dev.tern.universal.UniversalRule.Located;
 import dev.tern.universal.UniversalRule.Shared;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One tenant's rules in one chassis shard, and its span there. Changes gather until {@link #flush},
@@ -24,30 +26,16 @@ final class TenantRules {
     /** False while loading, when only the digests matter. */
     boolean wanted();
 
-    void update(DesiredTable table, int tenant, Edit shared, Edit local, int width, boolean leaves);
-  }
-
-  /** What is particular to one switch. It exists while the switch is in the span, or is a home. */
-  private static final class Seat {
-    final RuleSet local = new RuleSet();
-    long localDigest;
-
-    /** By how much the located rules that are at home here move the shared digest. */
-    long homeDigest;
-
-    /** The tenant's share of the table's digest, at the last flush. */
-    long flushedDigest;
-
-    @Nullable DesiredTable table;
-    boolean joining;
-    boolean changed;
+    void change(DesiredTable table, Change change);
   }
 
   final int key;
   private final Shard shard;
   private final RuleSet shared = new RuleSet();
-  private final Int2ObjectMap<Seat> seats = new Int2ObjectLinkedOpenHashMap<>();
-  private final List<Seat> changedSeats = new ArrayList<>();
+  private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<GroupRules> groups = new Int2ObjectOpenHashMap<>(2);
+  private final List<Share> changedShares = new ArrayList<>();
+  private final List<GroupRules> changedGroups = new ArrayList<>();
   private long sharedDigest;
   private int span;
 
@@ -66,6 +54,22 @@ final class TenantRules {
     count(set.remove(id), -1);
   }
 
+  void add(long id, ChassisRecord.GroupRuleAdd add) {
+    changingGroup(add.group()).add(id, new Shared(key, add.rule()));
+  }
+
+  void remove(ChassisRecord.GroupRuleRemove remove) {
+    changingGroup(remove.group()).remove(remove.id());
+  }
+
+  void enforce(int switchKey, int group) {
+    changingGroup(group).enforce(changing(switchKey));
+  }
+
+  void lift(int switchKey, int group) {
+    changingGroup(group).lift(changing(switchKey));
+  }
+
   private void count(UniversalRule rule, int sign) {
     switch (rule) {
       case Shared everywhere -> sharedDigest += sign * digestOf(everywhere.rule());
@@ -81,22 +85,34 @@ final class TenantRules {
     }
   }
 
-  private Seat changing(int switchKey) {
-    Seat seat = seats.computeIfAbsent(switchKey, _ -> new Seat());
-    if (!seat.changed) {
-      seat.changed = true;
-      changedSeats.add(seat);
+  private Share changing(int switchKey) {
+    return changing(shares.computeIfAbsent(switchKey, _ -> new Share()));
+  }
+
+  private Share changing(Share share) {
+    if (!share.changed) {
+      share.changed = true;
+      changedShares.add(share);
     }
-    return seat;
+    return share;
+  }
+
+  private GroupRules changingGroup(int group) {
+    GroupRules rules = groups.computeIfAbsent(group, GroupRules::new);
+    if (!rules.changed) {
+      rules.changed = true;
+      changedGroups.add(rules);
+    }
+    return rules;
   }
 
   void join(DesiredTable table) {
     if (table.tenants.put(key, this) != null) {
       throw new IllegalStateException("switch " + table.key + " joined tenant " + key + " twice");
     }
-    Seat seat = changing(table.key);
-    seat.table = table;
-    seat.joining = true;
+    Share share = changing(table.key);
+    share.table = table;
+    share.joining = true;
     span++;
   }
 
@@ -106,66 +122,74 @@ final class TenantRules {
       throw new IllegalStateException("switch " + table.key + " does not carry tenant " + key);
     }
     flush(output);
-    Seat seat = seats.get(table.key);
-    if (output.wanted()) {
-      output.update(
-          table,
-          key,
-          Edit.removing(shared.snapshot()),
-          Edit.removing(seat.local.snapshot()),
-          span,
-          true);
+    Share share = shares.remove(table.key);
+    List<Edit> edits = whole(share, Edit::removing, output);
+    output.change(table, new Change.Rules(key, -share.flushedDigest, edits, span, true));
+    for (GroupRules group : share.groups) {
+      group.forget(share);
+      forgetIfUnused(group);
     }
-    table.digest -= seat.flushedDigest;
-    seats.remove(table.key);
-    if (seat.homeDigest != 0) {
-      changing(table.key).homeDigest = seat.homeDigest;
+    if (share.homeDigest != 0) {
+      changing(table.key).homeDigest = share.homeDigest;
     }
     return --span == 0;
   }
 
   void flush(Output output) {
+    for (GroupRules group : changedGroups) {
+      group.flush(this::changing);
+      forgetIfUnused(group);
+    }
+    changedGroups.clear();
     boolean everywhere = shared.edited();
     Edit edit = shared.takeEdit();
-    for (Seat seat : everywhere ? seats.values() : changedSeats) {
-      flush(seat, edit, everywhere ? span : changedSeats.size(), output);
+    List<Edit> alone = List.of(edit);
+    for (Share share : everywhere ? shares.values() : changedShares) {
+      List<Edit> edits = share.changed ? share.takeEdits(edit) : alone;
+      flush(share, edits, everywhere ? span : changedShares.size(), output);
     }
-    changedSeats.clear();
-    if (seats.size() > span) {
-      seats.values().removeIf(s -> s.table == null && s.homeDigest == 0 && s.local.size() == 0);
+    changedShares.clear();
+    if (shares.size() > span) {
+      shares.values().removeIf(s -> s.table == null && s.homeDigest == 0 && s.local.size() == 0);
     }
   }
 
-  private void flush(Seat seat, Edit edit, int width, Output output) {
-    Edit local = seat.changed ? seat.local.takeEdit() : Edit.NONE;
-    seat.changed = false;
-    DesiredTable table = seat.table;
-    long digest = sharedDigest + seat.homeDigest + seat.localDigest;
-    if (table == null || (digest == seat.flushedDigest && !seat.joining)) {
-      return;
+  private void flush(Share share, List<Edit> edits, int width, Output output) {
+    DesiredTable table = share.table;
+    long moved = sharedDigest + share.homeDigest + share.localDigest - share.flushedDigest;
+    if (table != null && (moved != 0 || share.joining)) {
+      List<Edit> all = share.joining ? whole(share, Edit::adding, output) : edits;
+      output.change(table, new Change.Rules(key, moved, all, width, false));
+      share.flushedDigest += moved;
+      share.joining = false;
     }
-    if (output.wanted() && seat.joining) {
-      output.update(
-          table,
-          key,
-          Edit.adding(shared.snapshot()),
-          Edit.adding(seat.local.snapshot()),
-          width,
-          false);
-    } else if (output.wanted()) {
-      output.update(table, key, edit, local, width, false);
+  }
+
+  private List<Edit> whole(Share share, Function<List<UniversalRule>, Edit> as, Output output) {
+    return output.wanted()
+        ? share.sets(shared).stream().map(set -> as.apply(set.snapshot())).toList()
+        : List.of();
+  }
+
+  private void forgetIfUnused(GroupRules group) {
+    if (group.unused()) {
+      groups.remove(group.key);
     }
-    table.digest += digest - seat.flushedDigest;
-    seat.flushedDigest = digest;
-    seat.joining = false;
+  }
+
+  void forEachTable(Consumer<DesiredTable> action) {
+    for (Share share : shares.values()) {
+      if (share.table != null) {
+        action.accept(share.table);
+      }
+    }
   }
 
   int sizeOn(int switchKey) {
-    return shared.size() + seats.get(switchKey).local.size();
+    return shares.get(switchKey).sets(shared).stream().mapToInt(RuleSet::size).sum();
   }
 
   void addFill(int switchKey, List<Edit> edits) {
-    edits.add(Edit.adding(shared.snapshot()));
-    edits.add(Edit.adding(seats.get(switchKey).local.snapshot()));
+    shares.get(switchKey).sets(shared).forEach(set -> set.addFill(edits));
   }
 }

@@ -1,0 +1,81 @@
+package dev.tern.chassis.table;
+
+import static dev.tern.chassis.table.DesiredTable.digestOf;
+
+import dev.tern.universal.UniversalRule.Shared;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One security group's rules, kept once for all the shard's switches that enforce it. */
+final class GroupRules {
+  final int key;
+  final RuleSet rules = new RuleSet();
+  private final Set<Share> hosts = new LinkedHashSet<>(2);
+  private final List<Share> enforcing = new ArrayList<>();
+  private final List<Share> lifting = new ArrayList<>();
+  private long digest;
+  private long flushedDigest;
+  boolean changed;
+
+  GroupRules(int key) {
+    this.key = key;
+  }
+
+  void add(long id, Shared rule) {
+    rules.add(id, rule);
+    digest += digestOf(rule.rule());
+  }
+
+  void remove(long id) {
+    digest -= digestOf(((Shared) rules.remove(id)).rule());
+  }
+
+  void enforce(Share host) {
+    enforcing.add(host);
+  }
+
+  void lift(Share host) {
+    lifting.add(host);
+  }
+
+  /** Hands the hosts their edits, and the caller each host that got one. */
+  void flush(Consumer<Share> edited) {
+    changed = false;
+    Edit edit = rules.takeEdit();
+    if (digest != flushedDigest) {
+      for (Share host : hosts) {
+        host.edit(edit, digest - flushedDigest);
+        edited.accept(host);
+      }
+      flushedDigest = digest;
+    }
+    for (Share host : lifting) {
+      require(hosts.remove(host) && host.groups.remove(this), "did not enforce");
+      host.edit(Edit.removing(rules.snapshot()), -digest);
+    }
+    for (Share host : enforcing) {
+      require(hosts.add(host) && host.groups.add(this), "already enforced");
+      host.edit(Edit.adding(rules.snapshot()), digest);
+    }
+    lifting.clear();
+    enforcing.clear();
+  }
+
+  /** The host has left the tenant's span, which takes all its rules at once. */
+  void forget(Share host) {
+    hosts.remove(host);
+  }
+
+  boolean unused() {
+    return hosts.isEmpty();
+  }
+
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new IllegalStateException("a switch " + otherwise + " security group " + key);
+    }
+  }
+}

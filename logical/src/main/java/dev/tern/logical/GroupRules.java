@@ -1,0 +1,47 @@
+package dev.tern.logical;
+
+import dev.tern.model.SecurityGroup;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.universal.ChassisRecord.GroupRuleAdd;
+import java.util.List;
+
+/**
+ * Security groups as the records that add their rules. Large ones are remembered, so that a member
+ * who comes and goes does not have its group compiled each time. Any thread may use it.
+ */
+final class GroupRules {
+  private static final int REMEMBERED_FROM_ENTRIES = 32;
+  private static final long REMEMBERED_BYTES = 16 << 20;
+  private static final int MOST_RULES_FOR_A_RANGE = 7;
+
+  private final Recent<SecurityGroup, List<byte[]>> recent =
+      new Recent<>(
+          REMEMBERED_BYTES, records -> records.stream().mapToLong(ShardedOutput::size).sum());
+
+  /** At most how many records the group has. */
+  static int cost(SecurityGroup group) {
+    int cost = 0;
+    for (SecurityGroup.Rule rule : group.rules()) {
+      cost += rule.allPorts() || rule.portMin() == rule.portMax() ? 1 : MOST_RULES_FOR_A_RANGE;
+    }
+    return cost;
+  }
+
+  List<byte[]> of(SecurityGroup group) {
+    if (group.rules().size() < REMEMBERED_FROM_ENTRIES) {
+      return compile(group);
+    }
+    List<byte[]> records = recent.get(group);
+    if (records == null) {
+      records = compile(group);
+      recent.put(group, records);
+    }
+    return records;
+  }
+
+  private static List<byte[]> compile(SecurityGroup group) {
+    return Pipeline.allowRules(group).keySet().stream()
+        .map(rule -> new GroupRuleAdd(group.tenant(), group.key(), rule).encode())
+        .toList();
+  }
+}
