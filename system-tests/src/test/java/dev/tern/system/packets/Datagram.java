@@ -6,16 +6,16 @@ import java.util.HexFormat;
 
 /** A packet that a virtual machine sends or receives. For ICMP, both ports are the echo's id. */
 @SuppressWarnings("ByteBufferBackingArray") // Every buffer here comes from ByteBuffer.allocate.
-record Datagram(Kind kind, End from, End to, int ttl) {
-  static final String BROADCAST = "ff:ff:ff:ff:ff:ff";
-  static final int TTL = 64;
+public record Datagram(Kind kind, End from, End to, int ttl) {
+  public static final String BROADCAST = "ff:ff:ff:ff:ff:ff";
+  public static final int TTL = 64;
 
   private static final int ETHERNET = 14;
   private static final int IP = 20;
   private static final int TCP = 20;
   private static final int UDP_OR_ICMP = 8;
 
-  enum Kind {
+  public enum Kind {
     ARP_REQUEST("arp"),
     ARP_REPLY("arp"),
     PING("icmp"),
@@ -32,14 +32,14 @@ record Datagram(Kind kind, End from, End to, int ttl) {
     }
   }
 
-  record End(String mac, String ip, int port) {
-    End withMac(String other) {
+  public record End(String mac, String ip, int port) {
+    public End withMac(String other) {
       return new End(other, ip, port);
     }
   }
 
   /** What the receiver sends back. */
-  Datagram reply() {
+  public Datagram reply() {
     Kind answer =
         switch (kind) {
           case PING -> Kind.PONG;
@@ -50,11 +50,11 @@ record Datagram(Kind kind, End from, End to, int ttl) {
   }
 
   /** A later packet of the same connection, in the same direction. */
-  Datagram again() {
+  public Datagram again() {
     return kind.protocol.equals("tcp") ? new Datagram(Kind.ACK, from, to, ttl) : this;
   }
 
-  byte[] bytes() {
+  public byte[] bytes() {
     if (kind.protocol.equals("arp")) {
       boolean request = kind == Kind.ARP_REQUEST;
       return ethernet(0x0806, 28)
@@ -73,7 +73,7 @@ record Datagram(Kind kind, End from, End to, int ttl) {
   }
 
   /** The "port unreachable" error with which the receiver of this UDP packet refuses it. */
-  byte[] refusal() {
+  public byte[] refusal() {
     byte[] quoted = new byte[IP + UDP_OR_ICMP];
     ByteBuffer.wrap(bytes()).get(ETHERNET, quoted);
     return new Datagram(kind, to, from, TTL).icmp(3 | 3 << 8, 0, quoted);

@@ -1,0 +1,143 @@
+package dev.tern.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.launcher.Namespaces;
+import dev.tern.node.Json;
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Three hypervisors with real interfaces, attached to a cluster. {@code tools/rack} plays them, in
+ * network namespaces: on this machine with the user-space datapath, or with {@code
+ * -Dtern.datapath=kernel} inside {@code tools/guest}.
+ */
+public final class Rack implements AutoCloseable {
+  public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
+  public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
+
+  private final int firstPort;
+  private final Path log;
+  private final Process process;
+  private final BufferedWriter requests;
+  private final BufferedReader answers;
+
+  private static boolean onKernel(String datapath) {
+    return switch (datapath) {
+      case "kernel" -> true;
+      case "user" -> false;
+      default -> throw new IllegalArgumentException("tern.datapath is user or kernel");
+    };
+  }
+
+  /** Whether this process may run one. */
+  public static boolean permitted() {
+    return KERNEL || (Namespaces.permitted() && Files.isWritable(Path.of("/dev/net/tun")));
+  }
+
+  /** Starts the hypervisors, and registers them with a cluster that has no switches. */
+  public Rack(TestCluster cluster) {
+    firstPort = cluster.sparePort();
+    log = cluster.local().dir().resolve("logs/rack.log");
+    try {
+      process = new ProcessBuilder(command()).redirectError(log.toFile()).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    requests = process.outputWriter(UTF_8);
+    answers = process.inputReader(UTF_8);
+    cluster.client().changeAndWait(SWITCHES.stream().map(this::attach).toList());
+  }
+
+  private List<String> command() {
+    var words = new ArrayList<String>();
+    if (KERNEL) {
+      words.add(Cli.ROOT.resolve("tools/guest").toString());
+      IntStream.range(firstPort, firstPort + 2 * SWITCHES.size())
+          .forEach(port -> words.addAll(List.of("--forward", "" + port)));
+    }
+    words.addAll(List.of("python3", "-B", Cli.ROOT.resolve("tools/rack").toString()));
+    words.addAll(KERNEL ? List.of("kernel", "0.0.0.0") : List.of("user", "127.0.0.1"));
+    words.addAll(List.of("" + firstPort, "" + SWITCHES.size()));
+    return words;
+  }
+
+  private Map<String, String> attach(String name) {
+    int number = SWITCHES.indexOf(name);
+    String datapathId = "%016x".formatted(number + 1);
+    String script = Cli.ROOT.resolve("release/bin/tern-attach").toString();
+    String type = KERNEL ? "system" : "netdev";
+    run(name, List.of(script, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type));
+    return Map.of(
+        "op",
+        "put",
+        "kind",
+        "switch",
+        "name",
+        name,
+        "address",
+        "tcp:127.0.0.1:" + (firstPort + 2 * number),
+        "datapath_id",
+        datapathId,
+        "tunnel_ip",
+        call("tunnel_ip", name).asString());
+  }
+
+  /** Where the controllers reach a hypervisor's database. */
+  public String ovsdb(String switchName) {
+    return "tcp:127.0.0.1:" + (firstPort + 2 * SWITCHES.indexOf(switchName) + 1);
+  }
+
+  /** Calls a method of the tool's {@code Rack}. */
+  public synchronized JsonNode call(String method, Object... arguments) {
+    try {
+      var request = Stream.concat(Stream.of(method), Stream.of(arguments)).toList();
+      requests.write(Json.MAPPER.writeValueAsString(request) + "\n");
+      requests.flush();
+      String line = answers.readLine();
+      if (line == null) {
+        throw new IllegalStateException("the rack has ended: " + Files.readString(log));
+      }
+      JsonNode answer = Json.MAPPER.readTree(line);
+      if (answer.has("error")) {
+        throw new IllegalStateException(answer.get("error").asString());
+      }
+      return answer.get("result");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs a program on a hypervisor or in a machine, and returns what it printed. */
+  public String run(String host, List<String> words) {
+    return call("run", host, words).asString();
+  }
+
+  public String vsctl(String switchName, List<String> arguments) {
+    return run(switchName, Stream.concat(Stream.of("ovs-vsctl"), arguments.stream()).toList());
+  }
+
+  public String appctl(String switchName, String... arguments) {
+    return call("control", switchName, arguments).asString();
+  }
+
+  @Override
+  public void close() {
+    try {
+      requests.close();
+    } catch (IOException _) {
+      process.destroy();
+    }
+    process.onExit().join();
+  }
+}

@@ -1,0 +1,169 @@
+package dev.tern.system.stacks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Folders;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Json;
+import dev.tern.system.Rack;
+import dev.tern.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.extension.AfterAllCallback;
+import org.junit.jupiter.api.extension.AfterEachCallback;
+import org.junit.jupiter.api.extension.BeforeAllCallback;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster and its rack, for the tests of one class. Each test starts with no tenant or VM. */
+final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+  /** How long a packet may take, before it counts as lost. */
+  static final double PATIENCE_SECONDS = Rack.KERNEL ? 15 : 10;
+
+  /** How long to listen for a packet that should not come. */
+  static final double SILENCE_SECONDS = Rack.KERNEL ? 1 : 0.2;
+
+  private final List<Vm> vms = new ArrayList<>();
+  private Path dir;
+  private TestCluster cluster;
+  private Rack rack;
+  private int devices;
+
+  @Override
+  public void beforeAll(ExtensionContext context) throws IOException {
+    dir = Files.createTempDirectory("tern-site-");
+    cluster = TestCluster.start(dir, 0, "--inputs=1", "--logical=1");
+    rack = new Rack(cluster);
+  }
+
+  @Override
+  public void afterEach(ExtensionContext context) {
+    startControllers();
+    vms.forEach(Vm::destroy);
+    vms.clear();
+    for (JsonNode tenant : client().get("/v1/tenants").get("items")) {
+      deleteTenant(tenant.get("name").asString());
+    }
+  }
+
+  @Override
+  public void afterAll(ExtensionContext context) {
+    try (var _ = cluster;
+        var _ = rack) {
+      vms.clear();
+    } finally {
+      Folders.delete(dir);
+    }
+  }
+
+  TestCluster cluster() {
+    return cluster;
+  }
+
+  TernClient client() {
+    return cluster.client();
+  }
+
+  Rack rack() {
+    return rack;
+  }
+
+  /** Makes a tenant with the subnets a, 10.0.1.0/24, and b, 10.0.2.0/24, on one router. */
+  void tenant(String name) {
+    install(
+        """
+        {'op':'put','kind':'tenant','name':'%1$s'},
+        {'op':'put','kind':'router','tenant':'%1$s','name':'r'},
+        {'op':'put','kind':'network','tenant':'%1$s','name':'a'},
+        {'op':'put','kind':'network','tenant':'%1$s','name':'b'},
+        {'op':'put','kind':'subnet','tenant':'%1$s','name':'a','network':'a','router':'r',
+         'cidr':'10.0.1.0/24'},
+        {'op':'put','kind':'subnet','tenant':'%1$s','name':'b','network':'b','router':'r',
+         'cidr':'10.0.2.0/24'}
+        """
+            .formatted(name));
+  }
+
+  void deleteTenant(String name) {
+    install("{'op':'delete','kind':'tenant','name':'%s','cascade':true}".formatted(name));
+  }
+
+  /** Makes an unbound port, in a security group of its own with these rules. */
+  Port port(String tenant, String name, String ip, String... rules) {
+    return new Port(this, tenant, name, ip, rules);
+  }
+
+  /** Makes a port, and boots a VM on it. */
+  Vm vm(String tenant, String name, String ip, String switchName, String... rules) {
+    return boot(port(tenant, name, ip, rules).bind(switchName));
+  }
+
+  /** Starts a VM on a bound port's switch, plugs it in rightly, and waits until the port is up. */
+  Vm boot(Port port) {
+    Vm vm = unplugged(port, port.switchName());
+    vm.plug();
+    return vm;
+  }
+
+  /** Starts a VM that uses a port's MAC and IP, whether or not it has a right to them. */
+  Vm unplugged(Port port, String switchName) {
+    var vm = new Vm(this, "tap" + devices++, port, switchName);
+    vms.add(vm);
+    return vm;
+  }
+
+  /** Saves a change, given as JSON with single quotes, and waits until every switch obeys it. */
+  JsonNode install(String ops) {
+    JsonNode list = Json.MAPPER.readTree("[" + ops.replace('\'', '"') + "]");
+    JsonNode answer = client().changeAndWait(List.copyOf(list.values()));
+    assertThat(answer.get("installed").asBoolean()).as("%s gave %s", ops, answer).isTrue();
+    forgetCachedVerdicts();
+    return answer;
+  }
+
+  /** Open vSwitch brings its cache up to date by itself, but only just after it has confirmed. */
+  void forgetCachedVerdicts() {
+    Rack.SWITCHES.forEach(name -> rack.appctl(name, "revalidator/purge"));
+  }
+
+  /**
+   * Kills and starts a hypervisor's Open vSwitch, and waits until it has its rules again. It loses
+   * its connections, as the kernel's would if the module were reloaded.
+   */
+  void restart(String switchName) {
+    List<String> before = rules(switchName);
+    rack.appctl(switchName, "dpctl/flush-conntrack");
+    rack.call("restart", switchName, true);
+    await(switchName + " has its rules again", () -> rules(switchName).equals(before));
+    forgetCachedVerdicts();
+  }
+
+  private List<String> rules(String switchName) {
+    return rack.appctl(switchName, "bridge/dump-flows", "br-int")
+        .lines()
+        .filter(line -> !line.matches("table_id=25[04],.*"))
+        .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
+        .sorted()
+        .toList();
+  }
+
+  void killControllers() {
+    cluster.chaos().inflict(Fault.KILL, cluster.local().controllers());
+  }
+
+  void startControllers() {
+    cluster.chaos().mend(cluster.local().controllers());
+    cluster.local().awaitReady(cluster.local().controllers());
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    assertThat(Waiting.until(Duration.ofMinutes(1), condition)).as(what).isTrue();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.tern.system.stacks;
+
+import dev.tern.system.Rack;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A virtual machine with Linux's TCP/IP stack, and the interface that its hypervisor plugs in. */
+final class Vm {
+  /** What the documentation gives guests on a network of 1,500. */
+  static final int MTU = 1450;
+
+  private final Site site;
+  private final Rack rack;
+  private final String device;
+  private Port port;
+  private String switchName;
+
+  Vm(Site site, String device, Port port, String switchName) {
+    this.site = site;
+    this.rack = site.rack();
+    this.device = device;
+    this.switchName = switchName;
+    rack.call("add_machine", device, switchName, device, MTU);
+    poseAs(port);
+  }
+
+  /** Takes a port's MAC and IP, as anyone with root in the VM can. */
+  void poseAs(Port other) {
+    port = other;
+    rack.call("configure", device, port.mac(), port.ip() + "/24", port.gateway());
+  }
+
+  Port port() {
+    return port;
+  }
+
+  String switchName() {
+    return switchName;
+  }
+
+  static String labelled(String label) {
+    return "external_ids:iface-id=" + label;
+  }
+
+  static String at(int ofport) {
+    return "ofport_request=" + ofport;
+  }
+
+  /** Plugs in rightly, and waits until the port is up. */
+  void plug() {
+    plugWith(port.byNumber() ? at(port.ofport()) : labelled(port.label()));
+    port.awaitUp();
+  }
+
+  /** Plugs in with these settings of the interface. As libvirt does, it replaces any namesake. */
+  void plugWith(String... settings) {
+    var words = new ArrayList<>(List.of("--if-exists", "del-port", device));
+    words.addAll(List.of("--", "add-port", "br-int", device));
+    for (String setting : settings) {
+      words.addAll(List.of("--", "set", "interface", device, setting));
+    }
+    rack.vsctl(switchName, words);
+  }
+
+  void relabel(String label) {
+    rack.vsctl(switchName, List.of("set", "interface", device, labelled(label)));
+  }
+
+  void unlabel() {
+    rack.vsctl(switchName, List.of("remove", "interface", device, "external_ids", "iface-id"));
+  }
+
+  void unplug() {
+    rack.vsctl(switchName, List.of("--if-exists", "del-port", device));
+  }
+
+  /** The number that the interface has now. */
+  int ofport() {
+    return Integer.parseInt(
+        rack.vsctl(switchName, List.of("get", "interface", device, "ofport")).strip());
+  }
+
+  /** Moves to another hypervisor, with its connections open. */
+  void migrate(String destination) {
+    port.bind(destination);
+    unplug();
+    rack.call("move", device, destination);
+    switchName = destination;
+    plug();
+  }
+
+  /**
+   * Powers off without telling Open vSwitch. A new VM starts, whose interface has the same name.
+   */
+  void replaceByNamesake() {
+    rack.call("remove_machine", device);
+    rack.call("add_machine", device, switchName, device, MTU);
+    poseAs(port);
+  }
+
+  void destroy() {
+    unplug();
+    rack.call("remove_machine", device);
+  }
+
+  String run(String command) {
+    return rack.run(device, List.of(command.split(" ")));
+  }
+
+  boolean pings(String ip, int bytes) {
+    return rack.call("ping", device, ip, bytes, Site.PATIENCE_SECONDS).asBoolean();
+  }
+
+  boolean pings(Vm other) {
+    return pings(other.port.ip(), 56);
+  }
+
+  /** Opens a connection, and for UDP sends its first datagram. Fails the test if it cannot. */
+  Connection connect(String protocol, Vm server, int service) {
+    return connect(protocol, 0, server, service);
+  }
+
+  Connection connect(String protocol, int source, Vm server, int service) {
+    return open(protocol, source, server, service, Site.PATIENCE_SECONDS)
+        .filter(connection -> connection.forwards().carries(100))
+        .orElseThrow(
+            () ->
+                new AssertionError(
+                    this + " cannot reach " + protocol + " " + service + " of " + server));
+  }
+
+  /** UDP sockets on which nothing has been sent. */
+  Connection unusedUdp(Vm server, int service) {
+    return open("udp", 0, server, service, 0).orElseThrow();
+  }
+
+  /** Whether a connection that should be refused gets through. */
+  boolean intrudes(String protocol, Vm server, int service) {
+    return open(protocol, 0, server, service, Site.SILENCE_SECONDS)
+        .filter(
+            open ->
+                protocol.equals("tcp") || !Connection.leaking(List.of(open.forwards())).isEmpty())
+        .isPresent();
+  }
+
+  private Optional<Connection> open(
+      String protocol, int source, Vm server, int service, double seconds) {
+    String serverIp = server.port.ip();
+    JsonNode ends =
+        rack.call(
+            "connect",
+            protocol,
+            device,
+            port.ip(),
+            source,
+            server.device,
+            serverIp,
+            service,
+            seconds);
+    if (ends.isNull()) {
+      return Optional.empty();
+    }
+    String name = "%s from %s:%s to %s:%d".formatted(protocol, this, ends.get(2), server, service);
+    return Optional.of(new Connection(rack, name, ends.get(0).asInt(), ends.get(1).asInt()));
+  }
+
+  /** Sends frames past its own stack. */
+  void inject(byte[]... frames) {
+    rack.call("inject", device, Stream.of(frames).map(HexFormat.of()::formatHex).toList());
+  }
+
+  /** The frames that have reached its interface since the last call, in hex. */
+  List<String> overheard() {
+    return rack.call("overheard", device).valueStream().map(JsonNode::asString).toList();
+  }
+
+  @Override
+  public String toString() {
+    return port.toString();
+  }
+}

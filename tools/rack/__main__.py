@@ -1,0 +1,165 @@
+"""Hypervisors and virtual machines for the forwarding tests, as network namespaces. It needs root.
+
+usage: python3 tools/rack user|kernel ADDRESS FIRST_PORT HYPERVISORS
+
+Hypervisor N takes OpenFlow at FIRST_PORT + 2N of the address, and OVSDB at the next port. Each line
+of input is a JSON list: a method of Rack, and its arguments. Each line of output is the "result" or
+the "error". Everything ends with the input. The tests' Rack class is the other end.
+"""
+
+import contextlib
+import json
+import os
+import sys
+import tempfile
+import time
+import traceback
+
+import machine
+from host import Host, wait_for
+from hypervisor import OPENFLOW, OVSDB, Hypervisor, tunnel_ip
+from relay import relay
+
+
+class Rack:
+    def __init__(self, folder, kernel, address, first_port, count):
+        self._underlay = Host()
+        self._underlay.ip("link add lan up type bridge")
+        self._hypervisors, self._machines, self._taps, self._ends = {}, {}, {}, []
+        for number in range(count):
+            name = f"hv-{number}"
+            hypervisor = Hypervisor(os.path.join(folder, name), number, count, kernel, self._underlay)
+            relay((address, first_port + 2 * number), hypervisor, OPENFLOW)
+            relay((address, first_port + 2 * number + 1), hypervisor, OVSDB)
+            self._hypervisors[name] = hypervisor
+
+    def close(self):
+        for hypervisor in self._hypervisors.values():
+            for daemon in list(hypervisor.daemons):
+                hypervisor.kill(daemon)
+
+    def run(self, host, words):
+        return {**self._hypervisors, **self._machines}[host].run(*words)
+
+    # Hypervisors
+
+    def tunnel_ip(self, hypervisor):
+        return tunnel_ip(self._hypervisors[hypervisor].number)
+
+    def control(self, hypervisor, words):
+        return self._hypervisors[hypervisor].control(*words)
+
+    def log(self, hypervisor):
+        return self._hypervisors[hypervisor].log()
+
+    def restart(self, hypervisor, database_too):
+        host = self._hypervisors[hypervisor]
+        host.kill("ovs-vswitchd")
+        if database_too:
+            host.kill("ovsdb-server")
+            host.start_database()
+        host.start_switch()
+
+    def settle(self):
+        """Waits until no packet is on its way. It crosses two switches at most, so two looks suffice."""
+        hosts = list(self._hypervisors.values())
+        if not wait_for(lambda: not any(host.busy() for host in hosts * 2), 120):
+            raise RuntimeError("the switches never came to rest")
+
+    # Taps, whose frames the test writes and reads
+
+    def add_tap(self, hypervisor, device):
+        self._taps[hypervisor, device] = self._hypervisors[hypervisor].tap(device)
+
+    def remove_tap(self, hypervisor, device):
+        os.close(self._taps.pop((hypervisor, device)))
+
+    def exchange(self, frames):
+        """Takes and returns lists of hypervisor, device and hex."""
+        for hypervisor, device, frame in frames:
+            os.write(self._taps[hypervisor, device], bytes.fromhex(frame))
+        self.settle()
+        out = []
+        for place, tap in self._taps.items():
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    out.append([*place, os.read(tap, 1 << 16).hex()])
+        return out
+
+    # Machines, which have a TCP/IP stack
+
+    def add_machine(self, name, hypervisor, device, mtu):
+        self._machines[name] = machine.Machine(self._hypervisors[hypervisor], device, mtu)
+
+    def configure(self, name, mac, cidr, gateway):
+        self._machines[name].configure(mac, cidr, gateway)
+
+    def move(self, name, hypervisor):
+        self._machines[name].move(self._hypervisors[hypervisor])
+
+    def remove_machine(self, name):
+        self._machines.pop(name).close()
+
+    def ping(self, name, address, size, seconds):
+        return self._machines[name].ping(address, size, seconds)
+
+    def inject(self, name, frames):
+        for frame in frames:
+            self._machines[name].wire.send(bytes.fromhex(frame))
+        self.settle()
+
+    def overheard(self, name):
+        self.settle()
+        return [frame.hex() for frame in self._machines[name].overheard()]
+
+    def connect(self, protocol, client, client_ip, client_port, server, server_ip, port, seconds):
+        """Returns the numbers of both ends and the client's port, or None. UDP sends nothing yet."""
+        near = self._machines[client].open(protocol, client_port)
+        far = self._machines[server].open(protocol, port)
+        client_port = near.getsockname()[1]
+        if protocol == "udp":
+            near.connect((server_ip, port))
+            far.connect((client_ip, client_port))
+        elif far := machine.handshake(near, far, server_ip, seconds):
+            self._machines[server].keep(far)
+        else:
+            return None
+        self._ends += [near, far]
+        return [len(self._ends) - 2, len(self._ends) - 1, client_port]
+
+    def transfer(self, sender, receiver, size, seconds):
+        return machine.transfer(self._ends[sender], self._ends[receiver], size, seconds)
+
+    def say(self, sender, size):
+        machine.say(self._ends[sender], size)
+
+    def leaks(self, pairs, seconds):
+        """Speaks from each pair's first end, and says for each if its second end heard."""
+        for sender, _ in pairs:
+            self.say(sender, 100)
+        time.sleep(seconds)
+        self.settle()
+        return [machine.hears(self._ends[receiver]) for _, receiver in pairs]
+
+
+def serve(rack):
+    for line in sys.stdin:
+        method, *arguments = json.loads(line)
+        try:
+            answer = {"result": getattr(rack, method)(*arguments)}
+        except Exception:
+            answer = {"error": traceback.format_exc()}
+        print(json.dumps(answer), flush=True)
+
+
+def main():
+    if len(sys.argv) != 5:
+        sys.exit(__doc__)
+    datapath, address, first_port, count = sys.argv[1:]
+    os.environ["PATH"] += ":/usr/sbin"
+    with tempfile.TemporaryDirectory(prefix="tern-rack-") as folder:
+        with contextlib.closing(Rack(folder, datapath == "kernel", address, int(first_port), int(count))) as rack:
+            serve(rack)
+
+
+main()

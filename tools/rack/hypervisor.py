@@ -1,0 +1,125 @@
+"""A host that runs Open vSwitch, with an uplink to the other hypervisors."""
+
+import fcntl
+import json
+import os
+import socket
+import struct
+
+from host import Host, wait_for
+
+OPENFLOW, OVSDB = 6653, 6640
+_TUNSETIFF, _TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
+_SIOCSIFFLAGS, _UP = 0x8914, 1
+
+
+def tunnel_ip(number):
+    return f"198.18.0.{number + 1}"
+
+
+def tunnel_mac(number):
+    return f"02:00:00:00:00:{number + 1:02x}"
+
+
+class Hypervisor(Host):
+    def __init__(self, folder, number, count, kernel, underlay):
+        os.makedirs(folder)
+        super().__init__({f"OVS_{kind}DIR": folder for kind in ("RUN", "DB", "LOG", "SYSCONF")})
+        self.folder, self.number, self.kernel = folder, number, kernel
+        self.peers = [other for other in range(count) if other != number]
+        self.daemons = {}
+        self.sysctl("ipv4/conf/all/arp_ignore", 1)
+        underlay.ip(f"link add to{number} up master lan type veth peer uplink netns {self.netns}")
+        self.ip("link set lo up", "link set uplink up")
+        self.run("ovsdb-tool", "create")
+        self.start_database()
+        self.run("ovs-vsctl", "--no-wait", "init", "--", "set", "Open_vSwitch", ".",
+                 "other_config:n-handler-threads=1", "other_config:n-revalidator-threads=1")
+        if kernel:
+            self._address("uplink")
+        else:
+            self.compute_checksums("uplink")
+            self.run("ovs-vsctl", "--no-wait", "add-br", "br-phys", "--", "add-port", "br-phys", "uplink",
+                     "--", "set", "bridge", "br-phys", "datapath_type=netdev",
+                     "other_config:hwaddr=" + tunnel_mac(number))
+        self.start_switch()
+
+    def _path(self, name):
+        return os.path.join(self.folder, name)
+
+    def _address(self, device):
+        self.ip(f"link set {device} address {tunnel_mac(self.number)} up",
+                f"address replace {tunnel_ip(self.number)}/24 dev {device}",
+                *(f"neighbour replace {tunnel_ip(peer)} lladdr {tunnel_mac(peer)} dev {device}"
+                  for peer in self.peers))
+
+    def _start(self, daemon, *options):
+        self.daemons[daemon] = self.start(self._path("ovs.log"), daemon, "--pidfile", "-vsyslog:off", *options)
+        if not wait_for(lambda: self._answers("version", daemon=daemon), 120):
+            raise RuntimeError(f"{daemon} did not start: {self.log()}")
+
+    def _answers(self, *words, **options):
+        try:
+            self.control(*words, **options)
+            return True
+        except (OSError, RuntimeError):
+            return False
+
+    def start_database(self):
+        self._start("ovsdb-server", "--remote=punix:" + self._path("db.sock"),
+                    "--remote=db:Open_vSwitch,Open_vSwitch,manager_options")
+
+    def start_switch(self):
+        self._start("ovs-vswitchd")
+        if not self.kernel:
+            wait_for(lambda: self._answers("fdb/show", "br-phys"), 120)
+            self._address("br-phys")
+            # A user-space tunnel drops packets until it has a route and its peer's MAC.
+            wait_for(lambda: "br-phys" in self.control("ovs/route/show"), 120)
+            self.control("tnl/neigh/aging", "3600")
+            for peer in self.peers:
+                self.control("tnl/neigh/set", "br-phys", tunnel_ip(peer), tunnel_mac(peer))
+
+    def kill(self, daemon):
+        self.daemons[daemon].kill()
+        self.daemons.pop(daemon).wait()
+
+    def control(self, command, *arguments, daemon="ovs-vswitchd"):
+        """Does what ovs-appctl does, without the cost of a process."""
+        with socket.socket(socket.AF_UNIX) as link:
+            link.settimeout(120)
+            link.connect(self._path(f"{daemon}.{self.daemons[daemon].pid}.ctl"))
+            link.sendall(json.dumps({"id": 0, "method": command, "params": arguments}).encode())
+            link.shutdown(socket.SHUT_WR)
+            text = link.makefile().read()
+        reply = json.loads(text or '{"error": "no answer"}')
+        if reply.get("error"):
+            raise RuntimeError(f"{command}: {reply['error']}")
+        return reply["result"] or ""
+
+    def busy(self):
+        """Whether a thread of the switch has work. One that was handed a packet has, at once."""
+        if "ovs-vswitchd" not in self.daemons:
+            return False
+        tasks = f"/proc/{self.daemons['ovs-vswitchd'].pid}/task"
+        try:
+            for task in os.listdir(tasks):
+                with open(f"{tasks}/{task}/stat", "rb", buffering=0) as stat:
+                    if stat.read(200).rpartition(b") ")[2][:1] in b"RD":
+                        return True
+        except (FileNotFoundError, ProcessLookupError):
+            return True
+        return False
+
+    def tap(self, device):
+        """Makes a tap, as QEMU does, and returns the machine's end of it."""
+        with self.entered():
+            end = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(end, _TUNSETIFF, struct.pack("16sH22x", device.encode(), _TAP_WITHOUT_HEADER))
+        with self.socket() as any_socket:
+            fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", device.encode(), _UP))
+        return end
+
+    def log(self):
+        with open(self._path("ovs.log")) as log:
+            return "".join(log.readlines()[-100:])
