@@ -114,7 +114,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
 
   /** Starts a VM that uses a port's MAC and IP, whether or not it has a right to them. */
   Vm unplugged(Port port, String switchName) {
-    var vm = new Vm(this, "tap" + devices++, port, switchName);
+    var vm = new Vm(rack, "tap" + devices++, port, switchName);
     vms.add(vm);
     return vm;
   }

@@ -13,15 +13,13 @@ final class Vm {
   /** What the documentation gives guests on a network of 1,500. */
   static final int MTU = 1450;
 
-  private final Site site;
   private final Rack rack;
   private final String device;
   private Port port;
   private String switchName;
 
-  Vm(Site site, String device, Port port, String switchName) {
-    this.site = site;
-    this.rack = site.rack();
+  Vm(Rack rack, String device, Port port, String switchName) {
+    this.rack = rack;
     this.device = device;
     this.switchName = switchName;
     rack.call("add_machine", device, switchName, device, MTU);
