@@ -71,7 +71,7 @@ static enum error commit(struct bundle *bundle, const uint8_t *message, struct b
         return discard(bundle, BUNDLE_BAD_FLAGS);
     }
     uint32_t failed_xid;
-    enum error error = transaction_commit(&bundle->transaction, &failed_xid);
+    enum error error = transaction_commit(&bundle->transaction, out, &failed_xid);
     if (error != OK) {
         reply_error(out, error, failed_xid, NULL);
     }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "dump.h"
+#include "monitor.h"
 #include "reply.h"
 
 #define READ_BYTES (16 * 1024)
@@ -27,6 +28,7 @@ struct connection *connection_open(int socket, uint64_t datapath_id, int64_t now
 void connection_close(struct connection *connection)
 {
     close(connection->socket);
+    monitor_close(&connection->out);
     bundles_free(&connection->bundles);
     buffer_free(&connection->in);
     buffer_free(&connection->out);
@@ -43,13 +45,13 @@ static enum error greet(struct connection *connection, const uint8_t *message)
     return connection->greeted ? OK : HELLO_INCOMPATIBLE;
 }
 
-static enum error apply_alone(const uint8_t *flow_mod)
+static enum error apply_alone(const uint8_t *flow_mod, const struct buffer *out)
 {
     struct transaction transaction = {0};
     uint32_t failed_xid;
     enum error error = transaction_add(&transaction, flow_mod);
     if (error == OK) {
-        error = transaction_commit(&transaction, &failed_xid);
+        error = transaction_commit(&transaction, out, &failed_xid);
     }
     transaction_free(&transaction);
     return error;
@@ -72,7 +74,7 @@ static enum error handle(struct connection *connection, const uint8_t *message, 
     case BUNDLE_CONTROL:
         return bundle_control(&connection->bundles, message, now_ms, out);
     case FLOW_MOD:
-        return apply_alone(message);
+        return apply_alone(message, out);
     case MULTIPART_REQUEST:
         return dump_answer(message, out);
     case BARRIER_REQUEST:
@@ -152,6 +154,9 @@ static void send_answers(struct connection *connection)
         buffer_consume(out, (size_t) count);
     } else if (!is_passing(errno)) {
         connection->broken = true;
+    }
+    if (out->size == 0) {
+        monitor_drained(out);
     }
 }
 

@@ -1,13 +1,12 @@
 #include "dump.h"
 
+#include "monitor.h"
 #include "reply.h"
 #include "table.h"
 
-#define MULTIPART_BYTES 16
 #define FLOW_REQUEST_BYTES 48
 #define ENTRY_BYTES 24
 #define TABLE_FEATURES_BYTES 64
-#define MORE_FOLLOWS 1
 
 enum { FLOW_DESCRIPTIONS = 1, TABLE_FEATURES = 12, PORT_DESCRIPTIONS = 13 };
 
@@ -58,10 +57,7 @@ static enum error dump_rules(const uint8_t *request, struct buffer *out)
     TRY(match_read(request + FLOW_REQUEST_BYTES, length - FLOW_REQUEST_BYTES, &filter.match));
 
     size_t start = begin_part(out, request);
-    for (const struct rule *rule = table_next(NULL); rule; rule = table_next(rule)) {
-        if (!rule_passes(rule, &filter)) {
-            continue;
-        }
+    for (const struct rule *rule = NULL; (rule = table_next(rule, &filter));) {
         if (out->size - start + entry_bytes(rule) > MAX_MESSAGE_BYTES) {
             set_number(out->data + start + 10, 2, MORE_FOLLOWS);
             reply_end(out, start);
@@ -90,6 +86,10 @@ enum error dump_answer(const uint8_t *request, struct buffer *out)
     switch (get16(request + 8)) {
     case FLOW_DESCRIPTIONS:
         return dump_rules(request, out);
+    case FLOW_MONITOR:
+        TRY(monitor_request(request, out));
+        reply_end(out, begin_part(out, request));
+        return OK;
     case TABLE_FEATURES:
         describe_tables(request, out);
         return OK;

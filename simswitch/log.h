@@ -5,9 +5,6 @@
 
 #include "table.h"
 
-/* This table's rules are not listed. The metadata that its rule matches is the group number. */
-#define VERSION_TABLE 250
-
 /* Opens the file for appending and logs a start. */
 void log_open(const char *path);
 

@@ -11,6 +11,13 @@
 #define ALL_TABLES 255
 #define ANY 0xffffffffu
 
+/* The log does not list this table's rules. The metadata that its rule matches is the group. */
+#define VERSION_TABLE 250
+
+#define MULTIPART_BYTES 16
+#define MORE_FOLLOWS 1
+#define FLOW_MONITOR 16
+
 enum message_type {
     HELLO = 0,
     ERROR = 1,
@@ -44,6 +51,7 @@ enum error {
     ACTION_BAD_VENDOR = 2 << 16 | 2,
     ACTION_BAD_PORT = 2 << 16 | 4,
     ACTION_BAD_ARGUMENT = 2 << 16 | 5,
+    ACTION_BAD_GROUP = 2 << 16 | 9,
     ACTION_INCONSISTENT = 2 << 16 | 10,
     ACTION_BAD_SET_TYPE = 2 << 16 | 13,
     ACTION_BAD_SET_LENGTH = 2 << 16 | 14,
@@ -67,6 +75,10 @@ enum error {
     FLOW_FORBIDDEN = 5 << 16 | 4,
     FLOW_BAD_TIMEOUT = 5 << 16 | 5,
     FLOW_BAD_COMMAND = 5 << 16 | 6,
+
+    MONITOR_EXISTS = 16 << 16 | 1,
+    MONITOR_INVALID = 16 << 16 | 2,
+    MONITOR_UNKNOWN = 16 << 16 | 3,
 
     BUNDLE_BAD_ID = 17 << 16 | 2,
     BUNDLE_CLOSED = 17 << 16 | 4,

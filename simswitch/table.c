@@ -6,6 +6,9 @@ static struct rule **buckets;
 static size_t bucket_count; /* A power of two, once there has been a rule. */
 static size_t rule_count;
 
+/* Every bundle searches the version table, so that has a bucket of its own. */
+static struct rule *versions;
+
 static uint32_t hash_key(const struct rule *rule)
 {
     uint64_t hash = (uint64_t) rule->table << 16 | rule->priority;
@@ -46,7 +49,7 @@ void rule_match(const struct rule *rule, struct match *match)
     }
 }
 
-bool rule_passes(const struct rule *rule, const struct filter *filter)
+static bool passes(const struct rule *rule, const struct filter *filter)
 {
     if ((filter->table != ALL_TABLES && filter->table != rule->table)
         || (rule->cookie ^ filter->cookie) & filter->cookie_mask) {
@@ -62,7 +65,7 @@ bool rule_passes(const struct rule *rule, const struct filter *filter)
 
 static struct rule **bucket_of(const struct rule *rule)
 {
-    return &buckets[rule->hash & (bucket_count - 1)];
+    return rule->table == VERSION_TABLE ? &versions : &buckets[rule->hash & (bucket_count - 1)];
 }
 
 struct rule *table_find(const struct rule *key)
@@ -121,15 +124,27 @@ void table_remove(struct rule *rule)
     rule_count--;
 }
 
-struct rule *table_next(const struct rule *rule)
+/* The version table comes first. */
+static struct rule *next_in(const struct rule *rule, unsigned table)
 {
-    if (rule && rule->next) {
-        return rule->next;
+    struct rule *next = rule ? rule->next : versions;
+    if (next || table == VERSION_TABLE) {
+        return next;
     }
-    for (size_t i = rule ? (size_t) (bucket_of(rule) - buckets) + 1 : 0; i < bucket_count; i++) {
+    bool begun = rule && rule->table != VERSION_TABLE;
+    for (size_t i = begun ? (size_t) (bucket_of(rule) - buckets) + 1 : 0; i < bucket_count; i++) {
         if (buckets[i]) {
             return buckets[i];
         }
     }
     return NULL;
+}
+
+struct rule *table_next(const struct rule *rule, const struct filter *filter)
+{
+    struct rule *next = next_in(rule, filter->table);
+    while (next && !passes(next, filter)) {
+        next = next_in(next, filter->table);
+    }
+    return next;
 }

@@ -17,7 +17,7 @@ struct rule {
     uint8_t bytes[]; /* The match as match_write() gives it, then the instructions. */
 };
 
-/* Which rules a dump or a loose deletion is about. */
+/* Which rules a dump or a loose flow-mod is about. */
 struct filter {
     unsigned table; /* Or ALL_TABLES. */
     uint64_t cookie;
@@ -29,7 +29,6 @@ struct filter {
 struct rule *rule_create(unsigned table, unsigned priority, uint64_t cookie, const struct match *,
                          const uint8_t *instructions, size_t length);
 void rule_match(const struct rule *, struct match *);
-bool rule_passes(const struct rule *, const struct filter *);
 
 /* The installed rule with the same key, or null. */
 struct rule *table_find(const struct rule *);
@@ -38,7 +37,7 @@ struct rule *table_find(const struct rule *);
 void table_insert(struct rule *);
 void table_remove(struct rule *);
 
-/* The first rule after null, then each of the others, then null. */
-struct rule *table_next(const struct rule *);
+/* Of the rules that pass the filter: the first after null, then each of the others, then null. */
+struct rule *table_next(const struct rule *, const struct filter *);
 
 #endif

@@ -20,8 +20,10 @@ extern volatile sig_atomic_t refusing_rules;
 enum error transaction_add(struct transaction *, const uint8_t *message);
 
 /* Applies and logs the flow-mods, or else changes nothing and gives the xid of the one that
- * failed. Either way, transaction_clear() must come next. */
-enum error transaction_commit(struct transaction *, uint32_t *failed_xid);
+ * failed. Either way, transaction_clear() must come next. The writer is the output of the
+ * connection that asked. */
+enum error transaction_commit(struct transaction *, const struct buffer *writer,
+                              uint32_t *failed_xid);
 
 /* Empties the transaction for its next use. */
 void transaction_clear(struct transaction *);

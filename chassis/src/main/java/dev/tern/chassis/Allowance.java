@@ -21,7 +21,9 @@ final class Allowance {
 
   private final Pace pace;
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private final SequencedSet<SwitchControl> unchecked = new LinkedHashSet<>();
   private int resyncs;
+  private long newestClaim;
   private int chores;
   private int handBacks;
   private double auditRules;
@@ -75,28 +77,63 @@ final class Allowance {
     return auditRules > 0 && !yielding && resyncs == 0 && waiting.isEmpty();
   }
 
-  void audited(int rules) {
+  /** Takes room for a routine audit. */
+  void takeAudit(int rules) {
     auditRules -= rules + 1;
+    resyncs++;
   }
 
   /** Takes room for a resync, or puts the switch in line for it. */
   boolean takeResync(SwitchControl control) {
-    if (hasRoom()) {
-      waiting.remove(control);
+    return take(control, hasRoom(), waiting);
+  }
+
+  /** The same for an audit after a takeover. No change waits for those, so they get little room. */
+  boolean takeCheck(SwitchControl control) {
+    return take(control, hasRoomForCheck(), unchecked);
+  }
+
+  /**
+   * The same for taking a switch from an older release. That stops its changes until this replica
+   * has come as far, so a replica that is behind one of its claims makes no more.
+   */
+  boolean takeClaim(SwitchControl control, long head) {
+    return head >= newestClaim && takeResync(control);
+  }
+
+  void claimed(long group) {
+    newestClaim = Math.max(newestClaim, group);
+  }
+
+  /** Takes room for the resync of a switch that has had its turn with its claim. */
+  void takeAfterClaim() {
+    resyncs++;
+  }
+
+  private boolean take(SwitchControl control, boolean room, SequencedSet<SwitchControl> line) {
+    if (room) {
+      line.remove(control);
       resyncs++;
-      return true;
+    } else {
+      line.add(control);
     }
-    waiting.add(control);
-    return false;
+    return room;
   }
 
   void resyncEnded() {
     resyncs--;
   }
 
-  /** A switch that waits for a resync, if there is room for it now. */
+  /** A switch that waits for room, if there is some for it now. */
   @Nullable SwitchControl nextInLine() {
-    return hasRoom() && !waiting.isEmpty() ? waiting.removeFirst() : null;
+    if (!waiting.isEmpty()) {
+      return hasRoom() ? waiting.removeFirst() : null;
+    }
+    return !unchecked.isEmpty() && hasRoomForCheck() ? unchecked.removeFirst() : null;
+  }
+
+  private boolean hasRoomForCheck() {
+    return waiting.isEmpty() && resyncs < (yielding ? 1 : Math.ceilDiv(pace.resyncs(), 4));
   }
 
   private boolean hasRoom() {

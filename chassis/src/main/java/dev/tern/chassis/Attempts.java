@@ -61,11 +61,11 @@ final class Attempts {
     return refusal;
   }
 
-  /** A resync that is not an audit has taken room from the allowance, which this gives back. */
-  void start(Job next, int ruleCount, long now) {
+  /** A resync or a claim has taken room from the allowance, which this gives back. */
+  void start(Job next, int ruleCount, boolean tookRoom, long now) {
     job = next;
     restart(ruleCount, now);
-    holdsResyncRoom = next instanceof Job.Resync resync && !resync.audit();
+    holdsResyncRoom = tookRoom;
   }
 
   private void restart(int ruleCount, long now) {
@@ -78,7 +78,9 @@ final class Attempts {
 
   /** Where the running job will leave the switch, if it is an advance that may be extended. */
   @Nullable Version heading() {
-    return job instanceof Job.Advance advance && !stuck && !refused() ? advance.to() : null;
+    return job instanceof Job.Advance advance && !stuck && !refused() && !holdsResyncRoom
+        ? advance.to()
+        : null;
   }
 
   void extend(Job.Advance next) {

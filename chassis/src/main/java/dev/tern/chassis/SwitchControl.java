@@ -9,7 +9,9 @@ import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,8 +24,11 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * not known                       read it
  * another cluster's               nothing, unless adopted; then as for none
+ * a newer release's               nothing
+ * an older release's              claim it with an empty bundle, which stops that release; resync
  * none                            ask for the commit point, reach it, resync
  * ahead of this replica           nothing
+ * the table has no {@link Trust}  resync
  * digest fits the backlog         send the merged backlog, even if it is only the version
  * digest does not fit             resync
  * </pre>
@@ -41,14 +46,19 @@ final class SwitchControl implements Session.Listener {
   private final Duty duty;
   private final Attempts attempts;
   private final FillFloor floor;
+  private final Trust trust;
   private SwitchPut record;
 
   private @Nullable Session session;
   private boolean connected;
+  private boolean displaced;
+  private boolean silent;
+  private boolean watching;
   private String disconnection = "connecting";
 
-  private boolean versionKnown;
+  private Author author = Author.UNKNOWN;
   private @Nullable Version version;
+  private boolean justClaimed;
 
   /** The backlog's last confirmed group when the version was last asked for. */
   private long confirmedAtRead;
@@ -72,6 +82,7 @@ final class SwitchControl implements Session.Listener {
     this.record = record;
     this.table = table;
     this.floor = new FillFloor(fleet.inputs());
+    this.trust = new Trust(key);
     this.duty = new Duty(first);
     this.auditedAt = fleet.now();
     this.attempts = new Attempts(fleet.allowance());
@@ -93,7 +104,7 @@ final class SwitchControl implements Session.Listener {
   /** The oldest group that waits only for writing, or {@link Long#MAX_VALUE}. */
   long oldestUnwritten() {
     Trouble trouble = trouble();
-    boolean writable = connected && (trouble == Trouble.NONE || trouble == Trouble.SILENT);
+    boolean writable = connected && (trouble.harmless() || trouble == Trouble.SILENT);
     return writable ? backlog.oldestGroup() : Long.MAX_VALUE;
   }
 
@@ -104,9 +115,13 @@ final class SwitchControl implements Session.Listener {
 
   void put(SwitchPut next) {
     if (!next.address().equals(record.address()) || next.datapathId() != record.datapathId()) {
+      displaced = false;
       hangUp();
     }
     record = next;
+    if (author != Author.UNKNOWN) {
+      author = authorOf(version);
+    }
   }
 
   void add(Update update) {
@@ -138,9 +153,39 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void connected() {
     connected = true;
+    displaced = false;
     fleet.countConnected(1);
     changed();
     review();
+  }
+
+  @Override
+  public void displaced() {
+    displaced = true;
+  }
+
+  @Override
+  public void silent(boolean now) {
+    silent = now;
+    changed();
+    review();
+  }
+
+  @Override
+  public void edited() {
+    if (watching) {
+      if (!trust.wrong()) {
+        LOG.warn("something else has written to switch {}", record.name());
+      }
+      trust.foundWrong();
+      changed();
+    }
+  }
+
+  @Override
+  public void missedEdits() {
+    trust.blinked(fleet.now());
+    changed();
   }
 
   @Override
@@ -153,8 +198,12 @@ final class SwitchControl implements Session.Listener {
     fleet.countConnected(connected ? -1 : 0);
     connected = false;
     disconnection = reason;
-    versionKnown = false;
+    silent = false;
+    watching = false;
+    author = Author.UNKNOWN;
     version = null;
+    justClaimed = false;
+    trust.lostSight();
     floor.forget();
     attempts.abandon();
     setServing(false);
@@ -164,23 +213,49 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void advanced(Job.Advance job) {
     attempts.advanced(job.to(), job.rules(), fleet.now());
+    if (job.from().rules() != job.to().rules()) {
+      justClaimed = true;
+      fleet.allowance().claimed(job.to().group());
+    }
     holds(job.to());
   }
 
   @Override
   public void done(Job.Outcome outcome) {
     attempts.finish(outcome.refusal(), fleet.now());
-    if (outcome.repair() != null) {
-      LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.repair().summary());
-    }
+    Version before = ours();
+    boolean wasWrong = trust.wrong();
     holds(outcome.held());
+    Version after = ours();
+    if (outcome.checked()) {
+      trust.endCheck();
+      if (outcome.difference() != null) {
+        LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.difference().summary());
+      }
+    } else if (outcome.difference() != null) {
+      trust.foundWrong();
+    } else if (after != null && after.group() > (before == null ? fleet.head() : before.group())) {
+      trust.overtaken(fleet.now());
+    }
+    if (trust.wrong() != wasWrong) {
+      fleet.toReport(this);
+    }
+  }
+
+  private Author authorOf(@Nullable Version held) {
+    return Author.of(held, fleet.cluster(), ChassisRecord.RULES_VERSION, record.adoptFrom());
   }
 
   private void holds(@Nullable Version held) {
-    versionKnown = true;
+    author = authorOf(held);
     version = held;
-    if (ours() != null) {
+    if (author == Author.US) {
       floor.forget();
+    } else if (author.anotherRelease()) {
+      floor.forget();
+      trust.leftToOthers(false);
+    } else {
+      trust.foundWrong();
     }
     fleet.toDecide(this);
   }
@@ -195,9 +270,9 @@ final class SwitchControl implements Session.Listener {
     return dropped || (record.deleted() && backlog.isEmpty());
   }
 
-  /** The version, if it is known and this cluster wrote it. */
+  /** The version, if it is known and this cluster wrote it with these rules. */
   private @Nullable Version ours() {
-    return version != null && version.cluster() == fleet.cluster() ? version : null;
+    return author == Author.US ? version : null;
   }
 
   void tick() {
@@ -210,7 +285,7 @@ final class SwitchControl implements Session.Listener {
       boolean late = age > (duty.driving() ? 1 : 4) * Pace.LAGGING_NANOS;
       if (age > Pace.HISTORY_NANOS) {
         backlog.dropUpdates();
-      } else if (!backlog.isEmpty() && (late || trouble() != Trouble.NONE)) {
+      } else if (!backlog.isEmpty() && (late || !trouble().harmless())) {
         backlog.lag();
       }
     }
@@ -219,16 +294,31 @@ final class SwitchControl implements Session.Listener {
   }
 
   void review() {
-    boolean able = connected && !attempts.stuck();
+    boolean able = connected && !silent && !attempts.stuck();
     boolean before = duty.driving();
     duty.review(key, able, fleet.twin(), this::mayHandBack);
     if (duty.driving() != before) {
       // The twin has written since, or will.
-      versionKnown = false;
+      author = Author.UNKNOWN;
       attempts.forgetRefusal();
       fleet.toDecide(this);
     }
+    if (!duty.driving() && fleet.twin().serves(key)) {
+      trust.leftToOthers(connected);
+    }
     setServing(able && duty.driving());
+  }
+
+  /**
+   * Only the driver watches, since a switch tells any other connection each rule of each bundle.
+   */
+  private void watch() {
+    boolean wanted = duty.driving() && author != Author.UNKNOWN && !author.anotherRelease();
+    if (connected && watching != wanted) {
+      watching = wanted;
+      trust.blinked(fleet.now());
+      Objects.requireNonNull(session).watch(wanted);
+    }
   }
 
   private boolean mayHandBack() {
@@ -246,8 +336,9 @@ final class SwitchControl implements Session.Listener {
   }
 
   void decide() {
+    watch();
     Version held = ours();
-    if (held != null && !backlog.isEmpty()) {
+    if (held != null && trust.vouches() && !backlog.isEmpty()) {
       long computedAt = backlog.confirm(Math.min(held.group(), fleet.head()));
       if (computedAt != Long.MIN_VALUE) {
         Stage.INSTALL.observe(fleet.now() - computedAt);
@@ -261,8 +352,8 @@ final class SwitchControl implements Session.Listener {
     } else if (session == null) {
       session = fleet.open(record, this);
     } else if (connected && duty.driving() && attempts.mayStart(fleet.now())) {
-      act(held);
-    } else if (duty.driving() && !backlog.lagging()) {
+      act();
+    } else if (duty.driving() && trust.vouches() && !backlog.lagging()) {
       extend(attempts.heading());
     }
     if (backlog.lacksChanged() || trouble() != reportedTrouble) {
@@ -279,7 +370,7 @@ final class SwitchControl implements Session.Listener {
   private boolean level() {
     Version held = ours();
     return serving
-        && versionKnown
+        && trust.checked()
         && !attempts.running()
         && !attempts.refused()
         && backlog.isEmpty()
@@ -288,29 +379,51 @@ final class SwitchControl implements Session.Listener {
         && held.digest() == table.digest();
   }
 
-  private void act(@Nullable Version held) {
-    if (!versionKnown) {
-      if (backlog.hasUpdates() || fleet.allowance().takeChore()) {
-        read();
+  private void act() {
+    switch (author) {
+      case UNKNOWN -> {
+        if (backlog.hasUpdates() || fleet.allowance().takeChore()) {
+          read();
+        }
       }
-    } else if (held == null) {
-      if (foreignCluster() == 0 && floor.reached(fleet.cluster(), fleet.head(), fleet.now())) {
-        resync();
-      } else if (foreignCluster() != 0 && fleet.now() - attempts.startedAt() > SECONDS.toNanos(1)) {
-        read();
+      case ANOTHER_CLUSTER, NEWER_RELEASE -> readNowAndThen();
+      case NOBODY -> {
+        if (floor.reached(fleet.cluster(), fleet.head(), fleet.now())) {
+          resync(false);
+        } else {
+          readNowAndThen();
+        }
       }
-    } else if (held.group() > fleet.head()) {
+      case OLDER_RELEASE -> claim(Objects.requireNonNull(version));
+      case US -> follow(Objects.requireNonNull(version));
+    }
+  }
+
+  private void follow(Version held) {
+    if (held.group() > fleet.head()) {
       return;
     } else if (held.group() < backlog.lastConfirmed()
         && confirmedAtRead != backlog.lastConfirmed()) {
       read();
     } else if (held.digest() != backlog.startDigest(table.digest())) {
-      resync();
+      resync(false);
+    } else if (!trust.vouches() || (backlog.isEmpty() && attempts.refused())) {
+      resync(backlog.isEmpty());
     } else if (backlog.hasUpdates() || (!backlog.isEmpty() && fleet.allowance().takeChore())) {
       Job.Advance advance = Objects.requireNonNull(backlog.advance(held, target()));
-      start(advance, advance.rules());
-    } else if (backlog.isEmpty() && attempts.refused()) {
-      audit();
+      start(advance, advance.rules(), false);
+    } else if (backlog.isEmpty() && !trust.checked() && fleet.allowance().takeCheck(this)) {
+      compareTable(true);
+    }
+  }
+
+  /** A resync alone takes too long to get in between the older release's bundles. */
+  private void claim(Version held) {
+    if (fleet.allowance().takeClaim(this, fleet.head())) {
+      start(
+          new Job.Advance(held, held.withRules(ChassisRecord.RULES_VERSION), List.of(), 0, 0),
+          0,
+          true);
     }
   }
 
@@ -329,71 +442,92 @@ final class SwitchControl implements Session.Listener {
   boolean offerAudit() {
     boolean due = fleet.now() - auditedAt >= fleet.pace().auditPeriodNanos();
     if (due && level()) {
-      audit();
+      fleet.allowance().takeAudit(table.size());
+      compareTable(true);
       return true;
     }
     return !due || !serving || attempts.refused() || backlog.lagging() || ours() == null;
   }
 
-  private void audit() {
-    auditedAt = fleet.now();
-    int rules = table.size();
-    fleet.allowance().audited(rules);
-    start(new Job.Resync(version, target(), table.fill(), true), 2 * rules);
-  }
-
   private Version target() {
-    return new Version(fleet.cluster(), fleet.head(), table.digest(), record.createdGroup());
+    return new Version(
+        fleet.cluster(),
+        ChassisRecord.RULES_VERSION,
+        fleet.head(),
+        table.digest(),
+        record.createdGroup());
   }
 
   private void read() {
     confirmedAtRead = backlog.lastConfirmed();
-    start(READ, 0);
+    start(READ, 0, false);
   }
 
-  private void resync() {
-    if (fleet.allowance().takeResync(this)) {
-      auditedAt = fleet.now();
-      start(new Job.Resync(version, target(), table.fill(), false), 2 * table.size());
+  private void readNowAndThen() {
+    if (fleet.now() - attempts.startedAt() > SECONDS.toNanos(1)) {
+      read();
     }
   }
 
-  private void start(Job next, int rules) {
-    attempts.start(next, rules, fleet.now());
+  private void resync(boolean audit) {
+    if (justClaimed) {
+      justClaimed = false;
+      fleet.allowance().takeAfterClaim();
+      compareTable(audit);
+    } else if (fleet.allowance().takeResync(this)) {
+      compareTable(audit);
+    }
+  }
+
+  /** Room has been taken for it. */
+  private void compareTable(boolean audit) {
+    auditedAt = fleet.now();
+    trust.beginCheck();
+    start(new Job.Resync(version, target(), table.fill(), audit), 2 * table.size(), true);
+  }
+
+  private void start(Job next, int rules, boolean tookRoom) {
+    attempts.start(next, rules, tookRoom, fleet.now());
     fleet.restless().add(this);
     Objects.requireNonNull(session).run(next);
   }
 
-  /** The other cluster whose rules the switch holds and this one may not replace, or 0. */
-  private long foreignCluster() {
-    boolean foreign = versionKnown && version != null && ours() == null;
-    return foreign && version != null && version.cluster() != record.adoptFrom()
-        ? version.cluster()
-        : 0;
-  }
-
   private Trouble trouble() {
     if (!connected) {
-      return settled() ? Trouble.NONE : Trouble.DISCONNECTED;
-    } else if (attempts.stuck()) {
+      return settled()
+          ? Trouble.NONE
+          : displaced && record.deleted() ? Trouble.GONE : Trouble.DISCONNECTED;
+    } else if (silent || attempts.stuck()) {
       return Trouble.SILENT;
     } else if (!duty.driving()) {
       return Trouble.NONE;
     } else if (attempts.refused()) {
       return Trouble.REFUSING;
-    } else if (versionKnown && ours() == null) {
-      return foreignCluster() != 0
-          ? Trouble.FOREIGN
-          : floor.known() ? Trouble.EMPTY : Trouble.EMPTY_WITHOUT_LEADER;
     }
-    return Trouble.NONE;
+    return switch (author) {
+      case ANOTHER_CLUSTER -> Trouble.FOREIGN;
+      case NOBODY -> floor.known() ? Trouble.EMPTY : Trouble.EMPTY_WITHOUT_LEADER;
+      case OLDER_RELEASE -> Trouble.OLDER_RULES;
+      case NEWER_RELEASE -> Trouble.NEWER_RULES;
+      case UNKNOWN -> trust.vouches() ? Trouble.NONE : Trouble.UNCHECKED;
+      case US ->
+          trust.wrong()
+              ? Trouble.EDITED
+              : trust.overdue(fleet.now()) ? Trouble.UNCHECKED : Trouble.NONE;
+    };
   }
 
   /** What input controllers and the twin should now hear of this switch, if anything. */
   @Nullable LaggingSwitch report() {
     reportedTrouble = trouble();
-    var lacks = backlog.takeLacks();
+    boolean foreign = author == Author.ANOTHER_CLUSTER;
     return reportedTrouble.report(
-        record, lacks, serving, disconnection, attempts.refusal(), foreignCluster());
+        record,
+        backlog.takeLacks(),
+        serving && trust.wrong() ? List.copyOf(table.tenants()) : List.of(),
+        serving,
+        disconnection,
+        attempts.refusal(),
+        foreign ? Objects.requireNonNull(version).cluster() : 0);
   }
 }

@@ -10,9 +10,14 @@ import org.jspecify.annotations.Nullable;
 enum Trouble {
   NONE("catching up"),
   DISCONNECTED("not connected: %1$s"),
+  GONE("another datapath has its address"),
   SILENT("not answering"),
   REFUSING("refused a bundle: %2$s"),
   FOREIGN("holds the rules of cluster %3$016x; adopt it to replace them"),
+  OLDER_RULES(LaggingSwitch.AWAITS_TAKEOVER),
+  NEWER_RULES("holds the rules of a newer release"),
+  EDITED("its table was edited; being repaired"),
+  UNCHECKED("its table is being checked"),
   EMPTY("being filled"),
   EMPTY_WITHOUT_LEADER("empty; waiting for the leader's commit point");
 
@@ -22,10 +27,16 @@ enum Trouble {
     this.format = format;
   }
 
+  /** Whether updates are still expected to reach the switch promptly. */
+  boolean harmless() {
+    return this == NONE || this == UNCHECKED;
+  }
+
   /** The switch as reports list it, or null if nothing is wrong and it lacks nothing. */
   @Nullable LaggingSwitch report(
       SwitchPut record,
       List<Lack> lacks,
+      List<Integer> spoiled,
       boolean serving,
       String disconnection,
       String refusal,
@@ -42,6 +53,8 @@ enum Trouble {
         lacks,
         foreignCluster,
         record.deleted(),
-        serving);
+        serving,
+        spoiled,
+        this == GONE);
   }
 }

@@ -15,6 +15,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -169,7 +170,7 @@ class InstallTest {
   void anotherClustersSwitchIsLeftAloneUntilThatClusterIsAdopted() {
     ModelSwitch machine = bed.newMachine();
     machine.addByHand(STRAY);
-    machine.addByHand(new Version(0xf0, 900, 7, 1).rule());
+    machine.addByHand(new Version(0xf0, ChassisRecord.RULES_VERSION, 900, 7, 1).rule());
     int key = bed.cloud.register(machine, bed.group() + 1, 0xf1);
     bed.commit();
     bed.world.run(ofSeconds(15));

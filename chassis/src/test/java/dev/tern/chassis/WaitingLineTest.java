@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
+import dev.tern.universal.ChassisRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +98,10 @@ class WaitingLineTest {
     var version = bed.machine(SWITCHES).version().rule();
     twoBundlesInARow();
     bed.machine(SWITCHES).deleteByHand(version);
-    bed.machine(SWITCHES).addByHand(new Version(Bed.CLUSTER, bed.group() - 2, 0xbad, 1).rule());
+    bed.machine(SWITCHES)
+        .addByHand(
+            new Version(Bed.CLUSTER, ChassisRecord.RULES_VERSION, bed.group() - 2, 0xbad, 1)
+                .rule());
     int commits = bed.commits;
     bed.machine(SWITCHES).host().resume();
     bed.converge();

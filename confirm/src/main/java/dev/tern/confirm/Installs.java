@@ -111,7 +111,7 @@ public final class Installs {
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          answer.accept(change.group() <= installedThrough || tiers.nonePending(change));
+          answer.accept(stillInstalled(change) || tiers.nonePending(change));
         });
   }
 
@@ -159,6 +159,7 @@ public final class Installs {
   }
 
   private void tick() {
+    tiers.tick();
     seats.follow(log.get().cluster());
     raiseFrontier();
     long now = loop.nanoTime();
@@ -179,9 +180,14 @@ public final class Installs {
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
   }
 
+  /** Whether every switch confirmed the change long ago, and none is known to have lost it. */
+  private boolean stillInstalled(Change change) {
+    return change.group() <= installedThrough && tiers.spoiling(change).isEmpty();
+  }
+
   /** Answers the wait and returns true, if it is over. */
   private boolean settle(Wait wait, long now) {
-    if (wait.change.group() <= installedThrough || wait.probe.installed()) {
+    if (stillInstalled(wait.change) || wait.probe.installed()) {
       wait.answer.accept(Pending.NONE);
       return true;
     }

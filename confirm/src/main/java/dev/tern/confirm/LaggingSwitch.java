@@ -2,6 +2,7 @@ package dev.tern.confirm;
 
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -11,6 +12,10 @@ import java.util.List;
  * @param foreignCluster the id of the other cluster whose rules it holds, or 0
  * @param deleted whether it is a deleted switch that has yet to be emptied
  * @param driven whether the reporter is the replica that writes to it
+ * @param spoiled the tenants that it carries, if its table is known to be wrong. Their changes are
+ *     not installed, whatever it once confirmed
+ * @param gone whether it is deleted and another datapath has its address. It then holds up no
+ *     change
  */
 public record LaggingSwitch(
     int key,
@@ -19,7 +24,11 @@ public record LaggingSwitch(
     List<Lack> lacks,
     long foreignCluster,
     boolean deleted,
-    boolean driven) {
+    boolean driven,
+    List<Integer> spoiled,
+    boolean gone) {
+  /** The reason of a switch that a release with newer rules has yet to rewrite. */
+  public static final String AWAITS_TAKEOVER = "holds the rules of an older release";
 
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
@@ -30,13 +39,30 @@ public record LaggingSwitch(
     return first;
   }
 
-  boolean holdsUp(int tenant, long group) {
-    for (Lack lack : lacks) {
-      if (lack.covers(tenant, group)) {
-        return true;
+  /** Whether the switch has yet to confirm its part of the change. */
+  boolean holdsUp(Change change) {
+    if (gone) {
+      return false;
+    }
+    for (int tenant : change.tenants()) {
+      for (Lack lack : lacks) {
+        if (lack.covers(tenant, change.group())) {
+          return true;
+        }
       }
     }
-    return false;
+    return writtenBy(change) && firstLacking() <= change.group();
+  }
+
+  /** Whether the switch's table is wrong, and should hold a part of the change. */
+  boolean spoils(Change change) {
+    return writtenBy(change)
+        || Arrays.stream(change.tenants())
+            .anyMatch(tenant -> tenant != Change.SYSTEM_TENANT && spoiled.contains(tenant));
+  }
+
+  private boolean writtenBy(Change change) {
+    return Arrays.stream(change.switches()).anyMatch(written -> written == key);
   }
 
   void write(ByteBuf out) {
@@ -50,8 +76,11 @@ public record LaggingSwitch(
       Wire.writeVarLong(out, lack.through());
     }
     out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
+    Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
+    out.writeBoolean(gone);
   }
 
+  /** Release 0.2.0 neither writes nor reads the last two fields. */
   static LaggingSwitch read(ByteBuf in) {
     return new LaggingSwitch(
         Wire.readVarInt(in),
@@ -61,6 +90,8 @@ public record LaggingSwitch(
             in, i -> new Lack(Wire.readVarInt(i), Wire.readVarLong(i), Wire.readVarLong(i))),
         in.readLong(),
         in.readBoolean(),
-        in.readBoolean());
+        in.readBoolean(),
+        in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
+        in.isReadable() && in.readBoolean());
   }
 }

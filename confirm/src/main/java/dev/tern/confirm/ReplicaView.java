@@ -21,8 +21,13 @@ import org.jspecify.annotations.Nullable;
  * holds after each frame: a switch stops lagging only in the frame whose progress covers it.
  */
 public final class ReplicaView {
+  /** One second of an input controller's ticks. A replica reports 20 times as often. */
+  private static final int SILENT_TICKS = 100;
+
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>();
+
+  private final Int2ObjectMap<LaggingSwitch> spoiled = new Int2ObjectLinkedOpenHashMap<>();
 
   // How many lagging switches first lack each group.
   private final NavigableMap<Long, Integer> liveLacking = new TreeMap<>();
@@ -30,9 +35,11 @@ public final class ReplicaView {
 
   private Progress progress = Progress.COLD;
   private long promptFrontier;
+  private int silentTicks;
 
   /** Takes one of the frames that a {@link ReportWriter} wrote. */
   public void read(int type, ByteBuf body) {
+    silentTicks = 0;
     switch (type) {
       case Frames.LAGGING -> put(LaggingSwitch.read(body));
       case Frames.PROGRESS -> {
@@ -49,6 +56,9 @@ public final class ReplicaView {
     remove(entry.key());
     lagging.put(entry.key(), entry);
     count(entry, 1);
+    if (!entry.spoiled().isEmpty()) {
+      spoiled.put(entry.key(), entry);
+    }
     for (Lack lack : entry.lacks()) {
       laggingByTenant.computeIfAbsent(lack.tenant(), _ -> new IntOpenHashSet()).add(entry.key());
     }
@@ -60,6 +70,7 @@ public final class ReplicaView {
       return;
     }
     count(old, -1);
+    spoiled.remove(switchKey);
     for (Lack lack : old.lacks()) {
       IntSet keys = laggingByTenant.get(lack.tenant());
       if (keys != null && keys.remove(switchKey) && keys.isEmpty()) {
@@ -84,6 +95,15 @@ public final class ReplicaView {
    */
   public boolean holdsFor(long cluster, long group) {
     return cluster != 0 && cluster == cluster() && progress.forgotAt() <= group;
+  }
+
+  void tick() {
+    silentTicks = Math.min(silentTicks + 1, SILENT_TICKS);
+  }
+
+  /** Whether the view tells how things are now, and not only what was once confirmed. */
+  boolean fresh() {
+    return silentTicks < SILENT_TICKS;
   }
 
   public long head() {
@@ -130,8 +150,20 @@ public final class ReplicaView {
     return lacking.isEmpty() ? limit : Math.min(limit, lacking.firstKey() - 1);
   }
 
-  boolean installed(Change change) {
-    return promptSwitchesHave(change) && !anyHoldingUp(change, _ -> true);
+  /** The switches whose tables the replica knows to be wrong. */
+  Collection<LaggingSwitch> spoiled() {
+    return spoiled.values();
+  }
+
+  /** Whether every switch has the change, given the lagging ones for which others vouch. */
+  boolean installed(Change change, IntPredicate vouchedFor) {
+    return promptSwitchesHave(change) && !anyHoldingUp(change, vouchedFor.negate());
+  }
+
+  /** Whether one switch of the shard has the change. */
+  boolean vouchesFor(int switchKey, Change change) {
+    LaggingSwitch entry = lagging.get(switchKey);
+    return promptSwitchesHave(change) && (entry == null || !entry.holdsUp(change));
   }
 
   boolean promptSwitchesHave(Change change) {
@@ -170,27 +202,27 @@ public final class ReplicaView {
       return false;
     }
     for (int tenant : change.tenants()) {
-      if (anyHoldingUp(tenant, change.group(), stopAt)) {
+      if (anyHoldingUp(tenant, change, stopAt)) {
         return true;
       }
     }
     for (int key : change.switches()) {
       LaggingSwitch entry = lagging.get(key);
-      if (entry != null && entry.firstLacking() <= change.group() && stopAt.test(key)) {
+      if (entry != null && entry.holdsUp(change) && stopAt.test(key)) {
         return true;
       }
     }
-    return change.tenants().length > 0 && anyHoldingUp(Lack.ANY_TENANT, change.group(), stopAt);
+    return change.tenants().length > 0 && anyHoldingUp(Lack.ANY_TENANT, change, stopAt);
   }
 
-  private boolean anyHoldingUp(int tenant, long group, IntPredicate stopAt) {
+  private boolean anyHoldingUp(int tenant, Change change, IntPredicate stopAt) {
     IntSet candidates = laggingByTenant.get(tenant);
     if (candidates == null) {
       return false;
     }
     for (var keys = candidates.iterator(); keys.hasNext(); ) {
       int key = keys.nextInt();
-      if (lagging.get(key).holdsUp(tenant, group) && stopAt.test(key)) {
+      if (lagging.get(key).holdsUp(change) && stopAt.test(key)) {
         return true;
       }
     }

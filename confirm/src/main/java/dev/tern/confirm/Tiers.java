@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The chassis replicas that an input controller hears, by tier and shard. A tier is all replicas
  * with the same shard count; two run side by side during a resize. A change is installed when, in
- * some tier, some replica of each shard says so, and no {@link Succession} holds it up.
+ * some tier, some replica of each shard has finished with it; when for each switch that lags there,
+ * a replica of any tier vouches; and when no {@link Succession} or spoiled table holds it up.
  */
 final class Tiers {
   /** Every replica heard for one shard. */
@@ -31,7 +32,7 @@ final class Tiers {
 
     boolean installed(Change change) {
       for (ChassisLink link : links) {
-        if (holds(link.view()) && link.view().installed(change)) {
+        if (holds(link.view()) && link.view().installed(change, key -> vouched(key, change))) {
           return true;
         }
       }
@@ -61,6 +62,33 @@ final class Tiers {
 
   private boolean holds(ReplicaView view) {
     return view.holdsFor(log.cluster(), log.group());
+  }
+
+  void tick() {
+    all().forEach(replicas -> replicas.links.forEach(link -> link.view().tick()));
+  }
+
+  /** While one release takes over from another, each tier knows of some switches only. */
+  private boolean vouched(int switchKey, Change change) {
+    return byShardCount.values().stream()
+        .flatMap(tier -> owner(tier, switchKey).views())
+        .anyMatch(view -> view.vouchesFor(switchKey, change));
+  }
+
+  /** The switches that should hold a part of the change, and are known to be wrong just now. */
+  List<LaggingSwitch> spoiling(Change change) {
+    List<LaggingSwitch> found = new ArrayList<>(0);
+    for (List<Replicas> tier : byShardCount.values()) {
+      for (Replicas replicas : tier) {
+        for (ChassisLink link : replicas.links) {
+          ReplicaView view = link.view();
+          if (!view.spoiled().isEmpty() && view.fresh() && holds(view)) {
+            view.spoiled().stream().filter(entry -> entry.spoils(change)).forEach(found::add);
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** The replicas of the shard that owns the switch. */
@@ -115,7 +143,7 @@ final class Tiers {
           passed++;
         }
         if (passed == tier.size() && !awaitsHeir(tier, change)) {
-          return true;
+          return spoiling(change).isEmpty();
         }
       }
       return false;
@@ -145,6 +173,7 @@ final class Tiers {
 
   private Pending pending(List<Replicas> tier, Change change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
+    switches.addAll(spoiling(change));
     var undecided = new LinkedHashSet<Shard>();
     for (Replicas replicas : tier) {
       List<ReplicaView> decided =
@@ -154,7 +183,7 @@ final class Tiers {
         continue;
       }
       IntSet keys = decided.getFirst().holdingUp(change);
-      decided.forEach(view -> keys.retainAll(view.holdingUp(change)));
+      keys.removeIf(key -> vouched(key, change));
       keys.intStream().mapToObj(decided.getFirst()::lagging).forEach(switches::add);
     }
     for (Succession each : unconfirmed(tier).filter(each -> each.covers(change)).toList()) {
@@ -216,7 +245,8 @@ final class Tiers {
     for (Replicas replicas : tier) {
       for (ReplicaView view : replicas.views().toList()) {
         for (LaggingSwitch entry : view.lagging()) {
-          if (replicas.views().allMatch(any -> any.confirmedThrough(entry.key()) < group)) {
+          if (!entry.spoiled().isEmpty()
+              || replicas.views().allMatch(any -> any.confirmedThrough(entry.key()) < group)) {
             lagging.add(entry.key());
           }
         }

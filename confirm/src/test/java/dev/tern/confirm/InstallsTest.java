@@ -51,7 +51,9 @@ class InstallsTest {
     }
 
     Replica lags(int key, Lack... lacks) {
-      lagging.put(key, new LaggingSwitch(key, "hv", "late", List.of(lacks), 0, false, false));
+      lagging.put(
+          key,
+          new LaggingSwitch(key, "hv", "late", List.of(lacks), 0, false, false, List.of(), false));
       links.changed(key);
       return this;
     }

@@ -24,6 +24,10 @@ public final class EncodedRule {
   private static final int KEY = 12;
   private static final int MATCH = 16;
 
+  /** The instruction to apply {@code group:0xffffff01}, which is past the last id of a group. */
+  private static final byte[] TO_IMPOSSIBLE_GROUP =
+      HexFormat.of().parseHex("0004001000000000" + "00160008ffffff01");
+
   private final byte[] bytes;
 
   EncodedRule(byte[] bytes) {
@@ -66,21 +70,30 @@ public final class EncodedRule {
     }
   }
 
-  /** Appends the body of a flow-mod. Deletions carry the key alone. */
+  /** Appends the body of a flow-mod. Only additions carry the rule's instructions. */
   void writeFlowMod(ByteBuf out, FlowCommand command) {
-    boolean add = command != FlowCommand.DELETE_STRICT;
     ByteBuffer view = ByteBuffer.wrap(bytes);
-    long timeouts = add ? Integer.toUnsignedLong(view.getInt(8)) : 0;
-    out.writeLong(add ? view.getLong(0) : 0).writeLong(0);
+    long cookie =
+        switch (command) {
+          case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT -> view.getLong(0);
+          case ADD_KEEPING_COOKIE -> FlowCommand.NO_COOKIE;
+          case DELETE_STRICT -> 0;
+        };
+    long timeouts = command.adds() ? Integer.toUnsignedLong(view.getInt(8)) : 0;
+    out.writeLong(cookie).writeLong(command.adds() || cookie == 0 ? 0 : -1);
     out.writeLong((long) table() << 56 | (long) command.code << 48 | timeouts << 16 | priority());
     out.writeLong(-1); // No buffer, any port.
     out.writeLong(-1L << 32 | (long) command.flags << 16); // Any group, no importance.
-    out.writeBytes(bytes, MATCH, tailBytes(command));
+    out.writeBytes(bytes, MATCH, (command.adds() ? bytes.length : keyEnd()) - MATCH);
+    if (command == FlowCommand.ASSERT_ABSENT) {
+      out.writeBytes(TO_IMPOSSIBLE_GROUP);
+    }
   }
 
   /** The length of the match and whatever follows it in a flow-mod. */
   int tailBytes(FlowCommand command) {
-    return (command == FlowCommand.DELETE_STRICT ? keyEnd() : bytes.length) - MATCH;
+    int assertion = command == FlowCommand.ASSERT_ABSENT ? TO_IMPOSSIBLE_GROUP.length : 0;
+    return (command.adds() ? bytes.length : keyEnd()) - MATCH + assertion;
   }
 
   private int keyEnd() {

@@ -7,7 +7,13 @@ public record ErrorCode(int type, int code) {
   /** A checked add met an overlapping rule. */
   public static final ErrorCode OVERLAP = new ErrorCode(5, 3);
 
+  /** A rule names a group that does not exist, as after {@link FlowCommand#ASSERT_ABSENT}. */
+  public static final ErrorCode UNKNOWN_GROUP = new ErrorCode(2, 9);
+
   public static final ErrorCode TABLE_FULL = new ErrorCode(5, 1);
+
+  /** The switch does not know this kind of flow-mod. */
+  public static final ErrorCode BAD_COMMAND = new ErrorCode(5, 6);
 
   /** There is no such bundle, perhaps because it expired. */
   public static final ErrorCode UNKNOWN_BUNDLE = new ErrorCode(17, 2);
@@ -21,6 +27,7 @@ public record ErrorCode(int type, int code) {
   private static final Map<ErrorCode, String> CAUSES =
       Map.of(
           OVERLAP, "a rule overlaps another",
+          UNKNOWN_GROUP, "a rule is in the way",
           TABLE_FULL, "a table is full",
           UNKNOWN_BUNDLE, "no such bundle",
           BUNDLE_MESSAGE_FAILED, "a message in the bundle failed",

@@ -10,7 +10,20 @@ public enum FlowCommand {
    */
   ADD_CHECKING_OVERLAP(0, 2),
   /** Deletes the rule with this key, if there is one. */
-  DELETE_STRICT(4, 0);
+  DELETE_STRICT(4, 0),
+  /**
+   * Like {@link #ADD}, but the rule keeps the cookie of the one that it replaces. If it replaces
+   * none, its cookie is {@link #NO_COOKIE}.
+   */
+  ADD_KEEPING_COOKIE(0, 0),
+  /**
+   * Fails with {@link ErrorCode#UNKNOWN_GROUP} if the table has a rule within this one's match, and
+   * with its cookie unless that is 0. It is a modify that names a group which cannot exist: Open
+   * vSwitch checks the actions only when some rule matches.
+   */
+  ASSERT_ABSENT(1, 0);
+
+  public static final long NO_COOKIE = -1;
 
   final int code;
   final int flags;
@@ -18,5 +31,9 @@ public enum FlowCommand {
   FlowCommand(int code, int flags) {
     this.code = code;
     this.flags = flags;
+  }
+
+  boolean adds() {
+    return code == ADD.code;
   }
 }

@@ -27,11 +27,15 @@ public final class Messages {
 
   static final int VERSION_BITMAP = 1;
   static final int FLOW_DESCRIPTIONS = 1;
+  static final int FLOW_MONITOR = 16;
 
   private static final int HEADER_BYTES = 8;
   private static final int FLOW_MOD_BYTES = 48;
   private static final int BUNDLE_BYTES = 16;
   private static final int ATOMIC_AND_ORDERED = 3;
+  private static final int ADDED_REMOVED_AND_MODIFIED = 2 | 4 | 8;
+  private static final int ADD_MONITOR = 0;
+  private static final int DELETE_MONITOR = 2;
 
   private Messages() {}
 
@@ -66,6 +70,15 @@ public final class Messages {
     header(out, MULTIPART_REQUEST, 56, xid).writeShort(FLOW_DESCRIPTIONS).writeZero(6);
     out.writeInt(table << 24).writeLong(-1).writeZero(20); // Any port, group and cookie.
     RuleCodec.writeMatch(out, Match.ANY);
+    return out;
+  }
+
+  /** Starts or stops the connection's {@link Reply.Edits}, for all tables. */
+  public static ByteBuf monitorFlows(ByteBuf out, int xid, boolean on) {
+    header(out, MULTIPART_REQUEST, 40, xid).writeShort(FLOW_MONITOR).writeZero(6);
+    out.writeInt(1).writeLong(-1); // The monitor's id; any port and group.
+    out.writeShort(ADDED_REMOVED_AND_MODIFIED).writeByte(ALL_TABLES);
+    RuleCodec.writeMatch(out.writeByte(on ? ADD_MONITOR : DELETE_MONITOR), Match.ANY);
     return out;
   }
 

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** A message from a switch. None refers to the buffer that it was read from. */
 public sealed interface Reply {
@@ -29,6 +30,12 @@ public sealed interface Reply {
 
   /** A part of a dump. A rule that was written from a {@link Rule} equals what was written. */
   record Flows(int xid, List<EncodedRule> rules, boolean more) implements Reply {}
+
+  /**
+   * A part of what one flow-mod or bundle changed, in order, after {@link Messages#monitorFlows}.
+   * The answer to that request has no events.
+   */
+  record Edits(int xid, List<FlowEvent> events, boolean more) implements Reply {}
 
   /**
    * A request failed. A commit that fails gives two: one for the flow-mod at fault, with its xid,
@@ -64,10 +71,7 @@ public sealed interface Reply {
           new Failure(xid, new ErrorCode(in.readUnsignedShort(), in.readUnsignedShort()));
       case Messages.HELLO -> new Hello(xid, offersOurVersion(version, in));
       case Messages.FEATURES_REPLY -> new Features(xid, in.readLong());
-      case Messages.MULTIPART_REPLY ->
-          in.readUnsignedShort() == Messages.FLOW_DESCRIPTIONS
-              ? readFlows(xid, in)
-              : new Other(xid, type);
+      case Messages.MULTIPART_REPLY -> readPart(xid, in);
       default -> new Other(xid, type);
     };
   }
@@ -84,13 +88,22 @@ public sealed interface Reply {
     return highest >= Messages.VERSION;
   }
 
-  private static Flows readFlows(int xid, ByteBuf in) {
+  private static Reply readPart(int xid, ByteBuf in) {
+    int kind = in.readUnsignedShort();
     boolean more = (in.readUnsignedShort() & 1) != 0;
     in.skipBytes(4);
-    List<EncodedRule> rules = new ArrayList<>();
+    return switch (kind) {
+      case Messages.FLOW_DESCRIPTIONS -> new Flows(xid, readAll(in, RuleCodec::readDumped), more);
+      case Messages.FLOW_MONITOR -> new Edits(xid, readAll(in, FlowEvent::read), more);
+      default -> new Other(xid, Messages.MULTIPART_REPLY);
+    };
+  }
+
+  private static <T> List<T> readAll(ByteBuf in, Function<ByteBuf, T> readOne) {
+    List<T> all = new ArrayList<>();
     while (in.isReadable()) {
-      rules.add(RuleCodec.readDumped(in));
+      all.add(readOne.apply(in));
     }
-    return new Flows(xid, rules, more);
+    return all;
   }
 }

@@ -1,7 +1,6 @@
 package dev.tern.chassis.session;
 
 import static dev.tern.openflow.FlowCommand.ADD;
-import static dev.tern.openflow.FlowCommand.ADD_CHECKING_OVERLAP;
 import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 
 import dev.tern.chassis.table.Delta;
@@ -13,7 +12,7 @@ import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends one bundle up to its barrier: the compare-and-swap, the deletions, the additions. A small
+ * Sends one bundle up to its barrier: the deletions and additions, within a {@link Swap}. A small
  * bundle is one write. A large one goes in chunks, encoded only as fast as the switch reads them.
  * The first add opens the bundle: a request to open would only cost the switch a reply.
  */
@@ -27,6 +26,7 @@ final class BundleWriter {
   private static final int FIXED_BYTES = 800;
   private static final int USUAL_RULE_BYTES = 224;
 
+  private final Swap swap;
   private final @Nullable EncodedRule from;
   private final EncodedRule to;
   private final Delta delta;
@@ -35,7 +35,8 @@ final class BundleWriter {
   private boolean opened;
   private boolean finished;
 
-  BundleWriter(@Nullable EncodedRule from, EncodedRule to, Delta delta, int xid) {
+  BundleWriter(Swap swap, @Nullable EncodedRule from, EncodedRule to, Delta delta, int xid) {
+    this.swap = swap;
     this.from = from;
     this.to = to;
     this.delta = delta;
@@ -49,7 +50,7 @@ final class BundleWriter {
       ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
       if (!opened) {
         opened = true;
-        compareAndSwap(out);
+        swap.begin(from, (command, rule) -> add(out, command, rule));
       }
       int deletes = delta.deletes().size();
       for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
@@ -61,28 +62,11 @@ final class BundleWriter {
       }
       if (written == delta.size()) {
         finished = true;
+        swap.end(to, (command, rule) -> add(out, command, rule));
         Messages.barrier(out, xid);
       }
       link.send(out);
     }
-  }
-
-  /**
-   * A checked add fails on overlap, unless the very same rule exists. So beside the guard, adding
-   * the expected version succeeds only if the switch holds it; and the guard itself can be added
-   * with the check only if the switch holds no version at all.
-   */
-  private void compareAndSwap(ByteBuf out) {
-    if (from == null) {
-      add(out, ADD_CHECKING_OVERLAP, Version.GUARD);
-      add(out, DELETE_STRICT, Version.GUARD);
-    } else {
-      add(out, ADD, Version.GUARD);
-      add(out, ADD_CHECKING_OVERLAP, from);
-      add(out, DELETE_STRICT, Version.GUARD);
-      add(out, DELETE_STRICT, from);
-    }
-    add(out, ADD, to);
   }
 
   private void add(ByteBuf out, FlowCommand command, EncodedRule rule) {

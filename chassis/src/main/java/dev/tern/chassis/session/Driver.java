@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * one job, extended only while its switch is prompt, which bounds both batches.
  */
 public final class Driver {
-  private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
    * Few bulky bundles are out at once, so that one that others wait for can still pass the rest.

@@ -46,8 +46,8 @@ public sealed interface Job {
   }
 
   /**
-   * Reads the whole table and, if the switch still holds {@code from}, makes it equal to the fill
-   * in one bundle.
+   * Reads the whole table and, if the switch holds {@code from} or a version on the way to {@code
+   * to}, makes it equal to the fill in one bundle.
    *
    * @param from null for a switch with no version
    * @param audit whether a table with no difference keeps its version too
@@ -60,11 +60,16 @@ public sealed interface Job {
    *
    * @param held the switch's version after it, or null if it has none
    * @param refusal why the switch refused a bundle, unless just because another writer came first
-   * @param repair what an audit had to write
+   * @param difference what an audit found to differ, whether or not it could write that
+   * @param checked whether the whole table has been read, and is right now
    */
-  record Outcome(@Nullable Version held, @Nullable String refusal, @Nullable Delta repair) {
+  record Outcome(
+      @Nullable Version held,
+      @Nullable String refusal,
+      @Nullable Delta difference,
+      boolean checked) {
     static Outcome holding(@Nullable Version held) {
-      return new Outcome(held, null, null);
+      return new Outcome(held, null, null, false);
     }
   }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class JobQueue implements BundleWindow.Holder {
   private final Driver driver;
   private final Link link;
+  private final Swap swap;
   private final int switchKey;
   private final Session.Listener listener;
   private final Consumer<Runnable> toCompute;
@@ -37,11 +38,13 @@ final class JobQueue implements BundleWindow.Holder {
   JobQueue(
       Driver driver,
       Link link,
+      Swap swap,
       int switchKey,
       Session.Listener listener,
       Consumer<Runnable> toCompute) {
     this.driver = driver;
     this.link = link;
+    this.swap = swap;
     this.switchKey = switchKey;
     this.listener = listener;
     this.toCompute = toCompute;
@@ -123,7 +126,7 @@ final class JobQueue implements BundleWindow.Holder {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
     driver.countJobs(1);
-    run = new JobRun(driver.loop(), link, switchKey, job, nextXid);
+    run = new JobRun(driver.loop(), link, swap, switchKey, job, nextXid);
     run.start();
     queueChunk();
   }

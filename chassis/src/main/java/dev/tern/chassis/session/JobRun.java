@@ -43,6 +43,7 @@ final class JobRun {
 
   private final Loop loop;
   private final Link link;
+  private final Swap swap;
   private final int switchKey;
   private final Job job;
 
@@ -55,14 +56,15 @@ final class JobRun {
   private @Nullable Version to;
   private @Nullable BundleWriter writer;
   private @Nullable ErrorCode failure;
-  private @Nullable Delta repair;
+  private @Nullable Delta difference;
   private int size;
   private long phaseBegan;
 
   /** Uses the xid and the one after it. */
-  JobRun(Loop loop, Link link, int switchKey, Job job, int xid) {
+  JobRun(Loop loop, Link link, Swap swap, int switchKey, Job job, int xid) {
     this.loop = loop;
     this.link = link;
+    this.swap = swap;
     this.switchKey = switchKey;
     this.job = job;
     this.xid = xid;
@@ -124,7 +126,7 @@ final class JobRun {
         && phase == Phase.COMMITTING) {
       lap(Stage.COMMIT);
       SessionMetrics.committed(job, size);
-      return new Outcome(to, null, repair);
+      return new Outcome(to, null, difference, job instanceof Job.Resync);
     } else if (reply instanceof Reply.Flows flows
         && (phase == Phase.READING || phase == Phase.DUMPING)) {
       if (dumped.size() > MAX_DUMPED_RULES) {
@@ -168,14 +170,17 @@ final class JobRun {
     }
     boolean refused = Objects.equals(held, from);
     (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
-    return new Outcome(held, refused ? failure.toString() : null, null);
+    return new Outcome(
+        held, refused ? failure.toString() : null, refused ? difference : null, false);
   }
 
   private @Nullable Outcome compare(Job.Resync resync) {
     List<EncodedRule> rules = dumped;
     dumped = List.of();
     Version held = Version.in(rules);
-    if (!Objects.equals(held, resync.from())) {
+    Version base = resync.from();
+    if (!Objects.equals(held, base)
+        && (held == null || base == null || !held.between(base, resync.to()))) {
       return Outcome.holding(held);
     }
     if (held != null) {
@@ -183,11 +188,11 @@ final class JobRun {
       rules.removeIf(rule -> rule.table() == Version.TABLE && rule.key().equals(versionKey));
     }
     Delta delta = Delta.between(rules, Delta.of(resync.fill(), switchKey).adds());
-    if (resync.audit() && delta.size() == 0) {
+    if (delta.size() == 0 && (resync.audit() || resync.to().equals(held))) {
       SessionMetrics.CLEAN_AUDITS.inc();
-      return Outcome.holding(held);
+      return new Outcome(held, null, null, true);
     }
-    repair = resync.audit() ? delta : null;
+    difference = resync.audit() ? delta : null;
     stage(held, resync.to(), delta);
     return null;
   }
@@ -198,7 +203,7 @@ final class JobRun {
     size = delta.size();
     phase = Phase.STAGING;
     phaseBegan = loop.nanoTime();
-    writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, xid);
+    writer = new BundleWriter(swap, base == null ? null : base.rule(), target.rule(), delta, xid);
     writer.pump(link);
   }
 

@@ -6,6 +6,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
+import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,18 @@ public final class Session {
   public interface Listener {
     void connected();
 
+    /** Another datapath answers at the address. {@link #disconnected} follows. */
+    void displaced();
+
+    /** An idle switch that is watched has failed to answer a probe, or answers again. */
+    void silent(boolean silent);
+
+    /** Something other than a replica has changed the table of a switch that is watched. */
+    void edited();
+
+    /** The switch may have left out some edits. */
+    void missedEdits();
+
     /** A bulky bundle has begun or ended its wait for a turn, which is no fault of the switch. */
     void waitingForDriver(boolean waiting);
 
@@ -42,12 +55,17 @@ public final class Session {
   private static final long LAST_REDIAL_NANOS = MILLISECONDS.toNanos(800);
 
   /** Silence is counted in the driver's ticks, so a paused controller blames no switch. */
-  private static final int PROBE_AT_TICK = 3;
+  private static final int PROBE_AT_TICK = 6;
 
-  private static final int CLOSE_AT_TICK = 7;
+  /** The silence of a watched switch means that nothing was edited, so it is probed sooner. */
+  private static final int PROBE_WATCHED_AT_TICK = 2;
+
+  private static final int CLOSE_AT_TICK = 14;
 
   /** A switch may be silent for a further tick while it commits this many rules. */
-  private static final int RULES_PER_TICK = 5_000;
+  private static final int RULES_PER_TICK = 2_500;
+
+  private static final int PROBE_XID = -1;
 
   private final Driver driver;
   private final int switchKey;
@@ -82,6 +100,12 @@ public final class Session {
   public void extend(Job.Advance next) {
     Connection target = announced();
     driver.toDriver(() -> target.jobs().extend(next));
+  }
+
+  /** Starts or stops hearing of edits, before any later job. The session must be connected. */
+  public void watch(boolean on) {
+    Connection target = announced();
+    driver.toDriver(() -> target.watch(on));
   }
 
   private Connection announced() {
@@ -126,39 +150,55 @@ public final class Session {
   }
 
   private final class Connection implements LinkHandler {
+    private final Watch watch = new Watch(address, listener, Session.this::tell);
     private @Nullable Link link;
+    private Swap swap = Swap.BY_COOKIE;
+
+    /** Null until the handshake is over. */
     private @Nullable JobQueue jobs;
-    private boolean ready;
+
+    private boolean watched;
+    private boolean probed;
+    private boolean silent;
     private int silentTicks;
 
     @Override
     public void opened(Link opened) {
       link = opened;
-      jobs = new JobQueue(driver, opened, switchKey, listener, Session.this::tell);
       if (ended) {
         close("no longer needed");
       } else {
-        opened.send(Messages.featuresRequest(Messages.hello(opened.buffer(32)), 0));
+        ByteBuf out = Swap.probe(Messages.hello(opened.buffer(160)), PROBE_XID);
+        opened.send(Messages.featuresRequest(out, 0));
       }
     }
 
-    /** Called only once the link has opened. */
+    /** Called only once the handshake is over. */
     JobQueue jobs() {
       return Objects.requireNonNull(jobs);
+    }
+
+    void watch(boolean on) {
+      watched = on;
+      if (link != null) {
+        link.send(Messages.monitorFlows(link.buffer(40), Watch.XID, on));
+      }
     }
 
     @Override
     public void frame(ByteBuf frame) {
       silentTicks = 0;
+      probed = false;
+      setSilent(false);
       Reply reply = Reply.read(frame);
       if (reply instanceof Reply.EchoRequest probe) {
         // A switch that probes but does not read gets no more answers than the link holds.
         if (link != null && link.writable()) {
           link.send(Messages.echoReply(link.buffer(16), probe));
         }
-      } else if (!ready) {
+      } else if (jobs == null) {
         handshake(reply);
-      } else if (jobs().handle(reply)) {
+      } else if (!watch.handle(reply) && jobs.handle(reply)) {
         redialNanos = FIRST_REDIAL_NANOS;
       }
     }
@@ -167,12 +207,16 @@ public final class Session {
       switch (reply) {
         case Reply.Hello hello when !hello.speaksOpenFlow15() ->
             close("it does not speak OpenFlow 1.5");
+        case Reply.Failure failure when failure.xid() == PROBE_XID ->
+            swap = failure.error().equals(ErrorCode.BAD_COMMAND) ? Swap.BY_OVERLAP : swap;
         case Reply.Failure failure -> close("it refused the handshake: " + failure.error());
-        case Reply.Features features when features.datapathId() != datapathId ->
-            close(
-                "its datapath id is %016x, not %016x".formatted(features.datapathId(), datapathId));
+        case Reply.Features features when features.datapathId() != datapathId -> {
+          tell(listener::displaced);
+          close("its datapath id is %016x, not %016x".formatted(features.datapathId(), datapathId));
+        }
         case Reply.Features _ -> {
-          ready = true;
+          Link opened = Objects.requireNonNull(link);
+          jobs = new JobQueue(driver, opened, swap, switchKey, listener, Session.this::tell);
           tell(
               () -> {
                 announced = this;
@@ -186,18 +230,32 @@ public final class Session {
     @Override
     public void writable() {
       silentTicks = 0;
-      jobs().queueChunk();
+      if (jobs != null) {
+        jobs.queueChunk();
+      }
     }
 
     void tick() {
       if (link == null) {
         return;
       }
-      silentTicks = jobs().takeStarted() ? 1 : silentTicks + 1;
-      if (silentTicks >= CLOSE_AT_TICK + jobs().runningSize() / RULES_PER_TICK) {
+      silentTicks = jobs != null && jobs.takeStarted() ? 1 : silentTicks + 1;
+      if (silentTicks >= CLOSE_AT_TICK + (jobs == null ? 0 : jobs.runningSize()) / RULES_PER_TICK) {
         close("it does not answer");
-      } else if (silentTicks == PROBE_AT_TICK && ready && !jobs().running()) {
+      } else if (probed) {
+        setSilent(silent || watched);
+      } else if (silentTicks >= (watched ? PROBE_WATCHED_AT_TICK : PROBE_AT_TICK)
+          && jobs != null
+          && !jobs.running()) {
+        probed = true;
         link.send(Messages.echoRequest(link.buffer(8), 0));
+      }
+    }
+
+    private void setSilent(boolean now) {
+      if (silent != now) {
+        silent = now;
+        tell(() -> listener.silent(now));
       }
     }
 

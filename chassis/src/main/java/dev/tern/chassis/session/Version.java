@@ -15,17 +15,19 @@ import org.jspecify.annotations.Nullable;
  * table=250,priority=1,metadata=GROUP,xreg0=DIGEST,xreg1=CLUSTER,xreg2=CREATED actions=drop
  * </pre>
  *
+ * <p>The rules version, less one, stands in the top 16 bits of {@code xreg2}. It is also added to
+ * {@code xreg1}, so release 0.2.0 takes later rules for another cluster's and leaves them alone.
+ *
+ * @param rules the rules version of the release that wrote it
  * @param digest the sum of the digests of all the other rules
  * @param created the group that created the switch
  */
-public record Version(long cluster, long group, long digest, long created) {
+public record Version(long cluster, int rules, long group, long digest, long created) {
   public static final int TABLE = 250;
-  private static final int PRIORITY = 1;
+  static final int PRIORITY = 1;
+  private static final int CREATED_BITS = 48;
 
-  /** Overlaps every version. It exists only inside a bundle. */
-  static final EncodedRule GUARD = Rule.of(TABLE, PRIORITY, Match.ANY).encode();
-
-  private static final byte[] TEMPLATE = new Version(0, 0, 0, 0).spelledOut().encode().bytes();
+  private static final byte[] TEMPLATE = new Version(0, 1, 0, 0, 0).spelledOut().encode().bytes();
 
   // Where the values stand in it: a 64-bit field, and then 32-bit ones, each after a 4-byte header.
   private static final int GROUP_AT = 24;
@@ -35,7 +37,7 @@ public record Version(long cluster, long group, long digest, long created) {
   public EncodedRule rule() {
     ByteBuffer bytes = ByteBuffer.wrap(TEMPLATE.clone()).putLong(GROUP_AT, group);
     int at = REGISTERS_AT;
-    for (long value : new long[] {digest, cluster, created}) {
+    for (long value : new long[] {digest, xreg1(), xreg2()}) {
       bytes.putInt(at, (int) (value >>> 32)).putInt(at + 8, (int) value);
       at += 16;
     }
@@ -47,9 +49,31 @@ public record Version(long cluster, long group, long digest, long created) {
         Match.ANY
             .with(Field.METADATA, group)
             .with(Field.XREG0, digest)
-            .with(Field.XREG1, cluster)
-            .with(Field.XREG2, created);
+            .with(Field.XREG1, xreg1())
+            .with(Field.XREG2, xreg2());
     return Rule.of(TABLE, PRIORITY, match);
+  }
+
+  private long xreg1() {
+    return cluster + rules - 1;
+  }
+
+  private long xreg2() {
+    return (rules - 1L) << CREATED_BITS | created;
+  }
+
+  /** The same table, under another release's name. */
+  public Version withRules(int other) {
+    return new Version(cluster, other, group, digest, created);
+  }
+
+  /** Whether this lies between the two, in the same cluster and rules version as both. */
+  boolean between(Version first, Version last) {
+    return sameLine(first) && sameLine(last) && first.group <= group && group <= last.group;
+  }
+
+  private boolean sameLine(Version other) {
+    return cluster == other.cluster && rules == other.rules;
   }
 
   /** The newest version among the rules. Only an edit by hand can leave more than one. */
@@ -66,12 +90,14 @@ public record Version(long cluster, long group, long digest, long created) {
 
   private static @Nullable Version of(EncodedRule rule) {
     Match match = rule.decode().map(Rule::match).orElse(Match.ANY);
+    int later = (int) (match.value(Field.XREG2) >>> CREATED_BITS);
     var version =
         new Version(
-            match.value(Field.XREG1),
+            match.value(Field.XREG1) - later,
+            later + 1,
             match.value(Field.METADATA),
             match.value(Field.XREG0),
-            match.value(Field.XREG2));
+            match.value(Field.XREG2) & ((1L << CREATED_BITS) - 1));
     return version.rule().key().equals(rule.key()) ? version : null;
   }
 }

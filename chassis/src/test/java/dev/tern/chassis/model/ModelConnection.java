@@ -1,16 +1,15 @@
 package dev.tern.chassis.model;
 
 import dev.tern.chassis.model.ModelSwitch.FlowMod;
-import dev.tern.chassis.session.Version;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Wire;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ErrorCode;
-import dev.tern.openflow.Match;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Messages;
-import dev.tern.openflow.Rule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
@@ -29,11 +28,9 @@ final class ModelConnection implements LinkHandler {
   private static final int BUNDLE_CONTROL = 33;
   private static final int BUNDLE_ADD = 34;
   private static final int COMMIT = 4;
+  private static final int FLOW_MONITOR = 16;
   private static final int RULES_PER_PART = 20;
   private static final ErrorCode BAD_ACTION = new ErrorCode(2, 0);
-
-  /** Every bundle starts by adding this. */
-  private static final EncodedRule GUARD = Rule.of(Version.TABLE, 1, Match.ANY).encode();
 
   private final ModelSwitch model;
   private final Loop loop;
@@ -65,7 +62,16 @@ final class ModelConnection implements LinkHandler {
       case HELLO -> {}
       case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
       case FEATURES -> send(type + 1, xid, out -> out.writeLong(model.datapathId()).writeZero(16));
-      case MULTIPART -> dump(xid, model.dump(in.getUnsignedByte(16)));
+      case MULTIPART -> {
+        if (in.getUnsignedShort(8) != FLOW_MONITOR) {
+          model.fullDumps += in.getUnsignedByte(16) == Messages.ALL_TABLES ? 1 : 0;
+          dump(xid, model.dump(in.getUnsignedByte(16)));
+        } else if (!(in.getByte(31) == 0
+            ? model.monitors.add(this)
+            : model.monitors.remove(this))) {
+          throw new AssertionError("a monitor was started or stopped twice");
+        }
+      }
       case BUNDLE_CONTROL -> control(xid, in.readInt(), in.readUnsignedShort());
       case BUNDLE_ADD -> add(xid, readFlowMod(in.skipBytes(16)));
       default -> throw new AssertionError("a controller sent a message of type " + type);
@@ -78,8 +84,8 @@ final class ModelConnection implements LinkHandler {
     if (staged == null) {
       fail(xid, ErrorCode.UNKNOWN_BUNDLE);
       return;
-    } else if (request == COMMIT && !model.commit(staged)) {
-      fail(xid, ErrorCode.OVERLAP);
+    } else if (request == COMMIT && !model.commit(this, staged)) {
+      fail(xid, ErrorCode.UNKNOWN_GROUP);
       fail(xid, ErrorCode.BUNDLE_MESSAGE_FAILED);
       return;
     }
@@ -87,13 +93,15 @@ final class ModelConnection implements LinkHandler {
   }
 
   private void add(int xid, FlowMod mod) {
-    if (mod.add() && model.rejected.test(mod.rule())) {
+    if (mod.command() != FlowCommand.DELETE_STRICT
+        && mod.command() != FlowCommand.ASSERT_ABSENT
+        && model.rejected.test(mod.rule())) {
       fail(xid, BAD_ACTION);
       return;
     }
     if (bundle == null) {
       bundle = new ArrayList<>();
-    } else if (mod.add() && mod.rule().equals(GUARD)) {
+    } else if (mod.command() == FlowCommand.ADD_KEEPING_COOKIE) {
       throw new AssertionError("a bundle was left open");
     }
     bundle.add(mod);
@@ -103,10 +111,15 @@ final class ModelConnection implements LinkHandler {
   private static FlowMod readFlowMod(ByteBuf in) {
     long cookie = in.readLong();
     int table = in.skipBytes(8).readUnsignedByte();
-    boolean add = in.readUnsignedByte() == 0;
+    FlowCommand command =
+        switch (in.readUnsignedByte()) {
+          case 0 ->
+              cookie == FlowCommand.NO_COOKIE ? FlowCommand.ADD_KEEPING_COOKIE : FlowCommand.ADD;
+          case 1 -> FlowCommand.ASSERT_ABSENT;
+          default -> FlowCommand.DELETE_STRICT;
+        };
     int timeouts = in.readInt();
     int priority = in.readUnsignedShort();
-    boolean checkOverlap = (in.skipBytes(12).readUnsignedShort() & 2) != 0;
     byte[] rule =
         Wire.toBytes(
             out ->
@@ -114,8 +127,8 @@ final class ModelConnection implements LinkHandler {
                     .writeInt(timeouts)
                     .writeShort(table)
                     .writeShort(priority)
-                    .writeBytes(in.skipBytes(2)));
-    return new FlowMod(add, checkOverlap, EncodedRule.wrap(rule));
+                    .writeBytes(in.skipBytes(16)));
+    return new FlowMod(command, EncodedRule.wrap(rule));
   }
 
   private void dump(int xid, List<EncodedRule> rules) {
@@ -130,6 +143,21 @@ final class ModelConnection implements LinkHandler {
             part.forEach(rule -> describe(out, rule));
           });
     }
+  }
+
+  /** Only the first events are spelled out, and without their matches. */
+  void notice(List<FlowEvent> events) {
+    send(
+        MULTIPART + 1,
+        0,
+        out -> {
+          out.writeShort(FLOW_MONITOR).writeZero(6);
+          for (FlowEvent event : events.subList(0, Math.min(events.size(), RULES_PER_PART))) {
+            out.writeShort(8)
+                .writeShort(List.of(FlowEvent.Kind.values()).indexOf(event.kind()))
+                .writeInt(event.table() << 24);
+          }
+        });
   }
 
   private static void describe(ByteBuf out, EncodedRule rule) {
@@ -153,5 +181,7 @@ final class ModelConnection implements LinkHandler {
   }
 
   @Override
-  public void closed(String reason) {}
+  public void closed(String reason) {
+    model.monitors.remove(this);
+  }
 }

@@ -7,12 +7,16 @@ import dev.tern.node.Loop;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Match;
-import dev.tern.openflow.Rule;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.FlowEvent.Kind;
+import dev.tern.openflow.Messages;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +37,8 @@ public final class ModelSwitch {
    */
   public record Commit(@Nullable Version from, @Nullable Version to, int changed) {}
 
-  record FlowMod(boolean add, boolean checkOverlap, EncodedRule rule) {}
+  /** The rule's cookie is the one in the message. */
+  record FlowMod(FlowCommand command, EncodedRule rule) {}
 
   private final SimWorld world;
   private final Endpoint address;
@@ -41,10 +46,12 @@ public final class ModelSwitch {
   private final Map<EncodedRule.Key, EncodedRule> rules = new LinkedHashMap<>();
   private Map<EncodedRule.Key, EncodedRule> versionTable = new LinkedHashMap<>();
   private Consumer<Commit> afterCommit = _ -> {};
+  final Set<ModelConnection> monitors = new LinkedHashSet<>();
   private SimHost host;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
   int expiredBundles;
+  int fullDumps;
 
   /** Starts an empty switch on the machine that the address names. */
   public ModelSwitch(SimWorld world, Endpoint address, long datapathId) {
@@ -79,6 +86,7 @@ public final class ModelSwitch {
     host.kill();
     rules.clear();
     versionTable.clear();
+    monitors.clear();
   }
 
   /** Starts again with an empty table. */
@@ -105,6 +113,10 @@ public final class ModelSwitch {
     return expiredBundles;
   }
 
+  public int fullDumps() {
+    return fullDumps;
+  }
+
   /** All rules outside the version's table. */
   public Set<EncodedRule> rules() {
     return new HashSet<>(rules.values());
@@ -116,10 +128,28 @@ public final class ModelSwitch {
 
   public void addByHand(EncodedRule rule) {
     (rule.table() == Version.TABLE ? versionTable : rules).put(rule.key(), rule);
+    announce(null, List.of(new FlowEvent(Kind.ADDED, rule.table())));
   }
 
   public void deleteByHand(EncodedRule rule) {
     (rule.table() == Version.TABLE ? versionTable : rules).remove(rule.key());
+    announce(null, List.of(new FlowEvent(Kind.REMOVED, rule.table())));
+  }
+
+  /** Every rule, the version too. */
+  public List<EncodedRule> saveByHand() {
+    return dump(Messages.ALL_TABLES);
+  }
+
+  public void replaceByHand(List<EncodedRule> table) {
+    saveByHand().forEach(this::deleteByHand);
+    table.forEach(this::addByHand);
+  }
+
+  private void announce(@Nullable ModelConnection writer, List<FlowEvent> events) {
+    for (ModelConnection each : List.copyOf(monitors)) {
+      each.notice(each.equals(writer) ? List.of(new FlowEvent(Kind.OWN, -1)) : events);
+    }
   }
 
   List<EncodedRule> dump(int table) {
@@ -130,42 +160,46 @@ public final class ModelSwitch {
     return all;
   }
 
-  /** Applies all, or on an overlap nothing. Only the version's table knows that check. */
-  boolean commit(List<FlowMod> bundle) {
+  /** Applies all, or nothing if an assertion fails. Only the version's table knows those. */
+  boolean commit(ModelConnection writer, List<FlowMod> bundle) {
     var versions = new LinkedHashMap<>(versionTable);
     var others = new ArrayList<FlowMod>();
+    var events = new ArrayList<FlowEvent>();
     for (FlowMod mod : bundle) {
-      if (mod.rule.table() != Version.TABLE) {
-        others.add(mod);
-      } else if (mod.checkOverlap
-          && !versions.containsKey(mod.rule.key())
-          && versions.values().stream().anyMatch(held -> overlap(held, mod.rule))) {
-        return false;
-      } else {
+      if (mod.command == FlowCommand.ASSERT_ABSENT) {
+        long cookie = cookie(mod.rule);
+        if (versions.values().stream().anyMatch(held -> cookie == 0 || cookie(held) == cookie)) {
+          return false;
+        }
+        continue;
+      }
+      boolean deletes = mod.command == FlowCommand.DELETE_STRICT;
+      events.add(new FlowEvent(deletes ? Kind.REMOVED : Kind.ADDED, mod.rule.table()));
+      if (mod.rule.table() == Version.TABLE) {
         apply(mod, versions);
+      } else {
+        others.add(mod);
       }
     }
     Version from = version();
     versionTable = versions;
     others.forEach(mod -> apply(mod, rules));
+    announce(writer, events);
     afterCommit.accept(new Commit(from, version(), others.size()));
     return true;
   }
 
   private static void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
-    if (mod.add) {
-      table.put(mod.rule.key(), mod.rule);
-    } else {
+    if (mod.command == FlowCommand.DELETE_STRICT) {
       table.remove(mod.rule.key());
+    } else if (cookie(mod.rule) == FlowCommand.NO_COOKIE) {
+      table.putIfAbsent(mod.rule.key(), mod.rule);
+    } else {
+      table.put(mod.rule.key(), mod.rule);
     }
   }
 
-  /** Versions are exact matches on the same fields, so only a match on nothing overlaps one. */
-  private static boolean overlap(EncodedRule one, EncodedRule other) {
-    return one.priority() == other.priority() && (matchesAll(one) || matchesAll(other));
-  }
-
-  private static boolean matchesAll(EncodedRule rule) {
-    return rule.decode().map(Rule::match).orElseThrow().equals(Match.ANY);
+  private static long cookie(EncodedRule rule) {
+    return ByteBuffer.wrap(rule.bytes()).getLong();
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.chassis.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
@@ -10,19 +11,41 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class VersionTest {
+  private static final EncodedRule ANY = Rule.of(Version.TABLE, 1, Match.ANY).encode();
+
   @Test
   void theStampedRuleIsTheRuleSpelledOutAndReadsBack() {
     var random = new Random(1);
     for (int i = 0; i < 100; i++) {
-      var version = new Version(random.nextLong(), i, random.nextLong(), random.nextLong());
+      var version =
+          new Version(
+              random.nextLong(), 1 + i % 3, i, random.nextLong(), random.nextLong(1L << 48));
       assertThat(version.rule()).isEqualTo(version.spelledOut().encode());
-      assertThat(Version.in(List.of(Version.GUARD, version.rule()))).isEqualTo(version);
+      assertThat(Version.in(List.of(ANY, version.rule()))).isEqualTo(version);
     }
+  }
+
+  /** Release 0.2.0 has rules version 1, and takes all of xreg1 for the cluster. */
+  @Test
+  void onlyTheFirstRulesVersionNamesTheClusterAsItIs() {
+    assertThat(new Version(0xc1, 1, 9, 0xd, 3).rule())
+        .hasToString(
+            Rule.of(
+                    250,
+                    1,
+                    Match.ANY
+                        .with(Field.METADATA, 9)
+                        .with(Field.XREG0, 0xd)
+                        .with(Field.XREG1, 0xc1)
+                        .with(Field.XREG2, 3))
+                .toString());
+    assertThat(new Version(0xc1, 2, 9, 0xd, 3).spelledOut().match().value(Field.XREG1))
+        .isNotEqualTo(0xc1);
   }
 
   @Test
   void aStrayRuleInTheTableIsNoVersion() {
     Rule stray = Rule.of(Version.TABLE, 1, Match.ANY.with(Field.METADATA, 7));
-    assertThat(Version.in(List.of(stray.encode(), Version.GUARD))).isNull();
+    assertThat(Version.in(List.of(stray.encode(), ANY))).isNull();
   }
 }

@@ -5,10 +5,10 @@ import static dev.tern.openflow.BundleControl.COMMIT;
 import static dev.tern.openflow.BundleControl.DISCARD;
 import static dev.tern.openflow.BundleControl.OPEN;
 import static dev.tern.openflow.FlowCommand.ADD;
-import static dev.tern.openflow.FlowCommand.ADD_CHECKING_OVERLAP;
 import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.chassis.session.Swap;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Processes;
@@ -18,6 +18,8 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.FlowEvent.Kind;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
@@ -40,7 +42,7 @@ class FidelityTest {
   private static final EncodedRule NO_PREREQUISITE =
       Rule.of(0, 1, Match.ANY.with(Field.IP_DST, 1)).encode();
   private static final List<ErrorCode> SWAP_REFUSED =
-      List.of(ErrorCode.OVERLAP, ErrorCode.BUNDLE_MESSAGE_FAILED);
+      List.of(ErrorCode.UNKNOWN_GROUP, ErrorCode.BUNDLE_MESSAGE_FAILED);
 
   private static BareSwitches switches;
 
@@ -96,15 +98,19 @@ class FidelityTest {
 
   /** Opens a bundle that applies only to a switch with no version. */
   private static RawController fill(RawController controller, int group) {
-    controller.bundle(OPEN).bundled(ADD_CHECKING_OVERLAP, GUARD).bundled(DELETE_STRICT, GUARD);
-    return controller.bundled(ADD, version(group));
+    return open(controller, Swap.BY_COOKIE, null, group);
   }
 
   /** Opens a bundle that applies only to a switch at the first version. */
   private static RawController swap(RawController controller, int from, int to) {
-    controller.bundle(OPEN).bundled(ADD, GUARD).bundled(ADD_CHECKING_OVERLAP, version(from));
-    controller.bundled(DELETE_STRICT, GUARD).bundled(DELETE_STRICT, version(from));
-    return controller.bundled(ADD, version(to));
+    return open(controller, Swap.BY_COOKIE, version(from), to);
+  }
+
+  private static RawController open(RawController controller, Swap swap, EncodedRule from, int to) {
+    controller.bundle(OPEN);
+    swap.begin(from, controller::bundled);
+    swap.end(version(to), controller::bundled);
+    return controller;
   }
 
   @Test
@@ -140,6 +146,103 @@ class FidelityTest {
     Outcome full = onBoth(c -> fill(fill(c, 1).bundle(COMMIT), 2).bundle(COMMIT));
     assertThat(full.errors()).isEqualTo(SWAP_REFUSED);
     assertThat(full.table).containsExactly(version(1));
+  }
+
+  @Test
+  void noForeignRuleAdmitsAStaleWriter() throws IOException {
+    var foreign = new ArrayList<EncodedRule>();
+    for (int priority : new int[] {0, 1, 2}) {
+      for (long cookie : new long[] {0, 1, FlowCommand.NO_COOKIE}) {
+        for (Match match : List.of(Match.ANY, Match.ANY.with(Field.METADATA, 1))) {
+          foreign.add(Rule.of(250, priority, match).withCookie(cookie).encode());
+        }
+      }
+    }
+    for (EncodedRule rule : foreign) {
+      Outcome stale =
+          onBoth(
+              c -> {
+                fill(c, 2).bundle(COMMIT).alone(ADD, rule);
+                swap(c, 1, 3).bundled(ADD, FIRST).bundle(COMMIT);
+                fill(c, 3).bundled(ADD, FIRST).bundle(COMMIT);
+              });
+      assertThat(stale.table).containsExactlyInAnyOrder(version(2), rule);
+      if (!rule.key().equals(version(1).key())) {
+        Outcome emptied = onBoth(c -> swap(c.alone(ADD, rule), 1, 3).bundle(COMMIT));
+        assertThat(emptied.table).containsExactly(rule);
+      }
+    }
+  }
+
+  @Test
+  void theSwapByOverlapIsFencedByTheSameVersions() throws IOException {
+    Outcome outcome =
+        onBoth(
+            c -> {
+              open(c, Swap.BY_OVERLAP, null, 1).bundle(COMMIT);
+              open(c, Swap.BY_OVERLAP, version(1), 2).bundle(COMMIT);
+              swap(c, 2, 3).bundle(COMMIT);
+              open(c, Swap.BY_OVERLAP, version(2), 4).bundled(ADD, FIRST).bundle(COMMIT);
+              open(c, Swap.BY_OVERLAP, null, 4).bundled(ADD, FIRST).bundle(COMMIT);
+            });
+    assertThat(outcome.errors()).containsOnly(ErrorCode.OVERLAP, ErrorCode.BUNDLE_MESSAGE_FAILED);
+    assertThat(outcome.table).containsExactly(version(3));
+  }
+
+  @Test
+  void aMonitorTellsOwnBundlesAndOtherReplicasFromEditsByHand() throws Exception {
+    var heard = new ArrayList<List<List<FlowEvent>>>();
+    for (Node node : List.of(switches.real(), switches.simulated())) {
+      on(node, c -> c.sync());
+      String address = BareSwitches.address(node);
+      try (var watcher = new RawController(node);
+          var rival = new RawController(node)) {
+        fill(watcher.monitor(true), 1).bundled(ADD, FIRST).bundle(COMMIT).sync();
+        swap(rival, 1, 2).bundled(ADD, SECOND).bundle(COMMIT).sync();
+        swap(rival, 1, 3).bundle(COMMIT).sync();
+        BareSwitches.ofctl("add-flow", address, "table=3,actions=drop");
+        BareSwitches.ofctl("mod-flows", address, "table=0,in_port=1,actions=output:9");
+        BareSwitches.ofctl("del-flows", address, "table=0");
+        watcher.monitor(false).sync();
+        BareSwitches.ofctl("del-flows", address, "table=3");
+        assertThat(watcher.table()).hasSize(1);
+        heard.add(
+            watcher.transcript().stream()
+                .filter(Reply.Edits.class::isInstance)
+                .map(reply -> ((Reply.Edits) reply).events())
+                .filter(events -> !events.isEmpty())
+                .toList());
+      }
+    }
+    assertThat(heard.getLast()).isEqualTo(heard.getFirst());
+    assertThat(heard.getFirst())
+        .extracting(events -> events.getLast().kind())
+        .containsExactly(Kind.OWN, Kind.ADDED, Kind.ADDED, Kind.MODIFIED, Kind.REMOVED);
+    assertThat(heard.getFirst())
+        .extracting(Swap::begins)
+        .containsExactly(false, true, false, false, false);
+  }
+
+  @Test
+  void aMonitorThatIsNotReadPausesAndResumes() throws IOException {
+    for (Node node : List.of(switches.real(), switches.simulated())) {
+      on(node, c -> c.sync());
+      try (var watcher = new RawController(node);
+          var rival = new RawController(node)) {
+        watcher.monitor(true).sync();
+        for (int round = 0; round < 5; round++) {
+          for (int port = 1; port < 30_000; port++) {
+            rival.bundled(round % 2 == 0 ? ADD : DELETE_STRICT, forward(port));
+          }
+          rival.bundle(COMMIT).sync();
+        }
+        var kinds = new ArrayList<Kind>();
+        while (!kinds.contains(Kind.RESUMED)) {
+          kinds.add(((Reply.Edits) watcher.next()).events().getLast().kind());
+        }
+        assertThat(kinds).containsSubsequence(Kind.ADDED, Kind.PAUSED, Kind.RESUMED);
+      }
+    }
   }
 
   @Test
@@ -195,6 +298,7 @@ class FidelityTest {
   void randomSequencesAgree() throws IOException {
     var rules = new ArrayList<>(List.of(GUARD, version(1), version(2), FIRST, SECOND));
     rules.add(NO_PREREQUISITE);
+    rules.add(Rule.of(250, 1, Match.ANY).withCookie(FlowCommand.NO_COOKIE).encode());
     rules.add(Rule.of(0, 5, Match.ANY.with(Field.IN_PORT, 1)).withCookie(3).encode());
     rules.add(Rule.of(0, 5, Match.ANY.with(Field.REG0, 1, 1), Action.gotoTable(2)).encode());
     rules.add(Rule.of(0, 5, Match.ANY.with(Field.REG0, 2, 3)).encode());
@@ -207,13 +311,16 @@ class FidelityTest {
       long chosen = seed;
       errors.addAll(onBoth(c -> sendAtRandom(c, rules, new Random(chosen))).errors());
     }
-    assertThat(errors).containsAll(SWAP_REFUSED).contains(ErrorCode.UNKNOWN_BUNDLE);
+    assertThat(errors)
+        .containsAll(SWAP_REFUSED)
+        .contains(ErrorCode.UNKNOWN_BUNDLE, ErrorCode.OVERLAP);
   }
 
   private static void sendAtRandom(RawController c, List<EncodedRule> rules, Random random) {
     List<BundleControl> controls = List.of(OPEN, CLOSE, DISCARD, COMMIT, COMMIT, COMMIT);
     for (int step = 0; step < 60; step++) {
-      FlowCommand command = List.of(FlowCommand.values()).get(random.nextInt(3));
+      FlowCommand command =
+          List.of(FlowCommand.values()).get(random.nextInt(FlowCommand.values().length));
       EncodedRule rule = rules.get(random.nextInt(rules.size()));
       switch (random.nextInt(6)) {
         case 0 -> c.bundle(controls.get(random.nextInt(controls.size())));

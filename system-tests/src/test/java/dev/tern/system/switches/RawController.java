@@ -72,6 +72,11 @@ final class RawController implements AutoCloseable {
     return this;
   }
 
+  RawController monitor(boolean on) {
+    Messages.monitorFlows(queued, ++xid, on);
+    return this;
+  }
+
   RawController raw(byte[] message) {
     queued.writeBytes(message);
     return this;

@@ -1,0 +1,63 @@
+package dev.tern.chassis.session;
+
+import dev.tern.node.Endpoint;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.Reply;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads one connection's flow monitor, and tells edits by hand from the bundles of replicas. */
+final class Watch {
+  private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
+
+  /** Of the requests that start and stop the monitor. Jobs use higher ones. */
+  static final int XID = 1;
+
+  private final Endpoint address;
+  private final Session.Listener listener;
+  private final Consumer<Runnable> toCompute;
+  private boolean midCommit;
+  private boolean paused;
+  private boolean refused;
+
+  Watch(Endpoint address, Session.Listener listener, Consumer<Runnable> toCompute) {
+    this.address = address;
+    this.listener = listener;
+    this.toCompute = toCompute;
+  }
+
+  /** Returns whether the reply was about the monitor. */
+  boolean handle(Reply reply) {
+    if (reply instanceof Reply.Edits edits) {
+      if (!edits.events().isEmpty()) {
+        judge(edits);
+      }
+      return true;
+    }
+    if (reply instanceof Reply.Failure failure && failure.xid() == XID) {
+      if (!refused) {
+        LOG.warn("only audits find edits at {}: it has no flow monitor", address);
+      }
+      refused = true;
+      return true;
+    }
+    return false;
+  }
+
+  private void judge(Reply.Edits edits) {
+    switch (edits.events().getLast().kind()) {
+      case OWN -> {}
+      case PAUSED, RESUMED -> {
+        paused = edits.events().getLast().kind() == FlowEvent.Kind.PAUSED;
+        toCompute.accept(listener::missedEdits);
+      }
+      case INITIAL, ADDED, REMOVED, MODIFIED -> {
+        if (!midCommit && !paused && !Swap.begins(edits.events())) {
+          toCompute.accept(listener::edited);
+        }
+      }
+    }
+    midCommit = edits.more();
+  }
+}

@@ -1,0 +1,135 @@
+package dev.tern.chassis;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.chassis.session.Version;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Edits by hand to switch 2, which chassis-0 drives. There are no routine audits to find them. */
+class WrongSwitchTest {
+  private static final EncodedRule STRAY = Rule.of(0, 9, Match.ANY, Action.output(1)).encode();
+
+  enum Edit {
+    FLUSH(test -> test.machine.replaceByHand(List.of())),
+    RESTORE(test -> test.machine.replaceByHand(test.saved)),
+    RESTORE_ON_TOP(test -> test.saved.forEach(test.machine::addByHand)),
+    ADD(test -> test.machine.addByHand(STRAY)),
+    ADD_BESIDE_THE_VERSION(
+        test -> test.machine.addByHand(Rule.of(Version.TABLE, 0, Match.ANY).encode())),
+    DELETE(test -> test.machine.deleteByHand(test.anyRule().encode())),
+    MODIFY(test -> test.machine.addByHand(test.anyRule().withCookie(7).encode()));
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    final Consumer<WrongSwitchTest> make;
+
+    Edit(Consumer<WrongSwitchTest> make) {
+      this.make = make;
+    }
+  }
+
+  private final Bed bed = new Bed(3, 4, Map.of("chassis_audit_rules_per_second", 0L));
+  private final ModelSwitch machine = bed.machine(2);
+  private List<EncodedRule> saved;
+
+  @BeforeEach
+  void plugIn() {
+    bed.plug(1, 2, 1);
+    bed.plug(2, 4, 1);
+    bed.converge();
+    saved = machine.saveByHand();
+    bed.plug(1, 2, 2);
+    bed.converge();
+    bed.world.run(ofSeconds(2));
+  }
+
+  private Rule anyRule() {
+    return bed.plan().rulesOn(2).iterator().next().decode().orElseThrow();
+  }
+
+  private boolean right() {
+    return machine.rules().equals(bed.plan().rulesOn(2))
+        && machine.saveByHand().size() == machine.rules().size() + 1;
+  }
+
+  private void expectRepair(Edit edit, Duration within) {
+    edit.make.accept(this);
+    assertThat(right()).isFalse();
+    assertThat(bed.world.runUntil(this::right, within)).isTrue();
+    bed.converge();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEditIsRepairedAtOnce(Edit edit) {
+    expectRepair(edit, ofMillis(30));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEditThatOnlyAPausedPrimaryHearsIsRepairedByTheStandby(Edit edit) {
+    bed.hosts.get("chassis-0").pause();
+    expectRepair(edit, ofMillis(200));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEditOfAnIdleSwitchThatThePrimaryCannotHearIsRepairedByTheStandby(Edit edit) {
+    bed.world.cut("chassis-0", "machine-2");
+    expectRepair(edit, ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEditWithNoControllerIsRepairedBeforeAnyChangeIsCalledInstalled(Edit edit) {
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    edit.make.accept(this);
+    long group = bed.plug(1, 2, 3);
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    bed.install(group, 1);
+    assertThat(right()).isTrue();
+  }
+
+  @Test
+  void aSwitchThatCannotBeRepairedHoldsBackWhatItOnceConfirmed() {
+    long group = bed.group();
+    machine.reject(rule -> rule.table() != Version.TABLE);
+    Edit.DELETE.make.accept(this);
+    bed.world.run(ofMillis(100));
+    assertThat(bed.waitFor(group, 1, ofSeconds(1)).switches())
+        .extracting(LaggingSwitch::name)
+        .containsExactly("hv-2");
+    assertThat(bed.status().lagging()).extracting(LaggingSwitch::name).containsExactly("hv-2");
+    bed.install(bed.plug(2, 4, 2), 2);
+    machine.reject(_ -> false);
+    bed.install(group, 1);
+    assertThat(right()).isTrue();
+  }
+
+  @Test
+  void theBundlesOfASecondTierAreNotTakenForEdits() {
+    bed.startTier("resized", 3);
+    bed.world.run(ofSeconds(2));
+    int dumps = machine.fullDumps();
+    for (int ofport = 3; ofport < 30; ofport++) {
+      bed.install(bed.plug(1, 2, ofport), 1);
+    }
+    assertThat(machine.fullDumps()).isEqualTo(dumps);
+  }
+}
