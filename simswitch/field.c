@@ -34,6 +34,7 @@ const struct field fields[FIELD_COUNT] = {
     {"ip_frag", NICIRA(26), NICIRA(26), 2, FRAGMENT, IS_IP, MASKABLE},
     {"tcp_src", BASIC(13), LEGACY(9), 16, DECIMAL, IS_TCP, MASKABLE | WRITABLE},
     {"tcp_dst", BASIC(14), LEGACY(10), 16, DECIMAL, IS_TCP, MASKABLE | WRITABLE},
+    {"tcp_flags", BASIC(42), NICIRA(34), 12, HEX, IS_TCP, MASKABLE},
     {"udp_src", BASIC(15), LEGACY(11), 16, DECIMAL, IS_UDP, MASKABLE | WRITABLE},
     {"udp_dst", BASIC(16), LEGACY(12), 16, DECIMAL, IS_UDP, MASKABLE | WRITABLE},
     {"icmp_type", BASIC(19), LEGACY(13), 8, DECIMAL, IS_ICMP, WRITABLE},

@@ -17,6 +17,7 @@ import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RandomTenants;
 import dev.tern.pipeline.Saved;
+import dev.tern.pipeline.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -158,13 +159,18 @@ class IncrementalCompilerTest {
     for (List<Resource> resources : byTenant.values()) {
       var rules = PlainCompiler.compile(resources);
       rules.span().forEach(switchKey -> tables.get(switchKey).addAll(rules.on(switchKey)));
-      List<Integer> sizes = rules.span().stream().map(key -> rules.on(key).size()).toList();
+      List<Integer> sizes = rules.span().stream().map(key -> estimated(rules.on(key))).toList();
       RuleEstimate estimate = RuleEstimate.of(resources);
       assertThat(sizes).allMatch(size -> size <= estimate.perSwitch());
       assertThat(sizes.stream().mapToLong(size -> size).sum())
           .isLessThanOrEqualTo(estimate.inAll());
     }
     return tables;
+  }
+
+  /** Stored logs fix the estimate, which is older than the rule that a group may have in GROUP. */
+  private static int estimated(List<EncodedRule> rules) {
+    return (int) rules.stream().filter(rule -> rule.table() != Table.GROUP.id()).count();
   }
 
   private static List<ByteBuffer> bytes(Iterator<byte[]> records) {

@@ -45,14 +45,9 @@ public sealed interface Action {
     return new Ct(false, false, zone, 0, table, List.of());
   }
 
-  /** Commits the connection, with actions that set its mark or label. */
-  static Ct commit(Slice zone, Action... exec) {
-    return new Ct(true, false, zone, 0, Ct.NO_TABLE, List.of(exec));
-  }
-
-  /** Like {@link #commit}, but first ends a connection that was begun from the other side. */
-  static Ct forceCommit(Slice zone, Action... exec) {
-    return new Ct(true, true, zone, 0, Ct.NO_TABLE, List.of(exec));
+  /** Commits the connection, with actions that set its mark or label, and goes on in a table. */
+  static Ct commit(Slice zone, int table, Action... exec) {
+    return new Ct(true, false, zone, 0, table, List.of(exec));
   }
 
   record Output(int port) implements Action {

@@ -59,6 +59,7 @@ public enum Field {
   IP_FRAG(Oxm.nicira(26), 2, Style.FRAGMENT),
   TCP_SRC(Oxm.basic(13), Oxm.legacy(9), 16, Style.DECIMAL),
   TCP_DST(Oxm.basic(14), Oxm.legacy(10), 16, Style.DECIMAL),
+  TCP_FLAGS(Oxm.basic(42), Oxm.nicira(34), 12, Style.HEX),
   UDP_SRC(Oxm.basic(15), Oxm.legacy(11), 16, Style.DECIMAL),
   UDP_DST(Oxm.basic(16), Oxm.legacy(12), 16, Style.DECIMAL),
   ICMP_TYPE(Oxm.basic(19), Oxm.legacy(13), 8, Style.DECIMAL),
@@ -141,7 +142,7 @@ public enum Field {
   }
 
   /** The first of the two registers that this field overlays, or -1. */
-  int firstOverlaidRegister() {
+  public int firstOverlaidRegister() {
     int index = id - XREG0.id;
     return index >= 0 && index < 8 ? 2 * index : -1;
   }

@@ -29,7 +29,7 @@ import static dev.tern.openflow.Field.REG5;
 import static dev.tern.openflow.Field.REG6;
 import static dev.tern.openflow.Field.REG7;
 import static dev.tern.openflow.Field.REG9;
-import static dev.tern.openflow.Field.TCP_DST;
+import static dev.tern.openflow.Field.TCP_FLAGS;
 import static dev.tern.openflow.Field.TCP_SRC;
 import static dev.tern.openflow.Field.TUN_ID;
 import static dev.tern.openflow.Field.UDP_DST;
@@ -50,7 +50,7 @@ public final class RandomRules {
   private static final EnumSet<Field> READ_ONLY =
       EnumSet.of(
           IN_PORT, CONJ_ID, CT_STATE, CT_ZONE, CT_MARK, CT_LABEL, ETH_TYPE, VLAN_VID, IP_PROTO,
-          IP_FRAG);
+          IP_FRAG, TCP_FLAGS);
 
   private final Random random;
 
@@ -95,7 +95,7 @@ public final class RandomRules {
     usable.addAll(List.of(IP_SRC, IP_DST, NW_TTL));
     Match ip = Match.ANY.with(ETH_TYPE, 0x800);
     return switch (kind) {
-      case 2 -> offering(ip.with(IP_PROTO, 6), TCP_SRC, TCP_DST);
+      case 2 -> offering(ip.with(IP_PROTO, 6), TCP_SRC, TCP_FLAGS);
       case 3 -> offering(ip.with(IP_PROTO, 17), UDP_SRC, UDP_DST);
       case 4 -> offering(ip.with(IP_PROTO, 1), ICMP_TYPE, ICMP_CODE);
       case 5 -> ip.with(pick(List.of(Fragment.values())));
@@ -182,8 +182,10 @@ public final class RandomRules {
 
   private Action commit() {
     return switch (random.nextInt(3)) {
-      case 0 -> Action.commit(slice(REG6, 16), Action.set(CT_LABEL, value(CT_LABEL)));
-      case 1 -> Action.forceCommit(slice(REG6, 16), Action.move(REG7, CT_MARK));
+      case 0 ->
+          Action.commit(slice(REG6, 16), Action.Ct.NO_TABLE, Action.set(CT_LABEL, value(CT_LABEL)));
+      case 1 ->
+          new Action.Ct(true, true, slice(REG6, 16), 0, 9, List.of(Action.move(REG7, CT_MARK)));
       default -> new Action.Ct(true, false, null, random.nextInt(65_536), 7, List.of());
     };
   }

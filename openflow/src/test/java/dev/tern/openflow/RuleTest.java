@@ -20,7 +20,10 @@ class RuleTest {
                 .with(Field.REG1.slice(8, 8), 5),
             Action.DEC_TTL,
             Action.set(Field.ETH_DST, 0x02_00_00_00_0a_ffL),
-            Action.commit(Field.REG2.slice(0, 16), Action.move(Field.REG3, Field.CT_MARK)),
+            Action.commit(
+                Field.REG2.slice(0, 16),
+                Action.Ct.NO_TABLE,
+                Action.move(Field.REG3, Field.CT_MARK)),
             Action.gotoTable(4));
     String key =
         "table=3,priority=100,reg1=0x500/0xff00,ct_state=-inv+trk,eth_type=0x800,ip_dst=192.168.0.0/16";

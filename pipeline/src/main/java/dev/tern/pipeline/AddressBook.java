@@ -44,7 +44,7 @@ final class AddressBook {
 
   static Rule port(Port port, int network) {
     List<Action> actions = new ArrayList<>(1 + 2 * port.securityGroups().size());
-    actions.add(Register.MAC.set(port.mac()));
+    actions.add(Register.IDENTITY.set((long) port.key() << Field.ETH_SRC.bits() | port.mac()));
     for (int group : port.securityGroups()) {
       actions.add(Register.REMOTE_GROUP.set(group));
       actions.add(Table.ALLOW.call());
@@ -54,7 +54,7 @@ final class AddressBook {
 
   static Rule gateway(Subnet subnet) {
     return Table.ADDRESSES.rule(
-        address(subnet.network(), subnet.gatewayIp()), Register.MAC.set(Packets.GATEWAY_MAC));
+        address(subnet.network(), subnet.gatewayIp()), Register.IDENTITY.set(Packets.GATEWAY_MAC));
   }
 
   private static Match address(int network, int ip) {

@@ -6,6 +6,7 @@ import dev.tern.model.Port;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import java.util.List;
 
 /** Anti-spoofing: a port sends only IPv4 and ARP requests, and only as itself. */
 final class Admission {
@@ -13,25 +14,33 @@ final class Admission {
 
   private Admission() {}
 
-  static Rule ip(Port port, int ofport, int network) {
+  /**
+   * Open vSwitch takes IP protocol 0 for "no IP header". It would cache such a packet's verdict
+   * without the tracked addresses and without the change of TTL, and apply it to other packets.
+   */
+  static List<Rule> base() {
+    return List.of(Table.ADMIT.rule(1, Packets.IP.with(Field.IP_PROTO, 0)));
+  }
+
+  static Rule ip(Port port, Port.Binding binding, int network) {
     return Table.ADMIT.rule(
-        from(Packets.IP, port, ofport).with(Field.IP_SRC, unsigned(port.ip())),
+        from(Packets.IP, port, binding.seat()).with(Field.IP_SRC, unsigned(port.ip())),
         Register.NETWORK.set(network),
-        Register.PORT.set(ofport),
+        Register.choose(port, binding),
         Register.beginFiltering(/* inbound= */ false, port.filtered()),
         Table.FORWARD.call());
   }
 
-  static Rule arp(Port port, int ofport, int network) {
+  static Rule arp(Port port, Port.Binding binding, int network) {
     return Table.ADMIT.rule(
-        from(ARP_REQUEST, port, ofport)
+        from(ARP_REQUEST, port, binding.seat())
             .with(Field.ARP_SPA, unsigned(port.ip()))
             .with(Field.ARP_SHA, port.mac()),
         Register.NETWORK.set(network),
         Table.ARP.call());
   }
 
-  private static Match from(Match kind, Port port, int ofport) {
-    return kind.with(Field.IN_PORT, ofport).with(Field.ETH_SRC, port.mac());
+  private static Match from(Match kind, Port port, int seat) {
+    return kind.with(Field.IN_PORT, seat).with(Field.ETH_SRC, port.mac());
   }
 }

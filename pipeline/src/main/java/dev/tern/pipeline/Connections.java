@@ -1,14 +1,25 @@
 package dev.tern.pipeline;
 
 import static dev.tern.openflow.CtState.INVALID;
-import static dev.tern.openflow.CtState.RELATED;
 import static dev.tern.openflow.CtState.REPLY;
 import static dev.tern.openflow.CtState.TRACKED;
 import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.Register.ALLOWED;
+import static dev.tern.pipeline.Register.DIFFERENT;
+import static dev.tern.pipeline.Register.FILTERED;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Register.INBOUND;
+import static dev.tern.pipeline.Register.JUDGED;
+import static dev.tern.pipeline.Register.LEFT;
+import static dev.tern.pipeline.Register.OWNER;
+import static dev.tern.pipeline.Register.RIGHT;
+import static dev.tern.pipeline.Register.UNKNOWN;
+import static dev.tern.pipeline.Register.ZONE;
 
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Field;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
@@ -16,68 +27,121 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * What makes security groups stateful.
+ * What a port remembers of its connections, in a tracking zone of its own. {@link Roles} decides
+ * what follows from that.
  *
- * <p>A tracked connection never lets a packet through by itself. It only says how the connection's
- * first packet looked, and that packet is judged again by today's rules. So revoking a rule stops
- * its connections at once, unless another rule allows them too.
+ * <p>A connection's mark holds the port's key, and whether the tracker has it back to front. Its
+ * label holds the identity of the remote port, or 0 if that is a guess. A connection with another
+ * mark counts for nothing.
  *
- * <p>A port's zone is its ofport, which a later port may inherit with the connections still in it.
- * So each connection is marked with its port's key, and one with another mark counts for nothing.
+ * <p>The user-space tracker holds fragments back, and may hand them out among the packets of any
+ * other zone. So every visit to the tracker ends in {@link Table#TRACKED}, which checks the zone.
  */
 final class Connections {
-  private static final Slice ZONE = Register.PORT.lowBits(16);
+  /** What a rule must match to read the tracker's addresses and ports. */
+  static final Match VALID = IP.withCtState(TRACKED, INVALID);
+
+  private static final Slice MARKED_OWNER = Field.CT_MARK.slice(0, OWNER.slice().bits());
+  private static final Slice MARKED_REVERSED = Field.CT_MARK.slice(OWNER.slice().bits(), 1);
+  private static final Slice LABEL = Field.CT_LABEL.slice(0, Long.SIZE);
+  private static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   private Connections() {}
 
   static List<Rule> base() {
-    Match allowed = Register.ALLOWED.is(1);
+    Match unfiltered = FILTERED.is(0);
+    Match invalid = Match.ANY.withCtState(TRACKED | INVALID, 0);
+    Match allowed = IP.and(ALLOWED.is(1));
     var rules =
         new ArrayList<>(
             List.of(
-                Table.FILTER.rule(
-                    1, IP.and(Register.FILTERED.is(1)), Action.track(ZONE, Table.CONNECTION.id())),
-                Table.FILTER.rule(Match.ANY, Table.PASSED.call()),
-                Table.CONNECTION.rule(3, Match.ANY.withCtState(TRACKED | INVALID, 0)),
-                Table.CONNECTION.rule(1, Match.ANY.withCtState(TRACKED | RELATED, 0)),
-                Table.CONNECTION.rule(Match.ANY, Table.ORIENT.call()),
-                Table.VERDICT.rule(1, allowed.and(Register.KNOWN.is(1)), Table.PASSED.call()),
-                // Forced, so that it replaces an earlier port's connection in the other direction.
-                Table.VERDICT.rule(
-                    IP.and(allowed),
-                    Action.forceCommit(ZONE, Register.OWNER.copyTo(Field.CT_MARK)),
-                    Table.PASSED.call())));
+                Table.FILTER.rule(3, ZONE.is(0), Table.PASSED.call()),
+                Table.FILTER.rule(2, IP.and(Claim.UNPROVEN_REPLY.made()), TRACK),
+                Table.FILTER.rule(1, IP.with(Fragment.YES).and(unfiltered), Table.PASSED.call()),
+                Table.FILTER.rule(IP, TRACK),
+                Table.CONNECTION.rule(3, invalid.and(unfiltered), Table.PASSED.call()),
+                Table.CONNECTION.rule(2, invalid),
+                Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
+                Table.VERDICT.rule(2, allowed.and(Register.STORE.is(1)), JUDGED.set(1), store()),
+                // Only a first fragment has ports. The tracker holds the others until it comes.
+                Table.VERDICT.rule(1, allowed.with(Fragment.YES), JUDGED.set(1), TRACK),
+                Table.VERDICT.rule(allowed, Table.PASSED.call())));
     for (int inbound = 0; inbound <= 1; inbound++) {
-      Match packet = IP.and(Register.INBOUND.is(inbound));
-      Match reply = packet.withCtState(TRACKED | REPLY, INVALID);
-      Field near = inbound == 1 ? Field.CT_NW_DST : Field.CT_NW_SRC;
-      Field far = inbound == 1 ? Field.CT_NW_SRC : Field.CT_NW_DST;
-      rules.add(
-          orient(packet.withCtState(TRACKED, REPLY | INVALID), inbound, far, Field.CT_TP_DST));
-      rules.add(orient(reply.and(Register.KNOWN.is(1)), 1 - inbound, near, Field.CT_TP_DST));
-      // This only looks like a reply to an earlier port's connection: it is a first packet.
-      rules.add(orient(reply.and(Register.KNOWN.is(0)), inbound, near, Field.CT_TP_SRC));
+      for (int reply = 0; reply <= 1; reply++) {
+        rules.add(orient(inbound, reply, 0));
+        rules.add(orient(inbound, reply, 1));
+      }
     }
+    rules.addAll(recall());
     return rules;
   }
 
-  private static Rule orient(Match match, int ingress, Field remote, Field servicePort) {
-    return Table.ORIENT.rule(
-        match,
-        Register.INGRESS.set(ingress),
-        Register.ADDRESS.copyFrom(remote),
-        Register.PROTOCOL.copyFrom(Field.CT_NW_PROTO),
-        Register.SERVICE_PORT.copyFrom(servicePort),
-        Table.GROUPS.call(),
-        Table.VERDICT.call());
+  private static Action store() {
+    return Action.commit(
+        ZONE.slice(),
+        Table.TRACKED.id(),
+        Action.move(OWNER.slice().field(), Field.CT_MARK),
+        Action.move(IDENTITY.slice(), LABEL));
   }
 
-  /** Recognises the connections that carry the port's mark. */
-  static Rule ownedBy(Port port, int ofport) {
+  private static Rule orient(int inbound, int reply, int reversed) {
+    int firstInbound = inbound ^ reply;
     return Table.CONNECTION.rule(
-        2,
-        Register.PORT.is(ofport).with(Field.CT_MARK, port.key()),
-        Register.KNOWN.set(1),
-        Table.ORIENT.call());
+        VALID
+            .withCtState(reply * REPLY, (1 - reply) * REPLY)
+            .and(INBOUND.is(inbound))
+            .with(MARKED_REVERSED, reversed),
+        Register.FIRST_INBOUND.set(firstInbound),
+        Register.INGRESS.set(firstInbound ^ reversed),
+        Register.ADDRESS.copyFrom(firstInbound == 1 ? Field.CT_NW_SRC : Field.CT_NW_DST),
+        Table.RECALL.call());
+  }
+
+  /**
+   * A packet from another port than the one remembered belongs to no known connection. A packet to
+   * another port is still the sender's own, and is only flagged as different.
+   */
+  private static List<Rule> recall() {
+    return List.of(
+        Table.RECALL.rule(
+            VALID,
+            Register.PROTOCOL.copyFrom(Field.CT_NW_PROTO),
+            LEFT.set(0),
+            RIGHT.set(0),
+            LEFT.copyFrom(OWNER),
+            RIGHT.copyFrom(MARKED_OWNER),
+            Table.COMPARE.call(),
+            UNKNOWN.copyFrom(DIFFERENT),
+            Register.GROUP.set(0),
+            IDENTITY.set(0),
+            Table.ADDRESSES.call(),
+            LEFT.copyFrom(IDENTITY),
+            RIGHT.copyFrom(LABEL),
+            Table.REMOTE.call(),
+            Table.ROLE.call()),
+        Table.REMOTE.rule(1, Match.ANY.with(LABEL, 0)),
+        Table.REMOTE.rule(
+            INBOUND.is(1), Register.SURE.set(1), Table.COMPARE.call(), UNKNOWN.copyFrom(DIFFERENT)),
+        Table.REMOTE.rule(
+            INBOUND.is(0),
+            Register.SURE.set(1),
+            LEFT.copyFrom(Field.ETH_DST),
+            Table.COMPARE.call()));
+  }
+
+  /**
+   * The port's zone, or 0 if it is not tracked. An unfiltered port is tracked for the sake of the
+   * other end, but not while it receives no claims: it would learn its open connections backwards.
+   */
+  static int zone(Port port, Port.Binding binding) {
+    return port.filtered() || !binding.byNumber() ? binding.zone() : 0;
+  }
+
+  /** A switch's zone is emptied when this rule goes. */
+  static Rule tracked(Port port, int zone) {
+    return Table.TRACKED.rule(
+        ZONE.is(zone).withCtState(TRACKED, 0).with(Field.CT_ZONE, zone),
+        OWNER.set(port.key()),
+        Table.CONNECTION.call());
   }
 }

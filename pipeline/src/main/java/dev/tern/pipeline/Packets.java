@@ -18,6 +18,8 @@ public final class Packets {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
+  public static final int SYN = 0x02;
+  public static final int ACK = 0x10;
   public static final int ARP_REQUEST = 1;
   public static final int ECHO_REQUEST = 8;
   public static final int ECHO_REPLY = 0;

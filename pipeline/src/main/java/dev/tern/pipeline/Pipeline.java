@@ -23,11 +23,16 @@ public final class Pipeline {
   /** The rules that every switch holds. They belong to the system tenant. */
   public static final List<UniversalRule> BASE =
       Stream.of(
+              Admission.base(),
               Switching.base(),
               AddressBook.base(),
               Routing.base(),
+              Gateways.base(),
               Connections.base(),
-              SecurityGroups.base())
+              Roles.base(),
+              SecurityGroups.base(),
+              PortRanges.base(),
+              Comparison.base())
           .flatMap(List::stream)
           .<UniversalRule>map(rule -> UniversalRule.shared(Resource.SYSTEM_TENANT, rule))
           .toList();
@@ -53,13 +58,15 @@ public final class Pipeline {
     }
     int tenant = port.tenant();
     int home = binding.switchKey();
-    int ofport = binding.ofport();
+    int zone = Connections.zone(port, binding);
     List<UniversalRule> rules = new ArrayList<>(4);
-    rules.add(UniversalRule.local(tenant, home, Admission.ip(port, ofport, network)));
-    rules.add(UniversalRule.local(tenant, home, Admission.arp(port, ofport, network)));
+    rules.add(UniversalRule.local(tenant, home, Admission.ip(port, binding, network)));
+    rules.add(UniversalRule.local(tenant, home, Admission.arp(port, binding, network)));
+    if (zone != 0) {
+      rules.add(UniversalRule.local(tenant, home, Connections.tracked(port, zone)));
+    }
     if (port.filtered()) {
-      rules.add(UniversalRule.local(tenant, home, Connections.ownedBy(port, ofport)));
-      rules.add(UniversalRule.local(tenant, home, SecurityGroups.membership(port, ofport)));
+      rules.add(UniversalRule.local(tenant, home, SecurityGroups.membership(port, binding.seat())));
     }
     return rules;
   }

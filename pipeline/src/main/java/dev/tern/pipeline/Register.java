@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.Port;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
@@ -10,19 +11,34 @@ public enum Register {
   NETWORK(Field.REG0.all(), "The network's key"),
   ROUTER(Field.REG1.all(), "The router's key"),
   ADDRESS(Field.REG2.all(), "The IP to look up: ARP target, next hop or remote end"),
-  MAC(Field.METADATA.all(), "The MAC that the look-up found"),
-  PORT(Field.REG3.all(), "The ofport being filtered, which is also its connection tracking zone"),
+  IDENTITY(Field.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
+  MAC(Field.METADATA.slice(0, 48), "That MAC alone"),
+  SEAT(Field.REG3.slice(0, 16), "The OpenFlow port number of the port being filtered"),
+  ZONE(Field.REG3.slice(16, 16), "Its connection tracking zone, or 0 if it has none"),
   FILTERED(Field.REG4.slice(0, 1), "The port is filtered"),
   INBOUND(Field.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
-  PING(Field.REG4.slice(2, 1), "The packet is a ping to the router"),
-  KNOWN(Field.REG4.slice(3, 1), "The packet belongs to a connection that this port remembers"),
+  FIRST_INBOUND(Field.REG4.slice(2, 1), "The first packet that the tracker saw went to the port"),
+  UNKNOWN(Field.REG4.slice(3, 1), "The port does not remember the connection"),
   ALLOWED(Field.REG4.slice(4, 1), "A security group rule matched"),
+  SURE(Field.REG4.slice(5, 1), "The port remembers who is at the other end"),
+  DIFFERENT(Field.REG4.slice(6, 1), "A comparison found a difference"),
+  SUPPOSING(Field.REG4.slice(7, 1), "The packet is being tried as a reply, in case it is one"),
+  ALLOWED_AS_REPLY(Field.REG4.slice(8, 1), "That trial succeeded"),
+  STORE(Field.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
+  JUDGED(Field.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
   GROUP(Field.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(Field.REG6.all(), "The key of the remote port's group being tried"),
-  SERVICE_PORT(Field.REG7.slice(0, 16), "The destination port of the connection's first packet"),
+  SERVICE_PORT(Field.REG7.slice(0, 16), "The port number that the opener called"),
   PROTOCOL(Field.REG7.slice(16, 8), "The connection's IP protocol"),
-  INGRESS(Field.REG7.slice(24, 1), "The connection's first packet went to the port"),
-  OWNER(Field.REG8.all(), "The port's key, with which its connections are marked");
+  INGRESS(Field.REG7.slice(24, 1), "The remote end opened the connection"),
+  OWNER(Field.REG8.slice(0, 31), "The port's key, with which its connections are marked"),
+  REVERSED(Field.REG8.slice(31, 1), "The first packet that the tracker saw was a reply"),
+  CLAIM(Field.REG9.slice(0, 2), "What the sender's switch says of the packet"),
+  DIGIT(Field.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
+  TALLY(Field.REG9.slice(16, 16), "That digit in unary"),
+  TALLIES(Field.XREG5.all(), "All four digits in unary"),
+  LEFT(Field.XREG6.all(), "One side of a comparison"),
+  RIGHT(Field.XREG7.all(), "The other side");
 
   @SuppressWarnings("ImmutableEnumChecker") // A slice is a record of an enum and two numbers.
   private final Slice slice;
@@ -42,8 +58,12 @@ public enum Register {
     return meaning;
   }
 
+  Slice bits(int offset, int bits) {
+    return slice.field().slice(slice.offset() + offset, bits);
+  }
+
   Slice lowBits(int bits) {
-    return slice.field().slice(slice.offset(), bits);
+    return bits(0, bits);
   }
 
   Match is(long value) {
@@ -55,16 +75,32 @@ public enum Register {
   }
 
   Action copyFrom(Field field) {
-    return Action.move(field.all(), lowBits(field.bits()));
+    return copyFrom(field.all());
+  }
+
+  Action copyFrom(Register other) {
+    return copyFrom(other.slice);
+  }
+
+  Action copyFrom(Slice bits) {
+    return Action.move(bits, lowBits(bits.bits()));
   }
 
   Action copyTo(Field field) {
     return Action.move(lowBits(field.bits()), field.all());
   }
 
-  /** Begins one port's turn at the filter: sets two flags and clears the others. */
+  /** Sets the seat and the zone at once. */
+  static Action choose(Port port, Port.Binding binding) {
+    return Action.set(
+        SEAT.slice.field(),
+        SEAT.slice.place(binding.seat()) | ZONE.slice.place(Connections.zone(port, binding)));
+  }
+
+  /** Begins one port's turn at the filter: sets its first flags and clears the others. */
   static Action beginFiltering(boolean inbound, boolean filtered) {
-    long flags = (inbound ? INBOUND.slice.mask() : 0) | (filtered ? FILTERED.slice.mask() : 0);
+    long flags =
+        (inbound ? INBOUND.slice.mask() : 0) | (filtered ? FILTERED : ALLOWED).slice.mask();
     return Action.set(FILTERED.slice.field(), flags);
   }
 }

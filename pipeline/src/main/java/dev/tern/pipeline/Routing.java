@@ -27,10 +27,8 @@ import java.util.List;
  */
 final class Routing {
   private static final int GATEWAY_PRIORITY = 100;
-  private static final int REPLY_TTL = 64;
   private static final Slice SOURCE_NETWORK = Field.ETH_SRC.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
-  private static final Match ICMP = IP.with(Field.IP_PROTO, Packets.ICMP);
 
   private Routing() {}
 
@@ -56,24 +54,7 @@ final class Routing {
                 Field.ETH_SRC, GATEWAY_MAC, Field.ETH_SRC.fullMask() & ~SOURCE_NETWORK.mask()),
             move(SOURCE_NETWORK, NETWORK),
             set(Field.ETH_SRC, GATEWAY_MAC),
-            Table.FILTER.call()),
-        // The router is in no network, so no port's groups can be taken for its own.
-        Table.GATEWAY.rule(
-            ICMP.with(Field.ICMP_TYPE, Packets.ECHO_REQUEST),
-            Register.NETWORK.set(0),
-            Register.PING.set(1),
-            Table.FILTER.call()),
-        Table.PASSED.rule(
-            1,
-            ICMP.and(Register.PING.is(1)),
-            move(Field.ETH_SRC, Field.ETH_DST),
-            set(Field.ETH_SRC, GATEWAY_MAC),
-            Register.ADDRESS.copyFrom(Field.IP_DST),
-            move(Field.IP_SRC, Field.IP_DST),
-            Register.ADDRESS.copyTo(Field.IP_SRC),
-            set(Field.NW_TTL, REPLY_TTL),
-            set(Field.ICMP_TYPE, Packets.ECHO_REPLY),
-            Action.IN_PORT));
+            Table.FILTER.call()));
   }
 
   /** The rules that attach a subnet to its router. */

@@ -5,9 +5,10 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
-import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,22 +18,58 @@ import java.util.List;
  * rules do not change with its members, or with those of the groups that it refers to.
  */
 final class SecurityGroups {
+  /**
+   * The trial of each new UDP flow as a reply. Reading its source port would cost the switch a
+   * cache miss for every flow, so that is left to the groups that have a use for it.
+   */
+  private static final Match SUPPOSED_DATAGRAM =
+      Register.SUPPOSING.is(1).and(Register.PROTOCOL.is(Packets.UDP));
+
   private SecurityGroups() {}
 
   static List<Rule> base() {
-    return List.of(
-        Table.GROUP.rule(
-            Match.ANY, Register.REMOTE_GROUP.set(0), Table.ALLOW.call(), Table.ADDRESSES.call()));
+    Action allow = Register.ALLOWED.set(1);
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.CHECK.rule(2, Register.FILTERED.is(0), allow),
+                Table.CHECK.rule(2, Packets.IP.with(Fragment.LATER), allow),
+                Table.CHECK.rule(1, SUPPOSED_DATAGRAM, Table.GROUPS.call()),
+                Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
+                service(0, Field.CT_TP_DST),
+                service(1, Field.CT_TP_SRC),
+                Table.GROUP.rule(
+                    Match.ANY,
+                    Register.REMOTE_GROUP.set(0),
+                    Table.ALLOW.call(),
+                    Table.ADDRESSES.call())));
+    for (int ingress = 0; ingress <= 1; ingress++) {
+      for (int firstInbound = 0; firstInbound <= 1; firstInbound++) {
+        rules.add(
+            Table.JUDGE.rule(
+                Register.INGRESS.is(ingress).and(Register.FIRST_INBOUND.is(firstInbound)),
+                Register.REVERSED.set(ingress ^ firstInbound),
+                Register.ALLOWED.set(0),
+                Table.CHECK.call()));
+      }
+    }
+    return rules;
   }
 
-  static Rule membership(Port port, int ofport) {
-    List<Action> actions = new ArrayList<>(1 + 2 * port.securityGroups().size());
-    actions.add(Register.OWNER.set(port.key()));
+  private static Rule service(int reversed, Field port) {
+    return Table.SERVICE.rule(
+        Connections.VALID.and(Register.REVERSED.is(reversed)),
+        Register.SERVICE_PORT.copyFrom(port),
+        Table.DIGITS.call());
+  }
+
+  static Rule membership(Port port, int seat) {
+    List<Action> actions = new ArrayList<>(2 * port.securityGroups().size());
     for (int group : port.securityGroups()) {
       actions.add(Register.GROUP.set(group));
       actions.add(Table.GROUP.call());
     }
-    return new Rule(Table.GROUPS.id(), 0, Register.PORT.is(ofport), actions);
+    return new Rule(Table.GROUPS.id(), 0, Register.SEAT.is(seat), actions);
   }
 
   /** One rule of a group. All allow rules have the same action, so they may overlap freely. */
@@ -53,23 +90,24 @@ final class SecurityGroups {
     if (rule.remoteGroup() != Resource.NO_KEY) {
       match = match.and(Register.REMOTE_GROUP.is(rule.remoteGroup()));
     }
-    return eachBlock(match, rule.portMin(), rule.portMax());
-  }
-
-  /** Covers a port range with the fewest aligned blocks, at most 30. */
-  private static List<Rule> eachBlock(Match match, int min, int max) {
-    Slice port = Register.SERVICE_PORT.slice();
     List<Rule> rules = new ArrayList<>(1);
-    int size;
-    for (int first = min; first <= max; first += size) {
-      size = Integer.highestOneBit(max - first + 1);
-      if (first != 0) {
-        size = Math.min(size, Integer.lowestOneBit(first));
-      }
-      Match block =
-          match.with(port.field(), port.place(first), port.mask() & ~port.place(size - 1));
-      rules.add(Table.ALLOW.rule(block, Register.ALLOWED.set(1)));
+    for (Match ports : PortRanges.cover(rule.portMin(), rule.portMax())) {
+      rules.add(Table.ALLOW.rule(match.and(ports), Register.ALLOWED.set(1)));
+    }
+    if (ingress && rule.protocol() == SecurityGroup.Protocol.UDP && !rule.allPorts()) {
+      rules.add(loadingPort(group));
     }
     return rules;
+  }
+
+  /** The same for all of a group's rules that need it. */
+  private static Rule loadingPort(SecurityGroup group) {
+    return Table.GROUP.rule(
+        1,
+        SUPPOSED_DATAGRAM.and(Register.GROUP.is(group.key())),
+        Table.SERVICE.call(),
+        Register.REMOTE_GROUP.set(0),
+        Table.ALLOW.call(),
+        Table.ADDRESSES.call());
   }
 }

@@ -21,23 +21,46 @@ import java.util.List;
  * again. So a switch that lags can reach only the network that it believes in, whoever has the
  * address or the ofport by now. A packet from the tunnel cannot go back into it, since OpenFlow
  * skips an output to the port that a packet came from.
+ *
+ * <p>A {@link Claim} crosses the tunnel in the multicast bits of the two MACs, which are otherwise
+ * clear. A port plugged in by number may be on a switch whose rules predate claims, so it gets
+ * none, and no packet that depends on one.
  */
 final class Switching {
   private static final Slice VNI = Field.TUN_ID.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
+  private static final int MULTICAST_BIT = 40;
+  private static final Slice SOURCE_BIT = Field.ETH_SRC.slice(MULTICAST_BIT, 1);
+  private static final Slice DESTINATION_BIT = Field.ETH_DST.slice(MULTICAST_BIT, 1);
+  private static final Slice CLAIM_LOW = Register.CLAIM.bits(0, 1);
+  private static final Slice CLAIM_HIGH = Register.CLAIM.bits(1, 1);
 
   private Switching() {}
 
   static List<Rule> base() {
+    Match unproven = Claim.UNPROVEN_REPLY.made();
+    Match inbound = Register.INBOUND.is(1);
     return List.of(
         Table.ADMIT.rule(
-            Packets.IP.with(Field.IN_PORT, TUNNEL_OFPORT), move(VNI, NETWORK), Table.LOCATE.call()),
+            Packets.IP.with(Field.IN_PORT, TUNNEL_OFPORT),
+            move(VNI, NETWORK),
+            move(SOURCE_BIT, CLAIM_LOW),
+            move(DESTINATION_BIT, CLAIM_HIGH),
+            set(SOURCE_BIT, 0),
+            set(DESTINATION_BIT, 0),
+            Table.LOCATE.call()),
         Table.FORWARD.rule(Match.ANY, Table.FILTER.call()),
         Table.PASSED.rule(Match.ANY, Table.LOCATE.call()),
+        Table.CLAIM.rule(
+            Match.ANY,
+            move(CLAIM_LOW, SOURCE_BIT),
+            move(CLAIM_HIGH, DESTINATION_BIT),
+            Table.TUNNEL.call()),
+        Table.TUNNEL.rule(1, unproven.with(DESTINATION_BIT, 0)),
         Table.TUNNEL.rule(Match.ANY, move(NETWORK, VNI), Action.output(TUNNEL_OFPORT)),
         Table.ARRIVE.rule(Match.ANY, Table.FILTER.call()),
-        Table.PASSED.rule(
-            2, Register.INBOUND.is(1), new Action.OutputField(Register.PORT.lowBits(16))));
+        Table.PASSED.rule(2, inbound.and(unproven)),
+        Table.PASSED.rule(1, inbound, new Action.OutputField(Register.SEAT.slice())));
   }
 
   static UniversalRule location(Port port, Port.Binding binding, int network) {
@@ -47,10 +70,12 @@ final class Switching {
         binding.switchKey(),
         Table.LOCATE.rule(
             match,
-            Register.PORT.set(binding.ofport()),
+            Register.choose(port, binding),
             Register.beginFiltering(/* inbound= */ true, port.filtered()),
             Table.ARRIVE.call()),
         Table.LOCATE.rule(
-            match, set(Field.TUN_DST, Packets.unsigned(binding.tunnelIp())), Table.TUNNEL.call()));
+            match,
+            set(Field.TUN_DST, Packets.unsigned(binding.tunnelIp())),
+            (binding.byNumber() ? Table.TUNNEL : Table.CLAIM).call()));
   }
 }

@@ -3,13 +3,6 @@ package dev.tern.pipeline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Limits;
-import dev.tern.model.Resource;
-import dev.tern.model.SecurityGroup;
-import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Match;
-import dev.tern.openflow.Rule;
-import java.util.List;
-import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -55,44 +48,8 @@ class RuleGrowthTest {
     assertThat(rules.on(rules.span().first()))
         .isNotEmpty()
         .allSatisfy(rule -> assertThat(rule.bytes().length).isLessThan(1_000));
-    // Open vSwitch gives up on a packet after 4,096 resubmits.
-    assertThat(groups * (groups + 3) + Table.values().length).isLessThan(4_096);
-  }
-
-  @Test
-  void aPortRangeIsCoveredExactlyByAtMostThirtyRules() {
-    var random = new Random(1);
-    assertCovered(1, 65_534);
-    assertCovered(0, 65_535);
-    for (int i = 0; i < 20; i++) {
-      int min = random.nextInt(65_536);
-      assertCovered(min, random.nextInt(min, 65_536));
-    }
-  }
-
-  private static void assertCovered(int min, int max) {
-    var allow =
-        new SecurityGroup.Rule(
-            SecurityGroup.Direction.EGRESS,
-            SecurityGroup.Protocol.UDP,
-            min,
-            max,
-            null,
-            Resource.NO_KEY);
-    List<Match.Term> blocks =
-        Pipeline.allowRules(new SecurityGroup(1, 1, "g", 1, List.of(allow))).keySet().stream()
-            .map(EncodedRule::decode)
-            .map(rule -> rule.map(Rule::match).orElseThrow())
-            .map(match -> match.term(Register.SERVICE_PORT.slice().field()))
-            .toList();
-    assertThat(blocks).hasSizeLessThanOrEqualTo(30);
-    int[] covered =
-        IntStream.range(0, 65_536)
-            .filter(
-                port ->
-                    blocks.stream().anyMatch(b -> ((port ^ b.value()) & b.mask() & 0xffff) == 0))
-            .toArray();
-    assertThat(covered).hasSize(max - min + 1).startsWith(min).endsWith(max);
+    // Open vSwitch gives up on a packet after 4,096 resubmits. A port may judge it twice.
+    assertThat(2 * (groups * (groups + 3) + Table.values().length) + Long.SIZE).isLessThan(4_096);
   }
 
   private static String port(String name, String host, String groups) {

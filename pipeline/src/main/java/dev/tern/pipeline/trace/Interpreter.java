@@ -37,7 +37,7 @@ final class Interpreter {
   record Visit(int switchKey, Table table, @Nullable Entry entry, Packet packet) {}
 
   /** Where and as what a packet left a switch for a port. */
-  record Exit(int switchKey, int ofport, Packet packet) {}
+  record Exit(int switchKey, int seat, Packet packet) {}
 
   /** All that happened to one packet. It was dropped if there is no exit. */
   record Walk(List<Visit> visits, @Nullable Exit exit) {}
@@ -55,9 +55,11 @@ final class Interpreter {
     }
   }
 
+  private record Memory(long mark, long label) {}
+
   private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
-  private final Map<Connection, Long> marks = new HashMap<>();
+  private final Map<Connection, Memory> memories = new HashMap<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
 
@@ -66,10 +68,10 @@ final class Interpreter {
     PlainCompiler.compile(resources, rules::put);
   }
 
-  Walk send(int switchKey, int ofport, Packet packet) {
+  Walk send(int switchKey, int seat, Packet packet) {
     visits = new ArrayList<>();
     exit = null;
-    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(Field.IN_PORT, ofport));
+    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(Field.IN_PORT, seat));
     return new Walk(visits, exit);
   }
 
@@ -116,16 +118,16 @@ final class Interpreter {
     }
   }
 
-  private void output(int switchKey, int ofport, Packet packet) {
-    if (ofport == packet.get(Field.IN_PORT)) {
+  private void output(int switchKey, int seat, Packet packet) {
+    if (seat == packet.get(Field.IN_PORT)) {
       return;
     }
-    if (ofport == Packets.TUNNEL_OFPORT) {
+    if (seat == Packets.TUNNEL_OFPORT) {
       Packet received =
-          packet.headers().set(Field.TUN_ID, packet.get(Field.TUN_ID)).set(Field.IN_PORT, ofport);
+          packet.headers().set(Field.TUN_ID, packet.get(Field.TUN_ID)).set(Field.IN_PORT, seat);
       lookUp(tunnelEnd(), Table.ADMIT.id(), received);
     } else {
-      exit = new Exit(switchKey, ofport, packet.copy());
+      exit = new Exit(switchKey, seat, packet.copy());
     }
   }
 
@@ -149,18 +151,20 @@ final class Interpreter {
             packet.get(Packet.SOURCE_PORT),
             packet.get(Field.IP_DST),
             packet.get(Packet.DESTINATION_PORT));
+    boolean reply = memories.containsKey(own.reversed());
+    Connection first = reply ? own.reversed() : own;
     if (ct.commit()) {
       ct.exec().forEach(action -> run(switchKey, action, packet));
-      marks.put(own, packet.get(Field.CT_MARK));
-      return;
+      memories.put(first, new Memory(packet.get(Field.CT_MARK), packet.get(Field.CT_LABEL)));
     }
-    boolean reply = marks.containsKey(own.reversed());
-    Connection first = reply ? own.reversed() : own;
+    Memory memory = memories.getOrDefault(first, new Memory(0, 0));
     int unknown = packet.needsConnection() ? CtState.INVALID : CtState.NEW;
     int state = reply ? CtState.ESTABLISHED | CtState.REPLY : unknown;
     packet
         .set(Field.CT_STATE, CtState.TRACKED | state)
-        .set(Field.CT_MARK, marks.getOrDefault(first, 0L))
+        .set(Field.CT_ZONE, own.zone())
+        .set(Field.CT_MARK, memory.mark())
+        .set(Field.CT_LABEL, memory.label())
         .set(Field.CT_NW_PROTO, first.protocol())
         .set(Field.CT_NW_SRC, first.source())
         .set(Field.CT_TP_SRC, first.sourcePort())

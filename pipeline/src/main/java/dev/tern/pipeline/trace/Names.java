@@ -30,12 +30,12 @@ record Names(Collection<? extends Resource> resources) {
     return (Subnet) find(Kind.SUBNET, port.subnet());
   }
 
-  Port portAt(int switchKey, int ofport) {
+  Port portAt(int switchKey, int seat) {
     for (Resource resource : resources) {
       if (resource instanceof Port port
           && port.binding() != null
           && port.binding().switchKey() == switchKey
-          && port.binding().ofport() == ofport) {
+          && port.binding().seat() == seat) {
         return port;
       }
     }

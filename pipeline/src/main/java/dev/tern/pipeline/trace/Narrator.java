@@ -29,6 +29,9 @@ record Narrator(Names names, Port sender) {
   @Nullable String failure(Visit visit) {
     Packet packet = visit.packet();
     Entry entry = visit.entry();
+    if (visit.table() == Table.DOUBT && packet.get(Register.ALLOWED) == 0) {
+      return refusal(visit); // It might still have passed as a reply, and did not.
+    }
     if (entry != null) {
       return entry.rule().actions().isEmpty() ? dropRule(visit) : null;
     }
@@ -40,11 +43,11 @@ record Narrator(Names names, Port sender) {
               : Names.of(sender) + " is disabled";
       case ROUTER -> Names.of(names.subnetOf(sender)) + " has no router";
       case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(Field.IP_DST));
-      case GATEWAY -> router(packet) + " answers only pings";
+      case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
       case LOCATE -> NOBODY + mac(packet.get(Field.ETH_DST)) + on(packet);
-      case VERDICT -> refusal(visit);
+      case VERDICT, ECHO -> refusal(visit);
       default -> null;
     };
   }
@@ -52,6 +55,7 @@ record Narrator(Names names, Port sender) {
   private @Nullable String dropRule(Visit visit) {
     return switch (visit.table()) {
       case HOP -> "its TTL runs out at " + router(visit.packet());
+      case ROLE -> "its connection was opened the other way round";
       case CONNECTION ->
           "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
       default -> null;
@@ -62,9 +66,11 @@ record Narrator(Names names, Port sender) {
   @Nullable String progress(Visit visit) {
     Packet packet = visit.packet();
     Cause cause = visit.entry() == null ? null : visit.entry().cause();
+    if (packet.get(Register.SUPPOSING) == 1) {
+      return null;
+    }
     if (cause == null) {
-      boolean unfiltered = visit.table() == Table.FILTER && packet.get(Register.FILTERED) == 0;
-      return unfiltered ? Names.of(filteredPort(visit)) + " is not filtered" : null;
+      return filtering(visit);
     }
     String name = Names.of(cause.resource());
     return switch (visit.table()) {
@@ -75,7 +81,6 @@ record Narrator(Names names, Port sender) {
         String role = cause.resource() instanceof Subnet ? " is the gateway of " : " is ";
         yield resolving(packet) ? address(packet) + role + name : null;
       }
-      case CONNECTION -> name + " remembers the connection, and judges its first packet again";
       case ALLOW ->
           "%s is allowed at %s by rules[%d] of %s: %s"
               .formatted(
@@ -84,6 +89,20 @@ record Narrator(Names names, Port sender) {
                   cause.entry(),
                   name,
                   names.describe(((SecurityGroup) cause.resource()).rules().get(cause.entry())));
+      default -> null;
+    };
+  }
+
+  private @Nullable String filtering(Visit visit) {
+    Packet packet = visit.packet();
+    boolean filtered = packet.get(Register.FILTERED) == 1;
+    return switch (visit.table()) {
+      case FILTER, PING -> filtered ? null : Names.of(filteredPort(visit)) + " is not filtered";
+      case ROLE ->
+          filtered && packet.get(Register.UNKNOWN) == 0
+              ? Names.of(filteredPort(visit))
+                  + " remembers the connection, and judges its first packet again"
+              : null;
       default -> null;
     };
   }
@@ -136,11 +155,11 @@ record Narrator(Names names, Port sender) {
 
   /** Whether an address is looked up for its MAC, not for its security groups. */
   private static boolean resolving(Packet packet) {
-    return packet.get(Register.GROUP) == 0;
+    return packet.get(Register.GROUP) == 0 && packet.get(Field.CT_STATE) == 0;
   }
 
   private Port filteredPort(Visit visit) {
-    return names.portAt(visit.switchKey(), visit.packet().get(Register.PORT));
+    return names.portAt(visit.switchKey(), visit.packet().get(Register.SEAT));
   }
 
   private String router(Packet packet) {

@@ -27,11 +27,11 @@ final class Packet {
           Field.IP_PROTO,
           Field.NW_TTL,
           Field.ICMP_TYPE,
+          Field.TCP_FLAGS,
           SOURCE_PORT,
           DESTINATION_PORT);
 
   private final Map<Field, Long> values = new EnumMap<>(Field.class);
-  private boolean needsConnection;
 
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
@@ -58,25 +58,29 @@ final class Packet {
     }
     return packet
         .set(Field.IP_PROTO, probe.protocol() == Probe.Protocol.TCP ? Packets.TCP : Packets.UDP)
+        .set(Field.TCP_FLAGS, Packets.SYN)
         .set(SOURCE_PORT, probe.sourcePort())
         .set(DESTINATION_PORT, probe.destinationPort());
   }
 
   /** What the receiver of this IP packet sends back. */
   Packet reply(int ttl) {
-    Packet reply = headers();
-    reply.needsConnection = get(Field.IP_PROTO) != Packets.UDP;
-    return reply
+    return headers()
         .swap(Field.ETH_SRC, Field.ETH_DST)
         .swap(Field.IP_SRC, Field.IP_DST)
         .swap(SOURCE_PORT, DESTINATION_PORT)
         .set(Field.ICMP_TYPE, Packets.ECHO_REPLY)
+        .set(Field.TCP_FLAGS, Packets.SYN | Packets.ACK)
         .set(Field.NW_TTL, ttl);
   }
 
   /** Whether it is an echo reply or a SYN-ACK, neither of which can begin a connection. */
   boolean needsConnection() {
-    return needsConnection;
+    return switch ((int) get(Field.IP_PROTO)) {
+      case Packets.ICMP -> get(Field.ICMP_TYPE) == Packets.ECHO_REPLY;
+      case Packets.TCP -> get(Field.TCP_FLAGS) != Packets.SYN;
+      default -> false;
+    };
   }
 
   /** What of this IP packet goes over a wire. */
@@ -89,11 +93,14 @@ final class Packet {
   Packet copy() {
     Packet copy = new Packet();
     copy.values.putAll(values);
-    copy.needsConnection = needsConnection;
     return copy;
   }
 
   long get(Field field) {
+    int high = field.firstOverlaidRegister();
+    if (high >= 0) {
+      return get(Field.register(high)) << 32 | get(Field.register(high + 1));
+    }
     return values.getOrDefault(field, 0L);
   }
 
@@ -111,7 +118,12 @@ final class Packet {
   }
 
   Packet set(Field field, long value, long mask) {
-    values.put(field, (get(field) & ~mask) | (value & mask));
+    long whole = (get(field) & ~mask) | (value & mask);
+    int high = field.firstOverlaidRegister();
+    if (high >= 0) {
+      return set(Field.register(high), whole >>> 32).set(Field.register(high + 1), whole);
+    }
+    values.put(field, whole);
     return this;
   }
 

@@ -6,6 +6,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Field;
 import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.Table;
 import dev.tern.pipeline.trace.Interpreter.Exit;
 import dev.tern.pipeline.trace.Interpreter.Visit;
 import dev.tern.pipeline.trace.Interpreter.Walk;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Traces one packet, with the ARP request before it and the reply after it. */
 public final class Tracer {
   private static final int REPLY_TTL = 64;
+  private static final Set<Table> ARITHMETIC = Set.of(Table.COMPARE, Table.UNARY);
 
   private final Names names;
   private final Interpreter interpreter;
@@ -77,7 +79,7 @@ public final class Tracer {
       if (exit == null) {
         return dropped();
       }
-      Port to = names.portAt(exit.switchKey(), exit.ofport());
+      Port to = names.portAt(exit.switchKey(), exit.seat());
       if (to.equals(from)) {
         String answer =
             packet.get(Field.ETH_TYPE) == Packets.ETH_TYPE_ARP
@@ -92,7 +94,7 @@ public final class Tracer {
       Exit exit = follow(from, packet);
       return exit == null
           ? dropped()
-          : delivered(names.portAt(exit.switchKey(), exit.ofport()), null);
+          : delivered(names.portAt(exit.switchKey(), exit.seat()), null);
     }
 
     private Trace delivered(Port to, @Nullable Trace reply) {
@@ -110,8 +112,11 @@ public final class Tracer {
         return null;
       }
       var narrator = new Narrator(names, from);
-      Walk walk = interpreter.send(at.switchKey(), at.ofport(), packet);
+      Walk walk = interpreter.send(at.switchKey(), at.seat(), packet);
       for (Visit visit : walk.visits()) {
+        if (ARITHMETIC.contains(visit.table())) {
+          continue;
+        }
         String doom = walk.exit() == null ? narrator.failure(visit) : null;
         tell(visit, doom == null ? narrator.progress(visit) : doom);
         if (doom != null) {

@@ -92,7 +92,7 @@ class CodecTest {
               "priority=2,hard_timeout=600,actions=drop",
               "priority=3,ip,actions=ct(commit,nat(src=192.0.2.1))",
               "priority=4,actions=write_actions(output:1)",
-              "priority=5,tcp,tcp_flags=+syn,reg1=7,actions=drop",
+              "priority=5,sctp,sctp_dst=9,reg1=7,actions=drop",
               "priority=6,vlan_tci=0x2000/0x2000,actions=drop",
               "priority=7,ct_label=0x1000000000000000000000000,actions=drop");
       ofctl(

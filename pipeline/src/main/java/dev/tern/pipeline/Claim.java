@@ -1,0 +1,33 @@
+package dev.tern.pipeline;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+
+/**
+ * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
+ * that has forgotten a connection lean on the other end's. No guest can make a claim.
+ */
+enum Claim {
+  /** Allowed whoever opened the connection, or the sender's switch says nothing. */
+  EITHER(0),
+  /** Allowed if the sender opened the connection. */
+  OPENER(1),
+  /** Allowed as a reply: the sender's switch saw the receiver open the connection. */
+  REPLY(2),
+  /** Allowed only as a reply, to a connection that the sender's switch does not know. */
+  UNPROVEN_REPLY(3);
+
+  private final int code;
+
+  Claim(int code) {
+    this.code = code;
+  }
+
+  Match made() {
+    return Register.CLAIM.is(code);
+  }
+
+  Action make() {
+    return Register.CLAIM.set(code);
+  }
+}

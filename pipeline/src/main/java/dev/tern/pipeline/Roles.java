@@ -1,0 +1,106 @@
+package dev.tern.pipeline;
+
+import static dev.tern.openflow.CtState.RELATED;
+import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.Register.ALLOWED;
+import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Register.INBOUND;
+import static dev.tern.pipeline.Register.INGRESS;
+import static dev.tern.pipeline.Register.STORE;
+import static dev.tern.pipeline.Register.SUPPOSING;
+import static dev.tern.pipeline.Register.SURE;
+import static dev.tern.pipeline.Register.UNKNOWN;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Fragment;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Settles who opened a packet's connection. That is all that a tracked connection is used for: its
+ * first packet is then judged again by today's rules. So revoking a rule stops its connections at
+ * once, unless another rule allows them too.
+ *
+ * <p>A switch that knows the opener holds the sender to that. One that does not goes by the
+ * sender's {@link Claim}, and remembers it. A sender's switch that does not know tries the packet
+ * in both parts, and leaves the choice to the receiver's.
+ */
+final class Roles {
+  private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
+  private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
+  private static final Action JUDGE = Table.JUDGE.call();
+  private static final Action VERDICT = Table.VERDICT.call();
+
+  private Roles() {}
+
+  static List<Rule> base() {
+    Match strayError = UNKNOWN.is(1).withCtState(RELATED, 0);
+    List<Rule> errors =
+        List.of(
+            Table.ROLE.rule(11, strayError.and(Register.FILTERED.is(0)), Table.PASSED.call()),
+            Table.ROLE.rule(10, strayError));
+    return Stream.of(errors, inbound(), outbound()).flatMap(List::stream).toList();
+  }
+
+  /** {@link Table#PASSED} drops an unproven reply whose claim no rule here has withdrawn. */
+  private static List<Rule> inbound() {
+    Match in = INBOUND.is(1);
+    Match ours = in.and(WE_OPENED);
+    Match sure = ours.and(SURE.is(1));
+    Action accept = Claim.EITHER.make();
+    return List.of(
+        Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, VERDICT),
+        Table.ROLE.rule(6, sure.and(Claim.OPENER.made())),
+        Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
+        learn(4, in.and(Claim.OPENER.made()), 1),
+        learn(4, in.and(Claim.REPLY.made()), 0),
+        Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),
+        Table.ROLE.rule(2, in.and(Claim.UNPROVEN_REPLY.made())),
+        learn(1, in, 1));
+  }
+
+  private static Rule learn(int priority, Match match, int ingress) {
+    return Table.ROLE.rule(priority, match, INGRESS.set(ingress), STORE.set(1), JUDGE, VERDICT);
+  }
+
+  private static List<Rule> outbound() {
+    Match out = IP.and(INBOUND.is(0));
+    Match theirs = out.and(THEY_OPENED);
+    Match syn =
+        out.with(Field.IP_PROTO, Packets.TCP)
+            .with(Fragment.NO)
+            .with(Field.TCP_FLAGS, Packets.SYN, Packets.SYN | Packets.ACK);
+    Action opener = Claim.OPENER.make();
+    Action ifUnknown = STORE.copyFrom(UNKNOWN);
+    Action asGuess = IDENTITY.set(0);
+    return List.of(
+        Table.ROLE.rule(
+            5, theirs.and(Register.DIFFERENT.is(0)), Claim.REPLY.make(), JUDGE, VERDICT),
+        // The opener's address leads to another port now, to which this switch vouches for nothing.
+        Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
+        Table.ROLE.rule(3, out.and(WE_OPENED).and(SURE.is(1)), opener, JUDGE, VERDICT),
+        Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
+        // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
+        Table.ROLE.rule(
+            1, out.with(Fragment.YES), INGRESS.set(0), JUDGE, ifUnknown, asGuess, VERDICT),
+        Table.ROLE.rule(
+            out,
+            INGRESS.set(1),
+            SUPPOSING.set(1),
+            JUDGE,
+            ALLOWED_AS_REPLY.copyFrom(ALLOWED),
+            SUPPOSING.set(0),
+            INGRESS.set(0),
+            JUDGE,
+            ifUnknown,
+            asGuess,
+            Table.DOUBT.call()),
+        Table.DOUBT.rule(2, ALLOWED_AS_REPLY.is(0), opener, VERDICT),
+        Table.DOUBT.rule(1, ALLOWED.is(0), Claim.UNPROVEN_REPLY.make(), Table.PASSED.call()),
+        Table.DOUBT.rule(Match.ANY, VERDICT));
+  }
+}
