@@ -17,11 +17,22 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
   public static Delta of(List<Edit> edits, int switchKey) {
     var removed = new ArrayList<EncodedRule>();
     var added = new ArrayList<EncodedRule>();
+    List<Edit> large = null;
     for (Edit edit : edits) {
-      translate(edit.removed(), switchKey, removed);
-      translate(edit.added(), switchKey, added);
+      if (Merge.suits(edit) && goBothWays(edits)) {
+        large = large == null ? new ArrayList<>() : large;
+        large.add(edit);
+      } else {
+        translate(edit.removed(), switchKey, removed);
+        translate(edit.added(), switchKey, added);
+      }
     }
-    return between(removed, added);
+    return large == null ? between(removed, added) : Merge.of(large).with(removed, added, switchKey);
+  }
+
+  private static boolean goBothWays(List<Edit> edits) {
+    return edits.stream().anyMatch(edit -> !edit.removed().isEmpty())
+        && edits.stream().anyMatch(edit -> !edit.added().isEmpty());
   }
 
   private static void translate(List<UniversalRule> rules, int switchKey, List<EncodedRule> into) {

@@ -2,17 +2,27 @@ package dev.tern.chassis.table;
 
 import dev.tern.universal.UniversalRule;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rules that go and come. Many switches and threads share one, so its lists never change. */
-public record Edit(List<UniversalRule> removed, List<UniversalRule> added) {
+public final class Edit {
   public static final Edit NONE = new Edit(List.of(), List.of());
 
-  static Edit adding(List<UniversalRule> rules) {
-    return new Edit(List.of(), rules);
+  private final List<UniversalRule> removed;
+  private final List<UniversalRule> added;
+  private Merge.@Nullable Memo memo;
+
+  public Edit(List<UniversalRule> removed, List<UniversalRule> added) {
+    this.removed = removed;
+    this.added = added;
   }
 
-  static Edit removing(List<UniversalRule> rules) {
-    return new Edit(rules, List.of());
+  public List<UniversalRule> removed() {
+    return removed;
+  }
+
+  public List<UniversalRule> added() {
+    return added;
   }
 
   Edit reversed() {
@@ -21,5 +31,13 @@ public record Edit(List<UniversalRule> removed, List<UniversalRule> added) {
 
   public int size() {
     return removed.size() + added.size();
+  }
+
+  /** The merges that this has been part of. */
+  synchronized Merge.Memo memo() {
+    if (memo == null) {
+      memo = new Merge.Memo();
+    }
+    return memo;
   }
 }

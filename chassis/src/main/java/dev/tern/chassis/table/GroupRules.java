@@ -54,11 +54,11 @@ final class GroupRules {
     }
     for (Share host : lifting) {
       require(hosts.remove(host) && host.groups.remove(this), "did not enforce");
-      host.edit(Edit.removing(rules.snapshot()), -digest);
+      host.edit(rules.removing(), -digest);
     }
     for (Share host : enforcing) {
       require(hosts.add(host) && host.groups.add(this), "already enforced");
-      host.edit(Edit.adding(rules.snapshot()), digest);
+      host.edit(rules.adding(), digest);
     }
     lifting.clear();
     enforcing.clear();

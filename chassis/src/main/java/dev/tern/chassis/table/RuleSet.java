@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class RuleSet {
   private final Long2ObjectMap<UniversalRule> byId = new Long2ObjectOpenHashMap<>(4);
   private Edit edit = Edit.NONE;
-  private @Nullable List<UniversalRule> snapshot;
+  private @Nullable Edit adding;
+  private @Nullable Edit removing;
 
   void add(long id, UniversalRule rule) {
     if (byId.put(id, rule) != null) {
@@ -30,7 +31,8 @@ final class RuleSet {
   }
 
   private Edit editing() {
-    snapshot = null;
+    adding = null;
+    removing = null;
     if (!edited()) {
       edit = new Edit(new ArrayList<>(), new ArrayList<>());
     }
@@ -53,17 +55,25 @@ final class RuleSet {
 
   /** Adds edits that make the rules as they were when the last edit was taken. */
   void addFill(List<Edit> edits) {
-    edits.add(Edit.adding(snapshot()));
+    edits.add(adding());
     if (edited()) {
       edits.add(new Edit(List.copyOf(edit.added()), List.copyOf(edit.removed())));
     }
   }
 
-  /** All the rules, as a list that is shared until the next change. */
-  List<UniversalRule> snapshot() {
-    if (snapshot == null) {
-      snapshot = new ArrayList<>(byId.values());
+  /** The edit that adds all the rules. It is shared until the next change. */
+  Edit adding() {
+    if (adding == null) {
+      adding = new Edit(List.of(), new ArrayList<>(byId.values()));
     }
-    return snapshot;
+    return adding;
+  }
+
+  /** Likewise the edit that removes them all. */
+  Edit removing() {
+    if (removing == null) {
+      removing = adding().reversed();
+    }
+    return removing;
   }
 }

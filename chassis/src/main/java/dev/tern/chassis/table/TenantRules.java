@@ -123,7 +123,7 @@ final class TenantRules {
     }
     flush(output);
     Share share = shares.remove(table.key);
-    List<Edit> edits = whole(share, Edit::removing, output);
+    List<Edit> edits = whole(share, RuleSet::removing, output);
     output.change(table, new Change.Rules(key, -share.flushedDigest, edits, span, true));
     for (GroupRules group : share.groups) {
       group.forget(share);
@@ -158,16 +158,16 @@ final class TenantRules {
     DesiredTable table = share.table;
     long moved = sharedDigest + share.homeDigest + share.localDigest - share.flushedDigest;
     if (table != null && (moved != 0 || share.joining)) {
-      List<Edit> all = share.joining ? whole(share, Edit::adding, output) : edits;
+      List<Edit> all = share.joining ? whole(share, RuleSet::adding, output) : edits;
       output.change(table, new Change.Rules(key, moved, all, width, false));
       share.flushedDigest += moved;
       share.joining = false;
     }
   }
 
-  private List<Edit> whole(Share share, Function<List<UniversalRule>, Edit> as, Output output) {
+  private List<Edit> whole(Share share, Function<RuleSet, Edit> as, Output output) {
     return output.wanted()
-        ? share.sets(shared).stream().map(set -> as.apply(set.snapshot())).toList()
+        ? share.sets(shared).stream().map(as).toList()
         : List.of();
   }
 

@@ -1,0 +1,74 @@
+package dev.tern.chassis.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.sim.Seeds;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Field;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class DeltaTest {
+  private static final int KEYS = 400;
+  private static final int SWITCHES = 3;
+
+  @Test
+  void anyMixOfLargeAndSmallEditsGivesTheNetDifferenceOnEachSwitch() {
+    Seeds.play(40, seed -> play(new Random(seed)));
+  }
+
+  private static void play(Random random) {
+    var rules = new HashMap<Integer, UniversalRule>();
+    edit(rules, KEYS, random);
+    var first = Map.copyOf(rules);
+    var edits = new ArrayList<Edit>();
+    for (int left = 1 + random.nextInt(6); left > 0; left--) {
+      edits.add(edit(rules, random.nextBoolean() ? KEYS : 20, random));
+    }
+    for (int switchKey = 1; switchKey <= SWITCHES; switchKey++) {
+      Collections.shuffle(edits, random);
+      Delta delta = Delta.of(edits, switchKey);
+      Delta expected = Delta.between(on(switchKey, first), on(switchKey, rules));
+      assertThat(delta.adds()).containsExactlyInAnyOrderElementsOf(expected.adds());
+      assertThat(delta.deletes()).containsExactlyInAnyOrderElementsOf(expected.deletes());
+    }
+  }
+
+  /** Few values for each key, so that edits often undo one another. */
+  private static Edit edit(Map<Integer, UniversalRule> rules, int draws, Random random) {
+    var edit = new Edit(new ArrayList<>(), new ArrayList<>());
+    for (int key : random.ints(draws, 0, KEYS).distinct().toArray()) {
+      UniversalRule old = rules.remove(key);
+      if (old != null) {
+        edit.removed().add(old);
+      }
+      int value = random.nextInt(3);
+      if (value > 0) {
+        rules.put(
+            key,
+            key % 2 == 0
+                ? UniversalRule.shared(1, rule(key, value))
+                : UniversalRule.located(1, value, rule(key, 0), rule(key, value)));
+        edit.added().add(rules.get(key));
+      }
+    }
+    return edit;
+  }
+
+  private static Rule rule(int key, int value) {
+    return Rule.of(1, 5, Match.ANY.with(Field.REG0, key), Action.set(Field.REG1, value));
+  }
+
+  private static List<EncodedRule> on(int switchKey, Map<Integer, UniversalRule> rules) {
+    return rules.values().stream().map(rule -> rule.on(switchKey)).toList();
+  }
+}
