@@ -8,6 +8,7 @@ import dev.tern.confirm.Lack;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backlog {
   private static final int MAX_UPDATES = 2048;
-  private static final int MAX_RULES = 100_000;
+
+  /** A resync reads and compares the whole table, so it pays only for edits of several tables. */
+  private static final int MAX_TABLES = 6;
+
+  private static final int LEAST_RULES_TO_DROP = 100_000;
 
   private record Entry(Update update, long addedAt, InFlight.@Nullable Step step) {}
 
+  private final IntSupplier tableSize;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(4);
   private @Nullable Lacks lacks;
   private boolean lacksChanged;
@@ -44,6 +50,10 @@ final class Backlog {
   private long unlistedFrom;
 
   private long lastConfirmed;
+
+  Backlog(IntSupplier tableSize) {
+    this.tableSize = tableSize;
+  }
 
   boolean isEmpty() {
     return !hasUpdates() && unlistedThrough == 0;
@@ -125,7 +135,7 @@ final class Backlog {
   }
 
   void add(Update update, InFlight inFlight, long now) {
-    if (entries.size() >= MAX_UPDATES || (rules > MAX_RULES && age(now) > Pace.LAGGING_NANOS)) {
+    if (entries.size() >= MAX_UPDATES || outweighsResync(now)) {
       dropUpdates();
     }
     if (lacks == null) {
@@ -139,6 +149,12 @@ final class Backlog {
     if (!hasUpdates()) {
       noteFirst();
     }
+  }
+
+  private boolean outweighsResync(long now) {
+    return rules > LEAST_RULES_TO_DROP
+        && age(now) > Pace.LAGGING_NANOS
+        && rules - LEAST_RULES_TO_DROP > (long) MAX_TABLES * tableSize.getAsInt();
   }
 
   private void noteFirst() {

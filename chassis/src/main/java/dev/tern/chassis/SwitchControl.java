@@ -42,7 +42,7 @@ final class SwitchControl implements Session.Listener {
   final int key;
   private final Fleet fleet;
   private final DesiredTable table;
-  private final Backlog backlog = new Backlog();
+  private final Backlog backlog;
   private final Duty duty;
   private final Attempts attempts;
   private final FillFloor floor;
@@ -81,6 +81,7 @@ final class SwitchControl implements Session.Listener {
     this.fleet = fleet;
     this.record = record;
     this.table = table;
+    this.backlog = new Backlog(table::size);
     this.floor = new FillFloor(fleet.inputs());
     this.trust = new Trust(key);
     this.duty = new Duty(first);
@@ -90,6 +91,11 @@ final class SwitchControl implements Session.Listener {
 
   DesiredTable table() {
     return table;
+  }
+
+  /** The group that the switch's table stands for. */
+  private long head() {
+    return Math.min(fleet.head(), table.frontier());
   }
 
   boolean deleted() {
@@ -234,7 +240,7 @@ final class SwitchControl implements Session.Listener {
       }
     } else if (outcome.difference() != null) {
       trust.foundWrong();
-    } else if (after != null && after.group() > (before == null ? fleet.head() : before.group())) {
+    } else if (after != null && after.group() > (before == null ? head() : before.group())) {
       trust.overtaken(fleet.now());
     }
     if (trust.wrong() != wasWrong) {
@@ -278,7 +284,7 @@ final class SwitchControl implements Session.Listener {
   void tick() {
     attempts.tick();
     if (!backlog.isEmpty()) {
-      long head = fleet.head();
+      long head = head();
       backlog.confirm(Math.min(fleet.twin().confirmedThrough(fleet.cluster(), head, key), head));
       long age = backlog.age(fleet.now());
       // A standby hears of confirmations only as fast as the twin's slowest prompt switch.
@@ -339,7 +345,7 @@ final class SwitchControl implements Session.Listener {
     watch();
     Version held = ours();
     if (held != null && trust.vouches() && !backlog.isEmpty()) {
-      long computedAt = backlog.confirm(Math.min(held.group(), fleet.head()));
+      long computedAt = backlog.confirm(Math.min(held.group(), head()));
       if (computedAt != Long.MIN_VALUE) {
         Stage.INSTALL.observe(fleet.now() - computedAt);
         fleet.progressed();
@@ -375,7 +381,7 @@ final class SwitchControl implements Session.Listener {
         && !attempts.refused()
         && backlog.isEmpty()
         && held != null
-        && held.group() <= fleet.head()
+        && held.group() <= head()
         && held.digest() == table.digest();
   }
 
@@ -388,7 +394,7 @@ final class SwitchControl implements Session.Listener {
       }
       case ANOTHER_CLUSTER, NEWER_RELEASE -> readNowAndThen();
       case NOBODY -> {
-        if (floor.reached(fleet.cluster(), fleet.head(), fleet.now())) {
+        if (floor.reached(fleet.cluster(), head(), fleet.now())) {
           resync(false);
         } else {
           readNowAndThen();
@@ -400,7 +406,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private void follow(Version held) {
-    if (held.group() > fleet.head()) {
+    if (held.group() > head()) {
       return;
     } else if (held.group() < backlog.lastConfirmed()
         && confirmedAtRead != backlog.lastConfirmed()) {
@@ -419,7 +425,7 @@ final class SwitchControl implements Session.Listener {
 
   /** A resync alone takes too long to get in between the older release's bundles. */
   private void claim(Version held) {
-    if (fleet.allowance().takeClaim(this, fleet.head())) {
+    if (fleet.allowance().takeClaim(this, head())) {
       start(
           new Job.Advance(held, held.withRules(ChassisRecord.RULES_VERSION), List.of(), 0, 0),
           0,
@@ -453,7 +459,7 @@ final class SwitchControl implements Session.Listener {
     return new Version(
         fleet.cluster(),
         ChassisRecord.RULES_VERSION,
-        fleet.head(),
+        head(),
         table.digest(),
         record.createdGroup());
   }

@@ -32,7 +32,7 @@ public final class LogicalController {
    * How many rules a group may build before its larger parts go to the bulk lane. It shapes the
    * output, so it is part of the rules version and cannot be tuned.
    */
-  static final int PROMPT_RULES = Integer.MAX_VALUE;
+  static final int PROMPT_RULES = 2048;
 
   private final String name;
   private final List<LogicalReplica> replicas;

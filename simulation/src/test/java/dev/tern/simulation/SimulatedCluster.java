@@ -35,7 +35,7 @@ final class SimulatedCluster {
 
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
     this.world = world;
-    this.promptRules = Integer.MAX_VALUE;
+    this.promptRules = List.of(0, 12, 24, 48, 2048).get(world.random().nextInt(5));
     this.file =
         new ClusterFile(
             ClusterFile.FORMAT,

@@ -7,6 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ public final class Driver {
   private static final long BULKY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Loop loop;
+  private final Loop helper;
   private final Loop compute;
   private final long gatherNanos;
   private final Runnable afterNews;
@@ -54,6 +57,7 @@ public final class Driver {
   public Driver(Loop loop, Loop compute, int places, long gatherNanos, Runnable afterNews) {
     this.gatherNanos = gatherNanos;
     this.loop = loop;
+    this.helper = loop;
     this.compute = compute;
     this.bulk = new BulkWork(loop);
     this.smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS);
@@ -105,6 +109,15 @@ public final class Driver {
     } else if (gathering == null) {
       gathering = loop.schedule(gatherNanos, this::sendNews);
     }
+  }
+
+  /** Does the work on the helper, and takes its result as bulk work. */
+  <T> void aside(Supplier<T> slow, Consumer<T> then) {
+    helper.execute(
+        () -> {
+          T result = slow.get();
+          loop.execute(() -> bulk.addLast(() -> then.accept(result)));
+        });
   }
 
   void countJobs(int change) {

@@ -1,9 +1,12 @@
 package dev.tern.chassis.session;
 
+import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
 import dev.tern.openflow.Reply;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,8 +114,8 @@ final class JobQueue implements BundleWindow.Holder {
 
   private void startBulky() {
     if (!closed) {
-      start(takeWaiting());
       toCompute.accept(() -> listener.waitingForDriver(false));
+      start(takeWaiting());
     }
   }
 
@@ -126,9 +129,22 @@ final class JobQueue implements BundleWindow.Holder {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
     driver.countJobs(1);
-    run = new JobRun(driver.loop(), link, swap, switchKey, job, nextXid);
+    run = new JobRun(driver.loop(), link, swap, switchKey, job, nextXid, this::aside);
     run.start();
     queueChunk();
+  }
+
+  private void aside(Supplier<Delta> work, Function<Delta, Job.@Nullable Outcome> then) {
+    JobRun asking = Objects.requireNonNull(run);
+    toCompute.accept(() -> listener.waitingForDriver(true));
+    driver.aside(
+        work,
+        delta -> {
+          if (asking.equals(run)) {
+            toCompute.accept(() -> listener.waitingForDriver(false));
+            goOn(asking, then.apply(delta));
+          }
+        });
   }
 
   /** Returns whether the reply ended a run. */
@@ -138,11 +154,15 @@ final class JobQueue implements BundleWindow.Holder {
       return false;
     }
     Job.Outcome outcome = current.handle(reply);
+    goOn(current, outcome);
+    return outcome != null;
+  }
+
+  private void goOn(JobRun current, Job.@Nullable Outcome outcome) {
     if (outcome != null) {
       ended(current.advanced(), outcome);
     }
     queueChunk();
-    return outcome != null;
   }
 
   private void ended(Job.@Nullable Advance advanced, Job.Outcome outcome) {
@@ -210,9 +230,9 @@ final class JobQueue implements BundleWindow.Holder {
     return run == null ? 0 : run.size();
   }
 
-  /** Whether a run has started since the last call. */
+  /** Whether a run has started since the last call, or has yet to send the switch anything. */
   boolean takeStarted() {
-    boolean before = started;
+    boolean before = started || (run != null && run.merging());
     started = false;
     return before;
   }

@@ -2,6 +2,7 @@ package dev.tern.chassis.session;
 
 import dev.tern.chassis.session.Job.Outcome;
 import dev.tern.chassis.table.Delta;
+import dev.tern.chassis.table.Edit;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
@@ -13,6 +14,8 @@ import dev.tern.openflow.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,17 +28,28 @@ import org.jspecify.annotations.Nullable;
  * any error in a bundle:  -> DISCARDING -> READING
  * </pre>
  *
- * The commit is sent only after a barrier with no error before it. Open vSwitch leaves a rejected
- * message out of a bundle, and reopens an expired bundle at the next add; it reports both, and
- * would commit the rest.
+ * A large delta is worked out on another loop first, in the phase MERGING.
+ *
+ * <p>The commit is sent only after a barrier with no error before it. Open vSwitch leaves a
+ * rejected message out of a bundle, and reopens an expired bundle at the next add; it reports both,
+ * and would commit the rest.
  */
 final class JobRun {
+  /** Runs slow work off the driver's loop, and then goes on with the job if that still runs. */
+  interface Aside {
+    void run(Supplier<Delta> work, Function<Delta, @Nullable Outcome> then);
+  }
+
+  /** Up to this many rules are merged in well under a millisecond. */
+  private static final int MERGED_AT_ONCE = 2048;
+
   private static final int MAX_DUMPED_RULES = 4 << 20;
   private static final int TIMED_ONE_IN = 16;
 
   private enum Phase {
     READING,
     DUMPING,
+    MERGING,
     STAGING,
     COMMITTING,
     DISCARDING
@@ -46,6 +60,7 @@ final class JobRun {
   private final Swap swap;
   private final int switchKey;
   private final Job job;
+  private final Aside aside;
 
   /** Of every message of this job but those that discard. */
   private final int xid;
@@ -61,7 +76,8 @@ final class JobRun {
   private long phaseBegan;
 
   /** Uses the xid and the one after it. */
-  JobRun(Loop loop, Link link, Swap swap, int switchKey, Job job, int xid) {
+  JobRun(Loop loop, Link link, Swap swap, int switchKey, Job job, int xid, Aside aside) {
+    this.aside = aside;
     this.loop = loop;
     this.link = link;
     this.swap = swap;
@@ -75,13 +91,33 @@ final class JobRun {
       case Job.Read _ -> dump(Phase.READING, Version.TABLE);
       case Job.Resync _ -> dump(Phase.DUMPING, Messages.ALL_TABLES);
       case Job.Advance advance ->
-          stage(advance.from(), advance.to(), Delta.of(advance.edits(), switchKey));
+          merge(
+              advance.rules(),
+              () -> Delta.of(advance.edits(), switchKey),
+              delta -> {
+                stage(advance.from(), advance.to(), delta);
+                return null;
+              });
     }
+  }
+
+  private @Nullable Outcome merge(
+      int rules, Supplier<Delta> work, Function<Delta, @Nullable Outcome> then) {
+    if (rules <= MERGED_AT_ONCE) {
+      return then.apply(work.get());
+    }
+    phase = Phase.MERGING;
+    aside.run(work, then);
+    return null;
   }
 
   /** The job, if it is an advance that the switch has committed. Asked once the job is over. */
   Job.@Nullable Advance advanced() {
     return phase == Phase.COMMITTING && job instanceof Job.Advance advance ? advance : null;
+  }
+
+  boolean merging() {
+    return phase == Phase.MERGING;
   }
 
   /** The flow-mods in the bundle, if there is one. */
@@ -153,6 +189,7 @@ final class JobRun {
         Messages.bundleControl(out, xid + 1, BundleWriter.BUNDLE, BundleControl.DISCARD);
         link.send(Messages.barrier(out, xid + 1));
       }
+      case MERGING -> throw new ProtocolException("it reports an error out of turn: " + error);
       case DISCARDING -> {} // More of the same failure, or the bundle was already gone.
     }
   }
@@ -187,7 +224,13 @@ final class JobRun {
       EncodedRule.Key versionKey = held.rule().key();
       rules.removeIf(rule -> rule.table() == Version.TABLE && rule.key().equals(versionKey));
     }
-    Delta delta = Delta.between(rules, Delta.of(resync.fill(), switchKey).adds());
+    return merge(
+        rules.size() + resync.fill().stream().mapToInt(Edit::size).sum(),
+        () -> Delta.between(rules, Delta.of(resync.fill(), switchKey).adds()),
+        delta -> compared(resync, held, delta));
+  }
+
+  private @Nullable Outcome compared(Job.Resync resync, @Nullable Version held, Delta delta) {
     if (delta.size() == 0 && (resync.audit() || resync.to().equals(held))) {
       SessionMetrics.CLEAN_AUDITS.inc();
       return new Outcome(held, null, null, true);

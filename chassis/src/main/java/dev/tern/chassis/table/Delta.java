@@ -27,7 +27,9 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
         translate(edit.added(), switchKey, added);
       }
     }
-    return large == null ? between(removed, added) : Merge.of(large).with(removed, added, switchKey);
+    return large == null
+        ? between(removed, added)
+        : Merge.of(large).with(removed, added, switchKey);
   }
 
   private static boolean goBothWays(List<Edit> edits) {

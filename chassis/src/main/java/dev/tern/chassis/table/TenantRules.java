@@ -166,9 +166,7 @@ final class TenantRules {
   }
 
   private List<Edit> whole(Share share, Function<RuleSet, Edit> as, Output output) {
-    return output.wanted()
-        ? share.sets(shared).stream().map(as).toList()
-        : List.of();
+    return output.wanted() ? share.sets(shared).stream().map(as).toList() : List.of();
   }
 
   private void forgetIfUnused(GroupRules group) {
