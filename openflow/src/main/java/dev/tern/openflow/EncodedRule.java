@@ -48,6 +48,10 @@ public final class EncodedRule {
     return bytes;
   }
 
+  public long cookie() {
+    return ByteBuffer.wrap(bytes).getLong(0);
+  }
+
   public int table() {
     return unsignedShort(KEY);
   }

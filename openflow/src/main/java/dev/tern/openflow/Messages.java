@@ -107,7 +107,7 @@ public final class Messages {
     return out;
   }
 
-  private static ByteBuf header(ByteBuf out, int type, int length, int xid) {
+  static ByteBuf header(ByteBuf out, int type, int length, int xid) {
     long start = (long) VERSION << 24 | type << 16 | length;
     return out.writeLong(start << 32 | Integer.toUnsignedLong(xid));
   }

@@ -21,7 +21,14 @@ public sealed interface Reply {
 
   record Echo(int xid) implements Reply {}
 
-  record Features(int xid, long datapathId) implements Reply {}
+  /** A switch that {@code hasPorts} keeps counters for them, as a simulated one does not. */
+  record Features(int xid, long datapathId, boolean hasPorts) implements Reply {}
+
+  /** A part of the list of ports, after {@link SwitchPort#watchAll}. */
+  record Ports(int xid, List<SwitchPort> ports, boolean more) implements Reply {}
+
+  /** A port has come, changed or gone. */
+  record PortStatus(int xid, SwitchPort port, boolean gone) implements Reply {}
 
   record Barrier(int xid) implements Reply {}
 
@@ -43,7 +50,7 @@ public sealed interface Reply {
    */
   record Failure(int xid, ErrorCode error) implements Reply {}
 
-  /** A message that a controller may ignore, such as a port's status. */
+  /** A message that a controller may ignore. */
   record Other(int xid, int type) implements Reply {}
 
   /**
@@ -70,7 +77,9 @@ public sealed interface Reply {
       case Messages.ERROR ->
           new Failure(xid, new ErrorCode(in.readUnsignedShort(), in.readUnsignedShort()));
       case Messages.HELLO -> new Hello(xid, offersOurVersion(version, in));
-      case Messages.FEATURES_REPLY -> new Features(xid, in.readLong());
+      case Messages.FEATURES_REPLY ->
+          new Features(xid, in.readLong(), (in.skipBytes(8).readInt() & SwitchPort.COUNTERS) != 0);
+      case SwitchPort.STATUS -> SwitchPort.readStatus(xid, in);
       case Messages.MULTIPART_REPLY -> readPart(xid, in);
       default -> new Other(xid, type);
     };
@@ -95,6 +104,7 @@ public sealed interface Reply {
     return switch (kind) {
       case Messages.FLOW_DESCRIPTIONS -> new Flows(xid, readAll(in, RuleCodec::readDumped), more);
       case Messages.FLOW_MONITOR -> new Edits(xid, readAll(in, FlowEvent::read), more);
+      case SwitchPort.DESCRIPTIONS -> new Ports(xid, readAll(in, SwitchPort::read), more);
       default -> new Other(xid, Messages.MULTIPART_REPLY);
     };
   }

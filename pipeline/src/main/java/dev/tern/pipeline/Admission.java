@@ -6,7 +6,9 @@ import dev.tern.model.Port;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.Seat;
 import java.util.List;
+import java.util.Objects;
 
 /** Anti-spoofing: a port sends only IPv4 and ARP requests, and only as itself. */
 final class Admission {
@@ -31,13 +33,17 @@ final class Admission {
         Table.FORWARD.call());
   }
 
+  /** Its cookie says whose the seat is, and is all that a chassis controller learns of that. */
   static Rule arp(Port port, Port.Binding binding, int network) {
-    return Table.ADMIT.rule(
-        from(ARP_REQUEST, port, binding.seat())
-            .with(Field.ARP_SPA, unsigned(port.ip()))
-            .with(Field.ARP_SHA, port.mac()),
-        Register.NETWORK.set(network),
-        Table.ARP.call());
+    return Table.ADMIT
+        .rule(
+            from(ARP_REQUEST, port, binding.seat())
+                .with(Field.ARP_SPA, unsigned(port.ip()))
+                .with(Field.ARP_SHA, port.mac()),
+            Register.NETWORK.set(network),
+            Table.ARP.call())
+        .withCookie(
+            binding.byNumber() ? Seat.UNMARKED : Seat.mark(Objects.requireNonNull(port.ifaceId())));
   }
 
   private static Match from(Match kind, Port port, int seat) {

@@ -1,0 +1,66 @@
+package dev.tern.openflow;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * An interface as OpenFlow describes it, and the messages about interfaces.
+ *
+ * @param shortName the first 15 bytes of its name
+ * @param muted whether the switch neither takes packets from it nor sends it any. That lasts until
+ *     it gets another number, or the switch restarts
+ */
+public record SwitchPort(int number, String shortName, long mac, boolean muted) {
+  static final int COUNTERS = 1 << 2;
+  static final int STATUS = 12;
+  static final int DESCRIPTIONS = 13;
+
+  private static final int PORT_MOD = 16;
+  private static final int SET_ASYNC = 28;
+  private static final int PACKET_IN_REASONS = 1;
+  private static final int PORT_STATUS_REASONS = 3;
+  private static final int ADDED_DELETED_OR_MODIFIED = 7;
+  private static final int DELETED = 1;
+  private static final int NO_RECEIVE_AND_NO_FORWARD = 1 << 2 | 1 << 5;
+  private static final int NAME_BYTES = 16;
+  private static final int FIXED_BYTES = 40;
+
+  /** Asks for a {@link Reply.PortStatus} at each change from now on, and for every port. */
+  public static ByteBuf watchAll(ByteBuf out, int xid) {
+    Messages.header(out, SET_ASYNC, 24, xid);
+    out.writeShort(PACKET_IN_REASONS).writeShort(8).writeInt(0);
+    out.writeShort(PORT_STATUS_REASONS).writeShort(8).writeInt(ADDED_DELETED_OR_MODIFIED);
+    Messages.header(out, Messages.MULTIPART_REQUEST, 24, xid).writeShort(DESCRIPTIONS);
+    return out.writeZero(6).writeInt(-1).writeZero(4);
+  }
+
+  /** Mutes this port. The switch refuses if an interface with another MAC has its number now. */
+  public ByteBuf mute(ByteBuf out, int xid) {
+    Messages.header(out, PORT_MOD, 32, xid).writeInt(number).writeZero(4).writeLong(mac << 16);
+    return out.writeInt(NO_RECEIVE_AND_NO_FORWARD).writeInt(NO_RECEIVE_AND_NO_FORWARD);
+  }
+
+  public boolean isNamed(String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return shortName.equals(
+        new String(bytes, 0, Math.min(bytes.length, NAME_BYTES - 1), ISO_8859_1));
+  }
+
+  static Reply.PortStatus readStatus(int xid, ByteBuf in) {
+    boolean gone = in.readUnsignedByte() == DELETED;
+    return new Reply.PortStatus(xid, read(in.skipBytes(7)), gone);
+  }
+
+  static SwitchPort read(ByteBuf in) {
+    int number = in.readInt();
+    int length = in.readUnsignedShort();
+    OpenFlowException.unless(length >= FIXED_BYTES, "a port's description is too short");
+    long mac = in.skipBytes(2).readLong() >>> 16;
+    String name = in.readCharSequence(NAME_BYTES, ISO_8859_1).toString().split("\0", 2)[0];
+    boolean muted = (in.readInt() & NO_RECEIVE_AND_NO_FORWARD) == NO_RECEIVE_AND_NO_FORWARD;
+    in.skipBytes(4 + length - FIXED_BYTES);
+    return new SwitchPort(number, name, mac, muted);
+  }
+}
