@@ -3,13 +3,19 @@ package dev.tern.check;
 import dev.tern.config.Change;
 import dev.tern.config.OperationParser;
 import dev.tern.load.ChangeId;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
+import java.util.HexFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
-/** One group of the committed order, parsed. Any thread can do that, unlike the replay. */
-record ListedGroup(long number, List<Listed> changes) {
+/**
+ * One group of the committed order, parsed. Any thread can do that, unlike the replay.
+ *
+ * @param cluster 0 if release 0.2.0 listed the group
+ */
+record ListedGroup(long number, long cluster, int featureLevel, List<Listed> changes) {
   /**
    * One accepted change.
    *
@@ -24,6 +30,8 @@ record ListedGroup(long number, List<Listed> changes) {
     JsonNode group = Json.MAPPER.readTree(line);
     return new ListedGroup(
         group.path("group").asLong(),
+        HexFormat.fromHexDigitsToLong(group.path("cluster").asString("0")),
+        group.path("feature_level").asInt(FeatureLevel.FIRST),
         group.path("changes").valueStream().map(ListedGroup::change).toList());
   }
 

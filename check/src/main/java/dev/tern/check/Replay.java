@@ -33,6 +33,7 @@ final class Replay {
   private final Map<String, Integer> tenantKeys = new HashMap<>();
 
   private long lastGroup;
+  private int level;
 
   Replay(ClientHistory history, ChangeAudit changes, Expectations expectations, Findings findings) {
     this.changes = changes;
@@ -51,7 +52,9 @@ final class Replay {
       throw new IllegalArgumentException(
           "the committed order has group " + number + " where " + lastGroup + " should be");
     }
-    var applied = machine.replay(group.changes().stream().map(Listed::change).toList());
+    machine.takeId(group.cluster());
+    var applied =
+        machine.replay(group.featureLevel(), group.changes().stream().map(Listed::change).toList());
     Map<Integer, Effect> effects = applied.group() == null ? Map.of() : expect(applied.group());
     var tenantsChanged = new HashSet<String>();
     for (int i = 0; i < group.changes().size(); i++) {
@@ -67,6 +70,10 @@ final class Replay {
       Effect effect = effects.get(tenantKeys.getOrDefault(change.tenant(), -1));
       changes.committed(
           change, effect == null ? new Effect(number) : effect, () -> resources(result));
+    }
+    if (group.featureLevel() != level) {
+      level = group.featureLevel();
+      tenantsChanged.addAll(tenantKeys.keySet());
     }
     reads.afterGroup(number, tenantsChanged);
   }

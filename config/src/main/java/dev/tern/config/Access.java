@@ -15,7 +15,8 @@ import java.util.List;
 public record Access(int key, String tenant) {
   static final Access OPERATOR = new Access(Resource.SYSTEM_TENANT, "");
 
-  private static final List<Field<?>> PLACEMENT = List.of(Field.SWITCH, Field.OFPORT);
+  private static final List<Field<?>> PLACEMENT =
+      List.of(Field.SWITCH, Field.OFPORT, Field.IFACE_ID);
 
   public boolean isOperator() {
     return key == Resource.SYSTEM_TENANT;
@@ -51,6 +52,10 @@ public record Access(int key, String tenant) {
   }
 
   Fields visible(Fields fields) {
-    return isOperator() ? fields : fields.with(Field.SWITCH, null).with(Field.OFPORT, null);
+    Fields visible = fields;
+    for (int i = 0; !isOperator() && i < PLACEMENT.size(); i++) {
+      visible = visible.with(PLACEMENT.get(i), null);
+    }
+    return visible;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Addresses;
+import dev.tern.node.Digests;
 import java.util.HexFormat;
 
 /**
@@ -19,6 +20,17 @@ record Claim(Field<?> field, int scope, long value) {
 
   static Claim ofport(int switchKey, int ofport) {
     return new Claim(Field.OFPORT, switchKey, ofport);
+  }
+
+  /** A seat or a zone. */
+  static Claim seat(int switchKey, int number) {
+    return new Claim(Field.SWITCH, switchKey, number);
+  }
+
+  /** A hash stands for the id. The scope only spreads them, so that no table grows large. */
+  static Claim ifaceId(String id) {
+    long hash = Digests.HASH.hashCharsToLong(id);
+    return new Claim(Field.IFACE_ID, 1 + (int) (hash >>> 58), hash);
   }
 
   /**
@@ -40,7 +52,10 @@ record Claim(Field<?> field, int scope, long value) {
   /** The value as the API spells it. */
   @Override
   public String toString() {
-    if (field == Field.OFPORT) {
+    if (field == Field.IFACE_ID) {
+      return "this id";
+    }
+    if (field == Field.OFPORT || field == Field.SWITCH) {
       return Long.toString(value);
     }
     if (field == Field.DATAPATH_ID) {

@@ -1,20 +1,38 @@
 package dev.tern.config;
 
 import dev.tern.config.Caller.Token;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What the replicated log holds. The first byte gives the type, and changes with its format. */
+/**
+ * What the replicated log holds. The first byte gives the type, and changes with its format. A node
+ * stops at a type or field that it lacks, so a command must pass {@link #require} to be proposed.
+ */
 public sealed interface Command {
-  /** Rises when a type is added: 2 brought {@link LimitRules}. A node stops at a type it lacks. */
-  int VERSION = 2;
+  /** The {@link FeatureLevel} that brought this type. */
+  default int level() {
+    return FeatureLevel.FIRST;
+  }
+
+  /** Throws a {@link Refusal} if a member at this level might not be able to apply the command. */
+  default void require(Levels levels) {
+    levels.require(level());
+  }
 
   /** Applies a change. */
-  record Submit(Caller caller, Change change) implements Command {}
+  record Submit(Caller caller, Change change) implements Command {
+    @Override
+    public void require(Levels levels) {
+      levels.require(change.ops());
+    }
+  }
 
   /**
    * Records that every switch but the listed ones has confirmed everything through a group, so that
@@ -32,6 +50,22 @@ public sealed interface Command {
 
   /** From here on, a change that would add and remove more rules than this is refused. */
   record LimitRules(long perChange) implements Command {}
+
+  /**
+   * Raises the {@link FeatureLevel}, from the start of the entry that holds this. Whoever proposes
+   * it must know that every member can work at that level.
+   */
+  record RaiseLevel(int to) implements Command {
+    static final byte TYPE = 7;
+  }
+
+  /** For some switches by key, all the seats whose ports are up. It feeds {@link UpPorts}. */
+  record ReportUp(Map<Integer, IntSet> seats) implements Command {
+    @Override
+    public int level() {
+      return FeatureLevel.IDENTITY;
+    }
+  }
 
   default byte[] encode() {
     return Wire.toBytes(
@@ -56,6 +90,8 @@ public sealed interface Command {
               Wire.writeString(out, id);
             }
             case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
+            case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
+            case ReportUp(var seats) -> UpPorts.writeSeats(out.writeByte(8), seats);
           }
         });
   }
@@ -81,6 +117,8 @@ public sealed interface Command {
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
       case 6 -> new LimitRules(in.readLong());
+      case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
+      case 8 -> new ReportUp(UpPorts.readSeats(in));
       default ->
           throw new ProtocolException(
               "the log holds a command of type " + type + ", which needs a newer version of Tern");

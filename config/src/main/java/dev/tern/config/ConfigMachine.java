@@ -6,6 +6,7 @@ import dev.tern.confirm.AppliedLog;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.stream.Position;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,16 +19,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link #appliedLog}
- * and {@link #rulesPerChange} may be called from others; all that it returns is immutable. It reads
- * no clock and depends on no hash order. Reads and dry runs throw {@link Refusal}.
+ * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link
+ * #appliedLog}, {@link #levels} and {@link #rulesPerChange} may be called from others; all that it
+ * returns is immutable. It reads no clock and depends on no hash order. Reads and dry runs throw
+ * {@link Refusal}.
  */
 public final class ConfigMachine {
   /**
    * What one log entry did.
    *
    * @param results one for each command
-   * @param group null if no change was accepted
+   * @param group null if no resource was written
    */
   public record Applied(List<Result> results, @Nullable Group group) {}
 
@@ -49,10 +51,45 @@ public final class ConfigMachine {
   private volatile State state = new State();
   private volatile AppliedLog appliedLog = AppliedLog.NOTHING;
 
-  /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
+  /** Makes this the machine of a new cluster that has no log. */
   public void found(long clusterId) {
+    takeId(clusterId);
+    var _ = begin(FeatureLevel.TOP);
+  }
+
+  /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
+  public void takeId(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
     showApplied();
+  }
+
+  /**
+   * Follows {@link #takeId}, unless a release without feature levels founded the cluster.
+   *
+   * @return the group that rewrites the resources of an older release's backup, if any
+   */
+  public @Nullable Group begin(int level) {
+    OpenGroup group = new OpenGroup(state);
+    raise(group, level, true);
+    Group closed = group.close();
+    showApplied();
+    return closed;
+  }
+
+  private void raise(OpenGroup group, int level, boolean fresh) {
+    group.raise(level, fresh);
+    if (state.rulesPerChange == null) {
+      state.rulesPerChange = Limits.RULES_PER_CHANGE;
+    }
+  }
+
+  /** Thread-safe. Loading a snapshot replaces it. */
+  public UpPorts upPorts() {
+    return state.upPorts;
+  }
+
+  public Levels levels() {
+    return state.levels;
   }
 
   /** What waits for installs must know, as of the last whole entry. */
@@ -72,6 +109,11 @@ public final class ConfigMachine {
   public Applied apply(long timeMillis, List<byte[]> commands) {
     state.answers.tick(timeMillis);
     OpenGroup group = new OpenGroup(state);
+    for (byte[] command : commands) {
+      if (command[0] == Command.RaiseLevel.TYPE) {
+        raise(group, ((Command.RaiseLevel) Command.decode(command)).to(), false);
+      }
+    }
     List<Result> results = new ArrayList<>(commands.size());
     for (int from = 0; from < commands.size(); from += Lookahead.COMMANDS) {
       List<Logged> some = new ArrayList<>();
@@ -97,8 +139,14 @@ public final class ConfigMachine {
    * kept up. From group 1 on, this gives that machine's resources; only tombstones may go sooner.
    */
   public Applied replay(List<Change> changes) {
+    return replay(state.levels.current(), changes);
+  }
+
+  /** Replays a group that was applied at this feature level, by a machine with this one's id. */
+  public Applied replay(int level, List<Change> changes) {
     state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
+    group.raise(level, false);
     List<Result> results =
         changes.stream().map(change -> group.submit(Access.OPERATOR, change, null)).toList();
     return new Applied(results, group.close());
@@ -250,6 +298,9 @@ public final class ConfigMachine {
           state.tokens.issue(new Access(tenant(name).key(), name), token);
       case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
+      case Command.RaiseLevel _ -> {}
+      case Command.ReportUp(var seats) ->
+          seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken));
     }
     return new Result.Done();
   }

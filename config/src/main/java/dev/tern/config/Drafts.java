@@ -169,7 +169,10 @@ final class Drafts {
     draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
     switch (op.target().kind()) {
-      case SWITCH -> keep(draft, old, given, Field.ADOPT_FROM);
+      case SWITCH -> {
+        keep(draft, old, given, Field.ADOPT_FROM);
+        keep(draft, old, given, Field.OVSDB);
+      }
       case TENANT -> keep(draft, old, given, Field.QUOTA);
       case SUBNET -> {
         keep(draft, old, given, Field.GATEWAY_IP);
@@ -192,6 +195,7 @@ final class Drafts {
     keepAllocated(port, old, given, Field.IP, Field.SUBNET);
     keepAllocated(port, old, given, Field.MAC, Field.SUBNET);
     keepAllocated(port, old, given, Field.OFPORT, Field.SWITCH);
+    keep(port, old, given, Field.IFACE_ID);
     port.shifted &= given.get(Field.IP) == null;
     String switchName = port.fields().get(Field.SWITCH);
     if (switchName != null) {
@@ -257,7 +261,9 @@ final class Drafts {
 
   private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
     if (before instanceof Switch old) {
-      return old.tunnelIp() != draft.fields().require(Field.TUNNEL_IP);
+      // The first database gives seats to the ports that were plugged by number.
+      return old.tunnelIp() != draft.fields().require(Field.TUNNEL_IP)
+          || (old.ovsdb() == null && draft.fields().get(Field.OVSDB) != null);
     }
     if (before.kind() != Kind.SUBNET) {
       return false;

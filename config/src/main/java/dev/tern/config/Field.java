@@ -14,6 +14,7 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.SecurityGroup.Direction;
 import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.model.SwitchAddress;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -83,14 +84,42 @@ final class Field<T> {
 
   static final Field<Fields> QUOTA = new Field<>("quota", object(List.copyOf(QUOTAS)));
 
+  static final Field<String> IFACE_ID =
+      new Field<>("iface_id", ValueType.IFACE_ID, FeatureLevel.IDENTITY);
+  static final Field<SwitchAddress> OVSDB =
+      new Field<>("ovsdb", ValueType.LISTENER, FeatureLevel.IDENTITY);
+
+  /** A write may hold these two, to no effect, so that what was read can be written back. */
+  static final Field<Boolean> UP = new Field<>("up", ValueType.FLAG, FeatureLevel.IDENTITY);
+
+  static final Field<Boolean> BY_NUMBER =
+      new Field<>("by_number", ValueType.FLAG, FeatureLevel.IDENTITY);
+
   private static final List<Field<?>> OF_PORT =
-      List.of(SUBNET, IP, MAC, SWITCH, OFPORT, SECURITY_GROUPS, FILTERED, ENABLED);
+      List.of(
+          SUBNET,
+          IP,
+          MAC,
+          SWITCH,
+          OFPORT,
+          IFACE_ID,
+          SECURITY_GROUPS,
+          FILTERED,
+          ENABLED,
+          UP,
+          BY_NUMBER);
 
   private final int id;
   private final String name;
   private final ValueType<T> type;
+  private final int level;
 
   private Field(String name, ValueType<T> type) {
+    this(name, type, FeatureLevel.FIRST);
+  }
+
+  private Field(String name, ValueType<T> type, int level) {
+    this.level = level;
     this.id = ALL.size();
     this.name = name;
     this.type = type;
@@ -104,7 +133,7 @@ final class Field<T> {
   /** A kind's fields, in the order that they are printed. */
   static List<Field<?>> of(Kind kind) {
     return switch (kind) {
-      case SWITCH -> List.of(ADDRESS, DATAPATH_ID, TUNNEL_IP, ADOPT_FROM);
+      case SWITCH -> List.of(ADDRESS, OVSDB, DATAPATH_ID, TUNNEL_IP, ADOPT_FROM);
       case TENANT -> List.of(QUOTA);
       case NETWORK -> List.of();
       case ROUTER -> List.of(ROUTES);
@@ -129,6 +158,11 @@ final class Field<T> {
 
   String name() {
     return name;
+  }
+
+  /** The {@link FeatureLevel} that brought the field. */
+  int level() {
+    return level;
   }
 
   ValueType<T> type() {

@@ -5,6 +5,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,13 +36,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * "TCFG" | version | block: position, revision, numbers, tokens, the limit on rules if set
  * block: tombstones | block: successions, from version 2 on
+ * block: feature levels, seats and the ports that are up, from version 3 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
+ *
+ * <p>Below {@link FeatureLevel#IDENTITY} it has version 2, since a member of release 0.2.0 may need
+ * it. From version 3 on, each resource and tombstone comes after its length.
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
   private static final int PLACE_BITS = 28;
@@ -78,6 +84,8 @@ public final class Image {
   }
 
   private final Position position;
+  private final int version;
+  private final Levels levels;
   private final long revision;
   private final @Nullable Long rulesPerChange;
   private final List<Collection<Resource>> live;
@@ -85,18 +93,22 @@ public final class Image {
   private final byte[] tombstones;
   private final byte[] successions;
   private final Numbers numbers;
+  private final UpPorts upPorts;
   private final Consumer<ByteBuf> tokens;
   private final Answers.Captured answers;
 
   Image(State state) {
     position = state.position;
+    levels = state.levels;
+    version = levels.current() < FeatureLevel.IDENTITY ? 2 : VERSION;
     revision = state.revision;
     rulesPerChange = state.rulesPerChange;
     live = state.store.copy();
     deletedSwitches = state.tombstones.switches();
-    tombstones = Wire.toBytes(state.tombstones::write);
+    tombstones = Wire.toBytes(out -> state.tombstones.write(out, this::writeResource));
     successions = Wire.toBytes(state.successions::write);
     numbers = state.numbers.copy();
+    upPorts = state.upPorts.copy();
     tokens = state.tokens.capture();
     answers = state.answers.capture();
   }
@@ -150,7 +162,7 @@ public final class Image {
   public void writeHead(OutputStream stream) throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(stream));
     out.writeInt(MAGIC);
-    out.writeInt(VERSION);
+    out.writeInt(version);
     writeBlock(
         out,
         Wire.toBytes(
@@ -167,18 +179,36 @@ public final class Image {
             }));
     writeBlock(out, tombstones);
     writeBlock(out, successions);
+    if (version >= 3) {
+      writeBlock(
+          out,
+          Wire.toBytes(
+              block -> {
+                levels.write(block);
+                numbers.seats.write(block);
+                upPorts.write(block);
+              }));
+    }
     List<Resource> sorted = sorted(live());
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
     for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
       List<Resource> some =
           sorted.subList(from, Math.min(sorted.size(), from + RESOURCES_PER_BLOCK));
-      writeBlock(out, Wire.toBytes(block -> Wire.writeList(block, some, ResourceCodec::write)));
+      writeBlock(out, Wire.toBytes(block -> Wire.writeList(block, some, this::writeResource)));
     }
     out.writeLong(answers.clock());
     out.writeLong(answers.logTime());
     out.writeLong(answers.openedAt());
     out.writeInt(answers.pages().size());
     out.flush();
+  }
+
+  private void writeResource(ByteBuf out, Resource resource) {
+    int start = out.writerIndex() + Integer.BYTES;
+    ResourceCodec.write(version >= 3 ? out.writeInt(0) : out, resource);
+    if (version >= 3) {
+      out.setInt(start - Integer.BYTES, out.writerIndex() - start);
+    }
   }
 
   static State read(InputStream stream) throws IOException {
@@ -201,15 +231,25 @@ public final class Image {
     state.numbers.read(head);
     state.tokens.read(head);
     state.rulesPerChange = head.isReadable() ? head.readLong() : null;
-    state.tombstones.read(Unpooled.wrappedBuffer(readBlock(in)));
+    Function<ByteBuf, Resource> resource =
+        version >= 3
+            ? from -> ResourceCodec.read(from.readSlice(from.readInt()))
+            : ResourceCodec::readWithoutAdditions;
+    state.tombstones.read(Unpooled.wrappedBuffer(readBlock(in)), resource);
     if (version >= 2) {
       state.successions.read(Unpooled.wrappedBuffer(readBlock(in)));
+    }
+    if (version >= 3) {
+      ByteBuf block = Unpooled.wrappedBuffer(readBlock(in));
+      state.levels = Levels.read(block);
+      state.numbers.seats.read(block);
+      state.upPorts.read(block);
     }
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       blocks.add(readBlock(in));
     }
-    var stored = CompletableFuture.runAsync(() -> fill(state.store, blocks));
+    var stored = CompletableFuture.runAsync(() -> fill(state.store, blocks, resource));
     Answers.Captured answers =
         new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
     for (int pages = in.readInt(); pages > 0; pages--) {
@@ -223,14 +263,10 @@ public final class Image {
   /**
    * Adds one tenant's resources after another's, so that its indexes are in the cache meanwhile.
    */
-  private static void fill(Store store, List<byte[]> blocks) {
+  private static void fill(Store store, List<byte[]> blocks, Function<ByteBuf, Resource> resource) {
     Stream<Resource> decoded =
         blocks.parallelStream()
-            .flatMap(
-                block ->
-                    Wire.readList(
-                        Unpooled.wrappedBuffer(block), ResourceCodec::readWithoutAdditions)
-                        .stream());
+            .flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
     sorted(decoded, Resource::tenant).forEach(store::add);
   }
 

@@ -50,6 +50,10 @@ final class KeySpace {
     throw new Refusal(Code.EXHAUSTED, "the cluster has no key left for a resource of this kind");
   }
 
+  int most() {
+    return most;
+  }
+
   void advanceTo(int key) {
     last = key;
   }

@@ -25,6 +25,8 @@ public final class Literals {
   private static final Pattern LISTENER =
       Pattern.compile("(?i)(tcp|ssl):([a-z0-9_][a-z0-9_.-]{0,252}):([0-9]{1,5})");
   private static final Pattern NAME = Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]*");
+  private static final Pattern IFACE_ID =
+      Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.NAME_LENGTH - 1) + "}");
 
   private Literals() {}
 
@@ -44,6 +46,29 @@ public final class Literals {
               + " is not a name: use letters, digits, '_', '.' and '-', and do not start with '.' or '-'");
     }
     return name;
+  }
+
+  /** Kept as it is written, since it must equal what the hypervisor wrote. */
+  static String ifaceId(String text) {
+    if (!IFACE_ID.matcher(text).matches()) {
+      throw invalid(
+          quote(text)
+              + " is not an interface id: use up to "
+              + Limits.NAME_LENGTH
+              + " ASCII letters, digits, '_', '.', ':' and '-', and start with a letter, a digit or '_'");
+    }
+    return text;
+  }
+
+  /** Whether the text is a UUID as {@link java.util.UUID#toString} spells it. */
+  static boolean isUuid(String text) {
+    boolean fits = text.length() == 36;
+    for (int i = 0; fits && i < text.length(); i++) {
+      char c = text.charAt(i);
+      boolean dash = i == 8 || i == 13 || i == 18 || i == 23;
+      fits = dash ? c == '-' : (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f');
+    }
+    return fits;
   }
 
   public static int ip(String text) {

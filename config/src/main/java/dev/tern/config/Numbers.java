@@ -23,6 +23,7 @@ final class Numbers {
   final Tables.IntToInt lastOfports;
 
   final ReleasedOfports ofports;
+  final Seats seats;
   private final List<KeySpace> spaces;
 
   Numbers() {
@@ -30,6 +31,7 @@ final class Numbers {
         new Tables.IntToInt(),
         new Tables.IntToInt(),
         new ReleasedOfports(),
+        new Seats(),
         List.of(wide(), wide(), new KeySpace(LAST_VNI), wide(), wide(), wide()));
   }
 
@@ -37,10 +39,12 @@ final class Numbers {
       Tables.IntToInt lastOffsets,
       Tables.IntToInt lastOfports,
       ReleasedOfports ofports,
+      Seats seats,
       List<KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
     this.lastOfports = lastOfports;
     this.ofports = ofports;
+    this.seats = seats;
     this.spaces = spaces;
   }
 
@@ -63,7 +67,24 @@ final class Numbers {
       lastOffsets.remove(deleted.key());
     } else if (deleted instanceof Switch) {
       lastOfports.remove(deleted.key());
+      seats.last.remove(deleted.key());
     }
+  }
+
+  /**
+   * Moves away from the numbers that an earlier cluster's switches and VMs may still hold: tunnel
+   * keys, the port keys that MACs are made of, and seats.
+   */
+  void startApart(Identities identities, boolean restored) {
+    for (Kind kind : List.of(Kind.NETWORK, Kind.PORT)) {
+      KeySpace space = keys(kind);
+      int scope = -1 - Store.index(kind);
+      space.advanceTo(
+          restored
+              ? identities.farFrom(space.last(), scope, space.most())
+              : identities.draw(scope, space.most() / 2));
+    }
+    seats.afterRestore(identities);
   }
 
   void settleKeys(long group) {
@@ -71,7 +92,9 @@ final class Numbers {
   }
 
   boolean awaitsSettling() {
-    return ofports.awaitsSettling() || spaces.stream().anyMatch(KeySpace::awaitsSettling);
+    return ofports.awaitsSettling()
+        || seats.released.awaitsSettling()
+        || spaces.stream().anyMatch(KeySpace::awaitsSettling);
   }
 
   Numbers copy() {
@@ -79,9 +102,11 @@ final class Numbers {
         (Tables.IntToInt) lastOffsets.clone(),
         (Tables.IntToInt) lastOfports.clone(),
         ofports.copy(),
+        seats.copy(),
         spaces.stream().map(KeySpace::copy).toList());
   }
 
+  /** The seats are written apart, since they came with a later format. */
   void write(ByteBuf out) {
     for (Int2IntOpenHashMap cursors : List.of(lastOffsets, lastOfports)) {
       Wire.writeList(

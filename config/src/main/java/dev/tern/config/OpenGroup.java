@@ -1,16 +1,21 @@
 package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +27,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
+  private boolean portsRewritten;
 
   OpenGroup(State state) {
     this.state = state;
@@ -47,6 +53,41 @@ final class OpenGroup implements Transaction.Effects {
     return answers.getLast();
   }
 
+  /**
+   * Raises the feature level, unless it is that high already. Call it before any change.
+   *
+   * @param fresh whether the cluster was founded or restored just now
+   */
+  void raise(int level, boolean fresh) {
+    int before = state.levels.current();
+    if (level > before) {
+      state.levels = state.levels.raisedTo(level, state.position.group() + 1);
+    }
+    boolean identifies = before < FeatureLevel.IDENTITY && level >= FeatureLevel.IDENTITY;
+    if (fresh || (identifies && state.revision == 0)) {
+      state.numbers.startApart(state.identities(), state.revision > 0);
+    }
+    if (identifies) {
+      identifyPorts();
+    }
+  }
+
+  private void identifyPorts() {
+    List<Resource> ports =
+        state.store.keyed(Kind.PORT).capture().stream()
+            .flatMap(Collection::stream)
+            .sorted(Comparator.comparingInt(Resource::tenant).thenComparingInt(Resource::key))
+            .toList();
+    for (Resource resource : ports) {
+      Port old = (Port) resource;
+      Port port = old.with(old.binding(), state.identities().ifaceId(old.key(), old.revision()));
+      state.store.remove(old);
+      state.store.add(port);
+      effect.saved(port, false);
+      portsRewritten = true;
+    }
+  }
+
   @Override
   public void saved(Resource resource, boolean created) {
     if (created && resource instanceof Switch node) {
@@ -55,6 +96,8 @@ final class OpenGroup implements Transaction.Effects {
         effect.deleted(tombstone);
         IntStream left =
             state.numbers.ofports.registeredAgain(node.datapathId(), node.createdGroup());
+        var _ =
+            state.numbers.seats.released.registeredAgain(node.datapathId(), node.createdGroup());
         IntStream carried = state.store.referrers(node).stream().mapToInt(Resource::tenant);
         state.successions.add(tombstone, node, IntStream.concat(left, carried));
       }
@@ -76,9 +119,9 @@ final class OpenGroup implements Transaction.Effects {
     effect.deleted(resource);
   }
 
-  /** Numbers the group, unless no change was accepted. */
+  /** Numbers the group, unless nothing happened to the resources. */
   @Nullable Group close() {
-    if (changes.isEmpty()) {
+    if (changes.isEmpty() && !portsRewritten) {
       return null;
     }
     state.tombstones.removeSettled().forEach(effect::deleted);

@@ -27,6 +27,8 @@ public record Problem(
     IN_USE(409, "Still referred to"),
     EXHAUSTED(409, "Nothing left to allocate"),
     KEY_REUSED(409, "Idempotency key used for another change"),
+    /** It needs a higher feature level than the cluster has reached. */
+    UPGRADING(409, "The upgrade is not finished"),
     REVISION(412, "Revision does not match"),
     TOO_LARGE(413, "Past a size limit"),
     QUOTA(413, "Past a quota"),

@@ -59,15 +59,19 @@ final class ReleasedOfports {
     return release != null && release.tenant != taker;
   }
 
-  void checkSettled(long slot, int taker) {
+  boolean unsettled(long slot, int taker) {
     Release release = unsettled.get(slot);
-    if (release != null && release.tenant != taker) {
+    return release != null && release.tenant != taker;
+  }
+
+  void checkSettled(long slot, int taker) {
+    if (unsettled(slot, taker)) {
       throw new Refusal(
               Code.UNSETTLED,
               "another tenant had "
                   + (slot & OFPORT_BITS)
                   + " until group "
-                  + release.group
+                  + unsettled.get(slot).group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
           .in(Field.OFPORT);
     }

@@ -42,7 +42,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
               continued instanceof Switch old ? old.createdGroup() : group,
               fields.getOr(Field.ADOPT_FROM, 0L),
               false,
-              null);
+              fields.get(Field.OVSDB));
       case TENANT ->
           new Tenant(draft.key, name, revision, quota(fields.getOr(Field.QUOTA, Fields.EMPTY)));
       case NETWORK -> new Network(tenant, draft.key, name, revision);

@@ -15,6 +15,7 @@ final class State {
   final Numbers numbers = new Numbers();
   final Tombstones tombstones = new Tombstones();
   final Successions successions = new Successions();
+  final UpPorts upPorts = new UpPorts();
   final Tokens tokens = new Tokens();
   final Answers answers = new Answers();
   final Lookahead lookahead = new Lookahead(this);
@@ -23,7 +24,10 @@ final class State {
   /** The count of accepted changes. */
   long revision;
 
-  /** Null until a {@link Command.LimitRules}. Any thread may read it. */
+  /** Any thread may read it. */
+  volatile Levels levels = Levels.FIRST;
+
+  /** Null until the log has put a limit into effect. Any thread may read it. */
   volatile @Nullable Long rulesPerChange;
 
   /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
@@ -40,6 +44,7 @@ final class State {
     // A key that is gone has passed its datapath on, and only a later report can speak for that.
     if (behind.size() == lagging.size()) {
       numbers.ofports.settle(group, behind.stream().mapToLong(Switch::datapathId));
+      numbers.seats.released.settle(group, behind.stream().mapToLong(Switch::datapathId));
     }
     if (lagging.isEmpty()) {
       numbers.settleKeys(group);
@@ -49,7 +54,10 @@ final class State {
   }
 
   Transaction begin(Access access) {
-    return new Transaction(
-        store, numbers, access, position.group() + 1, revision + 1, rulesPerChange);
+    return new Transaction(this, access);
+  }
+
+  Identities identities() {
+    return new Identities(position.cluster());
   }
 }

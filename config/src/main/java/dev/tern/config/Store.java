@@ -42,6 +42,8 @@ final class Store {
 
   final Claims ofports = new Claims();
   final Claims macs = new Claims();
+  final Claims seats = new Claims();
+  private final Claims ifaceIds = new Claims();
 
   /** By network or router, the keys of its subnets. */
   private final Claims subnets = new Claims();
@@ -201,12 +203,21 @@ final class Store {
               new Claim(Field.TUNNEL_IP, 0, node.tunnelIp()));
       case Subnet subnet -> List.of(Claim.ip(subnet.key(), subnet.gatewayIp()));
       case Port port -> {
-        Claim ip = Claim.ip(port.subnet(), port.ip());
-        Claim mac = Claim.mac(((Subnet) get(Kind.SUBNET, port.subnet())).network(), port.mac());
+        List<Claim> claims = new ArrayList<>(6);
+        claims.add(Claim.ip(port.subnet(), port.ip()));
+        claims.add(Claim.mac(((Subnet) get(Kind.SUBNET, port.subnet())).network(), port.mac()));
         Port.Binding at = port.binding();
-        yield at == null
-            ? List.of(ip, mac)
-            : List.of(ip, mac, Claim.ofport(at.switchKey(), at.ofport()));
+        if (at != null) {
+          claims.add(Claim.ofport(at.switchKey(), at.ofport()));
+          claims.add(Claim.seat(at.switchKey(), at.seat()));
+          if (at.zone() != at.seat()) {
+            claims.add(Claim.seat(at.switchKey(), at.zone()));
+          }
+        }
+        if (port.ifaceId() != null) {
+          claims.add(Claim.ifaceId(port.ifaceId()));
+        }
+        yield claims;
       }
       case Tenant _, Network _, Router _, SecurityGroup _ -> List.of();
     };
@@ -253,7 +264,10 @@ final class Store {
     if (claim.scope() == 0) {
       return field == Field.DATAPATH_ID ? datapaths : tunnelIps;
     }
-    return field == Field.IP ? ips : field == Field.MAC ? macs : ofports;
+    if (field == Field.IP || field == Field.MAC) {
+      return field == Field.IP ? ips : macs;
+    }
+    return field == Field.OFPORT ? ofports : field == Field.SWITCH ? seats : ifaceIds;
   }
 
   static int holder(Resource resource) {

@@ -1,6 +1,6 @@
 package dev.tern.config;
 
-import dev.tern.model.ResourceCodec;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -8,6 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,25 +59,23 @@ final class Tombstones {
     return byDatapath.values().stream().map(Tombstone::node).toList();
   }
 
-  void write(ByteBuf out) {
+  void write(ByteBuf out, BiConsumer<ByteBuf, Resource> resource) {
     Wire.writeList(
         out,
         byDatapath.values(),
         (to, tombstone) -> {
-          ResourceCodec.write(to, tombstone.node);
+          resource.accept(to, tombstone.node);
           to.writeLong(tombstone.group).writeBoolean(tombstone.settled);
         });
   }
 
-  void read(ByteBuf in) {
+  void read(ByteBuf in, Function<ByteBuf, Resource> resource) {
     for (Tombstone tombstone :
         Wire.readList(
             in,
             from ->
                 new Tombstone(
-                    (Switch) ResourceCodec.readWithoutAdditions(from),
-                    from.readLong(),
-                    from.readBoolean()))) {
+                    (Switch) resource.apply(from), from.readLong(), from.readBoolean()))) {
       byDatapath.put(tombstone.node.datapathId(), tombstone);
       anySettled |= tombstone.settled;
     }

@@ -2,9 +2,11 @@ package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,28 +27,34 @@ final class Transaction {
   private final long group;
   private final long revision;
   private final @Nullable Long mostRules;
+  private final Levels levels;
+  private final UpPorts upPorts;
   private final Drafts drafts;
   private final PortAllocator ports;
+
+  /** Null below {@link FeatureLevel#IDENTITY}. */
+  private final @Nullable Seating seating;
+
   private final Map<KeySpace, Integer> lastKeys = new Object2ObjectArrayMap<>();
   private final List<Resource> removed = new ArrayList<>(2);
   private final List<Resource> added = new ArrayList<>(2);
   private long filtersPlaced;
 
-  Transaction(
-      Store store,
-      Numbers numbers,
-      Access access,
-      long group,
-      long revision,
-      @Nullable Long mostRules) {
-    this.store = store;
-    this.numbers = numbers;
+  Transaction(State state, Access access) {
+    this.store = state.store;
+    this.numbers = state.numbers;
     this.access = access;
-    this.group = group;
-    this.revision = revision;
-    this.mostRules = mostRules;
+    this.group = state.position.group() + 1;
+    this.revision = state.revision + 1;
+    this.upPorts = state.upPorts;
+    this.levels = state.levels;
+    this.mostRules = state.rulesPerChange;
     this.drafts = new Drafts(store, access, revision);
     this.ports = new PortAllocator(store, numbers);
+    this.seating =
+        levels.current() < FeatureLevel.IDENTITY
+            ? null
+            : new Seating(store, numbers.seats, state.identities());
   }
 
   /**
@@ -57,12 +65,16 @@ final class Transaction {
    */
   List<Operation> run(List<Operation> ops) {
     try {
+      levels.require(ops);
       List<Operation> taken = drafts.take(ops);
       for (Draft draft : drafts.all()) {
         assignKey(draft);
       }
       SizeCheck sizes = new SizeCheck(store, drafts.all());
       ports.vacate(drafts.of(Kind.PORT));
+      if (seating != null) {
+        seating.vacate(drafts.of(Kind.PORT));
+      }
       for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
         takeOut(drafts.of(Operation.KINDS.get(kind)));
       }
@@ -94,6 +106,10 @@ final class Transaction {
   void commit(Effects effects) {
     lastKeys.forEach(KeySpace::advanceTo);
     ports.commit(drafts.of(Kind.PORT), group, revision);
+    if (seating != null) {
+      seating.commit(group, revision);
+      upPorts.follow(drafts.of(Kind.PORT));
+    }
     for (Draft draft : drafts.all()) {
       if (draft.replaced && draft.before != null) {
         numbers.release(draft.before, group);
@@ -199,6 +215,9 @@ final class Transaction {
   private void putIn(Draft draft, Resolver resolver) {
     try {
       Resource resource = resolver.resolve(draft);
+      if (seating != null && resource instanceof Port port) {
+        resource = seating.seat(draft, port, revision);
+      }
       for (Claim claim : store.claimsOf(resource)) {
         if (store.isTaken(claim)) {
           Resource owner = store.owner(claim);

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -32,6 +33,8 @@ record ValueType<T>(
     Function<ByteBuf, T> decode) {
   static final ValueType<String> NAME =
       text(Literals::name, name -> name, Wire::writeString, Wire::readString);
+  static final ValueType<String> IFACE_ID =
+      text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId);
   static final ValueType<Integer> IP =
       text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt);
   static final ValueType<Long> MAC =
@@ -157,6 +160,24 @@ record ValueType<T>(
                     ? "the text " + quote(found.stringValue())
                     : found.isMissingNode() ? "nothing" : found.toString();
     return invalid("expected " + expected + ", not " + what);
+  }
+
+  /** Most ids are UUIDs, and every answer that is kept for a retry holds one. */
+  private static void writeId(ByteBuf out, String id) {
+    boolean packed = Literals.isUuid(id);
+    out.writeBoolean(packed);
+    if (packed) {
+      UUID uuid = UUID.fromString(id);
+      out.writeLong(uuid.getMostSignificantBits()).writeLong(uuid.getLeastSignificantBits());
+    } else {
+      Wire.writeString(out, id);
+    }
+  }
+
+  private static String readId(ByteBuf in) {
+    return in.readBoolean()
+        ? new UUID(in.readLong(), in.readLong()).toString()
+        : Wire.readString(in);
   }
 
   private List<T> parseAll(JsonNode node, int most) {

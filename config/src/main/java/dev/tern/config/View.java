@@ -5,6 +5,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** A resource as one caller may see it, with names for its references. Any thread may print it. */
 public record View(ResourceName id, long revision, Fields fields) implements JsonWritable {
+  /** For a port. */
+  public View withUp(boolean up) {
+    return new View(id, revision, fields.with(Field.UP, up));
+  }
+
   @Override
   public void writeTo(JsonGenerator json) {
     writeName(json.writeStartObject(), id);

@@ -19,7 +19,15 @@ import org.jspecify.annotations.Nullable;
 /** Turns saved resources back into the fields that would save them. */
 record Views(Store store) {
   View of(Resource resource, Access access) {
-    return new View(store.nameOf(resource), resource.revision(), access.visible(fields(resource)));
+    Fields fields = fields(resource);
+    if (resource instanceof Port port
+        && port.ifaceId() != null
+        && port.binding() != null
+        && port.binding().byNumber()
+        && access.isOperator()) {
+      fields = fields.with(Field.BY_NUMBER, true);
+    }
+    return new View(store.nameOf(resource), resource.revision(), access.visible(fields));
   }
 
   Fields fields(Resource resource) {
@@ -29,7 +37,8 @@ record Views(Store store) {
               .with(Field.ADDRESS, node.address())
               .with(Field.DATAPATH_ID, node.datapathId())
               .with(Field.TUNNEL_IP, node.tunnelIp())
-              .with(Field.ADOPT_FROM, node.adoptFrom() == 0 ? null : node.adoptFrom());
+              .with(Field.ADOPT_FROM, node.adoptFrom() == 0 ? null : node.adoptFrom())
+              .with(Field.OVSDB, node.ovsdb());
       case Tenant tenant -> EMPTY.with(Field.QUOTA, quota(tenant.quota()));
       case Network _ -> EMPTY;
       case Router router ->
@@ -57,7 +66,7 @@ record Views(Store store) {
 
   private Fields port(Port port) {
     Fields.Builder fields =
-        new Fields.Builder(8)
+        new Fields.Builder(9)
             .add(Field.SUBNET, name(Kind.SUBNET, port.subnet()))
             .add(Field.IP, port.ip())
             .add(Field.MAC, port.mac());
@@ -75,6 +84,7 @@ record Views(Store store) {
         .add(Field.SECURITY_GROUPS, List.of(groups))
         .add(Field.FILTERED, port.filtered())
         .add(Field.ENABLED, port.enabled())
+        .add(Field.IFACE_ID, port.ifaceId())
         .build();
   }
 

@@ -29,7 +29,8 @@ class ChangesTest {
         .isEqualTo(
             """
         {"kind":"port","tenant":"acme","name":"a","subnet":"web","ip":"10.0.0.2","mac":"06:74:00:00:00:01","switch":"hv-1",\
-        "ofport":1,"security_groups":[],"filtered":true,"enabled":true,"revision":4}""");
+        "ofport":1,"iface_id":"3b0daa1d-10fd-4c5a-8dfe-82de7dcdbab2",\
+        "security_groups":[],"filtered":true,"enabled":true,"revision":4}""");
     assertThat(driver.field("subnet acme/web", "gateway_ip")).isEqualTo("10.0.0.1");
   }
 

@@ -91,7 +91,7 @@ class ConfigPropertiesTest {
     RandomChanges changes = new RandomChanges(seed, Shape.SMALL);
     SplittableRandom random = new SplittableRandom(seed);
     Driver live = new Driver();
-    ConfigMachine oneByOne = new ConfigMachine();
+    ConfigMachine oneByOne = new Driver().machine;
     for (int step = 0; step < STEPS / 2; step++) {
       List<byte[]> entry = new ArrayList<>();
       for (int count = 1 + random.nextInt(5); count > 0; count--) {
@@ -249,7 +249,8 @@ class ConfigPropertiesTest {
             holds.add(
                 !node.deleted()
                     && node.tunnelIp() == port.binding().tunnelIp()
-                    && unique.add(List.of("ofport", node.key(), port.binding().ofport())));
+                    && unique.add(List.of("ofport", node.key(), port.binding().ofport()))
+                    && unique.add(List.of("seat", node.key(), port.binding().seat())));
           }
         }
         default -> {}

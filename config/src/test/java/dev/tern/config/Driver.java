@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Consumer;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -30,22 +31,38 @@ final class Driver {
   Group lastGroup;
 
   Driver() {
-    machine.found(1);
+    this(1);
+  }
+
+  Driver(long cluster) {
+    machine.found(cluster);
+  }
+
+  private Driver(Consumer<ConfigMachine> start) {
+    start.accept(machine);
+  }
+
+  /** An empty cluster whose feature level has not risen. */
+  static Driver ofRelease020() {
+    return new Driver(machine -> machine.takeId(1));
+  }
+
+  static Driver withTenants() {
+    return new Driver().addTenants();
   }
 
   /** Two switches, and tenants acme and bolt with subnet web on network net. */
-  static Driver withTenants() {
-    Driver driver = new Driver();
-    driver.accept(
+  Driver addTenants() {
+    accept(
         "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}",
         "put switch hv-2 {address: 'tcp:h:2', datapath_id: '0000000000000002', tunnel_ip: '172.16.0.2'}");
     for (String tenant : List.of("acme", "bolt")) {
-      driver.accept(
+      accept(
           "put tenant " + tenant,
           "put network " + tenant + "/net",
           "put subnet " + tenant + "/web {network: 'net', cidr: '10.0.0.0/24'}");
     }
-    return driver;
+    return this;
   }
 
   static byte[] body(String... lines) {
@@ -121,8 +138,17 @@ final class Driver {
   }
 
   void reload() {
+    load(machine, image());
+  }
+
+  /** Another member, which has loaded this one's snapshot. */
+  Driver copy() {
+    return new Driver(other -> load(other, image()));
+  }
+
+  private static void load(ConfigMachine machine, byte[] image) {
     try {
-      machine.load(new ByteArrayInputStream(image()));
+      machine.load(new ByteArrayInputStream(image));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -65,7 +65,8 @@ class IdempotencyTest {
     for (int i = 0; i < count; i++) {
       assertThat(Driver.accepted(driver.send(OPERATOR, "k" + i, CREATE)).group()).isEqualTo(4 + i);
     }
-    assertThat(driver.machine.rememberedBytes()).isLessThan(64L * count);
+    // An interface id takes 17 bytes.
+    assertThat(driver.machine.rememberedBytes()).isLessThan((64L + 17) * count);
   }
 
   private void pass(int seconds) {

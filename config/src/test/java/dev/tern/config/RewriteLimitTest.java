@@ -19,7 +19,7 @@ class RewriteLimitTest {
   private static final String TO_OTHER_RANGE = "patch subnet %s/s {cidr: '10.9.0.0/16'}";
   private static final String DELETE = "delete tenant %s {cascade: true}";
 
-  private final Driver driver = new Driver();
+  private final Driver driver = Driver.ofRelease020();
 
   @BeforeEach
   void switches() {
@@ -171,7 +171,7 @@ class RewriteLimitTest {
     assertThat(driver.refuse(DELETE.formatted("t"))).startsWith(TOO_MANY);
 
     var checker = new ConfigMachine();
-    checker.found(1);
+    checker.takeId(1);
     groups.forEach(group -> checker.replay(group.changes()));
     assertThat(checker.position()).isEqualTo(driver.machine.position());
   }

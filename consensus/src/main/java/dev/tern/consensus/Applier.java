@@ -79,6 +79,10 @@ final class Applier<R> extends StateMachineAdapter {
   private final Lock turn = new ReentrantLock(true);
 
   private long cluster;
+
+  /** The cluster was founded or restored, and its first entry is yet to be applied. */
+  private boolean fresh;
+
   private long timeMillis;
   private long term;
   private volatile CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
@@ -170,7 +174,12 @@ final class Applier<R> extends StateMachineAdapter {
     if (cluster == 0) {
       joinCluster(batch.offeredId());
       machine.found(cluster);
+      fresh = true;
     }
+    if (fresh && batch.offeredLevel() != 0) {
+      machine.begin(batch.offeredLevel());
+    }
+    fresh = false;
     List<Command> commands = batch.commands();
     if (!commands.isEmpty()) {
       List<R> results = machine.apply(timeMillis, commands.stream().map(Command::bytes).toList());
@@ -286,7 +295,8 @@ final class Applier<R> extends StateMachineAdapter {
       throw new IllegalStateException("cannot load a snapshot: " + e.getMessage(), e);
     }
     timeMillis = snapshot.header().timeMillis();
-    if (snapshot.header().refounded()) {
+    fresh = snapshot.header().refounded();
+    if (fresh) {
       machine.found(cluster);
     }
     SNAPSHOTS.labelValues("loaded").inc();

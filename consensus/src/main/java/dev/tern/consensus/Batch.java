@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -10,9 +11,15 @@ import java.util.List;
  * The content of a log entry. Each leader opens its term with a batch that has no commands.
  *
  * @param offeredId in such a batch, the id that the cluster takes if it has none yet; else 0
+ * @param offeredLevel in such a batch, the feature level at which the cluster begins if this is its
+ *     first entry. It comes last, where releases up to 0.2.0 neither write nor read it; else 0
  */
-record Batch(long timeMillis, long offeredId, List<Command> commands) {
+record Batch(long timeMillis, long offeredId, List<Command> commands, int offeredLevel) {
   private static final int VERSION = 1;
+
+  Batch(long timeMillis, long offeredId, List<Command> commands) {
+    this(timeMillis, offeredId, commands, offeredId == 0 ? 0 : FeatureLevel.TOP);
+  }
 
   ByteBuffer encode() {
     return ByteBuffer.wrap(
@@ -20,6 +27,9 @@ record Batch(long timeMillis, long offeredId, List<Command> commands) {
             out -> {
               Wire.writeVarLong(out.writeByte(VERSION).writeLong(timeMillis), offeredId);
               Wire.writeList(out, commands, Command::write);
+              if (offeredLevel != 0) {
+                Wire.writeVarLong(out, offeredLevel);
+              }
             }));
   }
 
@@ -31,6 +41,10 @@ record Batch(long timeMillis, long offeredId, List<Command> commands) {
           "the log has an entry of format %d, and this version of Tern reads format %d"
               .formatted(version, VERSION));
     }
-    return new Batch(in.readLong(), Wire.readVarLong(in), Wire.readList(in, Command::read));
+    return new Batch(
+        in.readLong(),
+        Wire.readVarLong(in),
+        Wire.readList(in, Command::read),
+        in.isReadable() ? Wire.readVarInt(in) : 0);
   }
 }

@@ -37,6 +37,12 @@ public interface StateMachine<R> {
   void found(long clusterId);
 
   /**
+   * Follows {@link #found}, before any command, with the feature level of the member that wrote the
+   * cluster's first entry. It is left out if that member's release had no levels.
+   */
+  default void begin(int level) {}
+
+  /**
    * Applies one log entry.
    *
    * @param timeMillis the leader's wall clock, never less than that of the entry before

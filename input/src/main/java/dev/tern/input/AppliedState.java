@@ -11,6 +11,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the log to the configuration. Each group is sent downstream first, since that is what
@@ -38,8 +39,13 @@ final class AppliedState implements StateMachine<Result> {
 
   @Override
   public void found(long clusterId) {
-    machine.found(clusterId);
+    machine.takeId(clusterId);
     restart();
+  }
+
+  @Override
+  public void begin(int level) {
+    pass(machine.begin(level));
   }
 
   @Override
@@ -62,7 +68,12 @@ final class AppliedState implements StateMachine<Result> {
   public List<Result> apply(long timeMillis, List<byte[]> commands) {
     long start = System.nanoTime();
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands);
-    Group group = applied.group();
+    pass(applied.group());
+    InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
+    return applied.results();
+  }
+
+  private void pass(@Nullable Group group) {
     if (group != null) {
       publisher.publish(group);
       history.add(group);
@@ -73,8 +84,6 @@ final class AppliedState implements StateMachine<Result> {
       }
       observer.accept(group);
     }
-    InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
-    return applied.results();
   }
 
   private void countSwitches() {

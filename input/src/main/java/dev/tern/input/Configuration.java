@@ -4,6 +4,8 @@ import dev.tern.config.Access;
 import dev.tern.config.Caller;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.Levels;
+import dev.tern.config.Refusal;
 import dev.tern.config.Result;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RefusedException;
@@ -35,6 +37,15 @@ final class Configuration {
     return machine.rulesPerChange();
   }
 
+  /** The feature level as far as this node has applied the log. It never falls. */
+  Levels levels() {
+    return machine.levels();
+  }
+
+  long cluster() {
+    return machine.appliedLog().cluster();
+  }
+
   /** Whether the log takes commands here just now. */
   boolean ready() {
     return log.ready();
@@ -55,8 +66,20 @@ final class Configuration {
     return CompletableFuture.supplyAsync(() -> query.apply(machine), log.applyThread());
   }
 
-  /** Saves and applies a command. It fails if the log refused it or its fate is unknown. */
+  /**
+   * Saves and applies a command. It fails if the log refused it or its fate is unknown. One that is
+   * past the feature level never enters the log, where it would stop an older member.
+   */
   CompletableFuture<Result> submit(Command command) {
+    try {
+      command.require(levels());
+    } catch (Refusal _) {
+      return caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(command));
+    }
+    return propose(command);
+  }
+
+  private CompletableFuture<Result> propose(Command command) {
     byte[] encoded = command.encode();
     if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES) {
       throw new ApiException(413, "the change is too large to save; split it");

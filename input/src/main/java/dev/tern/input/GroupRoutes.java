@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.node.http.Response;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import tools.jackson.core.JsonGenerator;
@@ -69,10 +70,10 @@ record GroupRoutes(
                     List.<Entry>of(),
                     _ -> completedFuture(history.from(from, limit, PAGE_BYTES)),
                     entries -> !entries.isEmpty()))
-        .thenApplyAsync(GroupRoutes::print, workers.bulk());
+        .thenApplyAsync(this::print, workers.bulk());
   }
 
-  private static Response print(List<Entry> entries) {
+  private Response print(List<Entry> entries) {
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("groups");
@@ -84,8 +85,10 @@ record GroupRoutes(
         });
   }
 
-  private static void write(JsonGenerator json, long group, List<SavedChange> changes) {
+  private void write(JsonGenerator json, long group, List<SavedChange> changes) {
     json.writeNumberProperty("group", group);
+    json.writeStringProperty("cluster", HexFormat.of().toHexDigits(configuration.cluster()));
+    json.writeNumberProperty("feature_level", configuration.levels().at(group));
     Responses.writeList(json, "changes", changes.stream().map(SavedChange::change).toList());
   }
 }

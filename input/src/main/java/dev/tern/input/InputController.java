@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One input controller, assembled. A change passes through these threads:
@@ -98,7 +99,12 @@ public final class InputController implements AutoCloseable {
       var fanOut = new FanOutLimits(configuration, tuning, workers.bulk());
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
-      var rollout = new LimitRollout(cluster.inputs(), probes::ask, configuration::submit);
+      var rollout =
+          new LevelRollout(
+              cluster.inputs(),
+              Stream.concat(cluster.logical().stream(), cluster.chassis().stream()).toList(),
+              probes::ask,
+              configuration::submit);
       monitor = new Monitor(log, configuration, state, backlog, settler, cluster.chassis().size());
       loop.execute(
           () -> {

@@ -31,7 +31,7 @@ final class InstallSampler implements Consumer<Group> {
 
   @Override
   public void accept(Group group) {
-    if (!live.getAsBoolean()) {
+    if (!live.getAsBoolean() || group.changes().isEmpty()) {
       return;
     }
     timeline.applied(group.changes().size());

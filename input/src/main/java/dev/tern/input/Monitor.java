@@ -3,7 +3,6 @@ package dev.tern.input;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
@@ -30,7 +29,7 @@ final class Monitor {
       @Nullable String leader,
       long term,
       @Nullable String detail,
-      int commands,
+      int featureLevel,
       @Nullable Long rulesPerChange) {}
 
   private final ReplicatedLog<Result> log;
@@ -84,7 +83,7 @@ final class Monitor {
         raft.leader(),
         raft.term(),
         detail,
-        Command.VERSION,
+        configuration.levels().current(),
         configuration.rulesPerChange());
   }
 

@@ -6,11 +6,8 @@ package dev.tern.node;
  * release cannot read, or would apply differently, must wait for its level.
  */
 public final class FeatureLevel {
-  /** Release 0.1.0. */
-  public static final int FIRST = 1;
-
-  /** Release 0.2.0: the limit on the rules of one change. */
-  public static final int CHANGE_LIMIT = 2;
+  /** Releases up to 0.2.0. Levels count on from the stored format that they ended with. */
+  public static final int FIRST = 2;
 
   /** Interfaces are known by identity: {@code iface_id}, {@code ovsdb}, seats and {@code up}. */
   public static final int IDENTITY = 3;

@@ -1,11 +1,21 @@
 package dev.tern.system;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Member;
 import dev.tern.node.Sha256;
 import dev.tern.node.Tuning;
+import dev.tern.node.http.AdminRoutes;
+import dev.tern.node.http.HttpLimits;
+import dev.tern.node.http.HttpServer;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** The cluster that stored data folders belong to: one input controller, with a known token. */
 final class SoleInput {
@@ -13,6 +23,27 @@ final class SoleInput {
   static final int PORTS = 3 * Member.PORTS;
 
   private SoleInput() {}
+
+  /** Stands in for upgraded logical and chassis controllers, until the feature level has risen. */
+  static void finishUpgrade(ClusterFile cluster, TernClient client) {
+    try (var _ = answerAs(cluster, cluster.logical().getFirst());
+        var _ = answerAs(cluster, cluster.chassis().getFirst())) {
+      assertThat(Waiting.until(Duration.ofSeconds(60), () -> level(client) == FeatureLevel.TOP))
+          .isTrue();
+    }
+  }
+
+  static int level(TernClient client) {
+    return client.get("/status").path("feature_level").asInt();
+  }
+
+  private static HttpServer answerAs(ClusterFile cluster, Member node) {
+    return HttpServer.start(
+        cluster.endpoint(node, Member.Service.HTTP),
+        null,
+        HttpLimits.ADMIN,
+        new AdminRoutes(() -> true, Map::of));
+  }
 
   static ClusterFile cluster(Ports ports) {
     return new ClusterFile(

@@ -14,11 +14,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Files written by each release must stay readable. A data folder is that of a sole input
@@ -29,6 +31,7 @@ import tools.jackson.databind.JsonNode;
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("system-tests/src/test/resources");
+  private static final List<String> SINCE_FORMAT_3 = List.of("iface_id", "by_number", "up");
 
   @TempDir Path data;
 
@@ -49,11 +52,25 @@ class StoredFormatTest {
       try (var _ = InputController.start(cluster, input.name(), data, false);
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
-        for (var kind : Json.MAPPER.readTree(stored.resolve("expected.json")).properties()) {
-          assertThat(client.get("/v1/tenants/shop/" + kind.getKey()).path("items"))
-              .isNotEmpty()
-              .isEqualTo(kind.getValue());
+        JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));
+        if (format < 3 && source.equals("data")) {
+          assertThat(listed(client, expected)).isEqualTo(expected);
+          assertThat(
+                  client
+                      .send("PATCH", "/v1/switches/hv-0", Map.of("ovsdb", "tcp:h:1"), "k")
+                      .json()
+                      .toString())
+              .contains("needs feature level 3");
+          SoleInput.finishUpgrade(cluster, client);
         }
+        JsonNode listed = listed(client, expected);
+        if (format < 3) {
+          assertThat(listed.findValuesAsString("iface_id"))
+              .hasSameSizeAs(expected.path("ports"))
+              .doesNotHaveDuplicates();
+          listed.path("ports").forEach(port -> ((ObjectNode) port).remove(SINCE_FORMAT_3));
+        }
+        assertThat(listed).isEqualTo(expected);
         if (format >= 2) {
           for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
             JsonNode again =
@@ -68,5 +85,17 @@ class StoredFormatTest {
         client.change(List.of(Ledger.create("newer")));
       }
     }
+  }
+
+  /** The lists that are named by a tenant's collection, or by a whole path. */
+  private static JsonNode listed(TernClient client, JsonNode expected) {
+    ObjectNode lists = Json.MAPPER.createObjectNode();
+    for (String name : expected.propertyNames()) {
+      JsonNode items =
+          client.get(name.startsWith("/") ? name : "/v1/tenants/shop/" + name).path("items");
+      assertThat(items).isNotEmpty();
+      lists.set(name, items);
+    }
+    return lists;
   }
 }

@@ -9,7 +9,6 @@ import dev.tern.consensus.disk.NoteFile;
 import dev.tern.input.InputController;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
-import dev.tern.launcher.Waiting;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -45,10 +44,7 @@ class WideChangeTest {
           var client = new TernClient(Deployment.access(cluster, SoleInput.TOKEN), PATIENCE)) {
         assertThat(client.get("/v1/tenants/wide/ports/p11999").path("ip").asString())
             .startsWith("10.9.");
-        assertThat(
-                Waiting.until(
-                    PATIENCE, () -> client.get("/status").path("rules_per_change").isNumber()))
-            .isTrue();
+        SoleInput.finishUpgrade(cluster, client);
         assertThatThrownBy(() -> client.call("DELETE", DELETE, null))
             .isInstanceOfSatisfying(
                 RefusedException.class, it -> assertThat(it.status()).isEqualTo(413))

@@ -1,5 +1,7 @@
 package dev.tern.node.http;
 
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Json;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
@@ -8,15 +10,19 @@ import java.io.UncheckedIOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The routes of every controller: {@code /metrics}, {@code /healthz}, {@code /readyz} and {@code
  * /status}. They need no token, so they must name no tenant and no resource. Both suppliers are
  * called on the server's threads and must not block.
  *
- * @param status gives a value that can be written as JSON
+ * @param status gives a value that can be written as a JSON object
  */
 public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements RequestHandler {
+  /** The member of {@code /status} that gives the highest {@link FeatureLevel} of this release. */
+  public static final String TOP_LEVEL = "top_feature_level";
+
   @Override
   public void handle(Request request, Consumer<Response> respond) {
     if (!request.reads()) {
@@ -29,7 +35,11 @@ public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements 
           case "/healthz" -> Response.text(200, "alive");
           case "/readyz" ->
               ready.getAsBoolean() ? Response.text(200, "ready") : Response.text(503, "not ready");
-          case "/status" -> Response.json(status.get());
+          case "/status" ->
+              Response.json(
+                  Json.MAPPER
+                      .<ObjectNode>valueToTree(status.get())
+                      .put(TOP_LEVEL, FeatureLevel.TOP));
           default -> Response.problem(404, "there is nothing at " + request.path());
         });
   }

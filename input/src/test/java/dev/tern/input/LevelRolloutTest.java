@@ -6,12 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Command;
 import dev.tern.config.Limits;
-import dev.tern.launcher.Waiting;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,51 +23,51 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 @Timeout(120)
-class LimitRolloutTest {
+class LevelRolloutTest {
   private static final List<String> NAMES = List.of("a", "b", "c");
-  private static final Monitor.Own LEADER = own("leader", null);
-  private static final JsonNode NEW = Json.MAPPER.valueToTree(own("follower", null));
-  private static final JsonNode OF_0_1_0 =
-      Json.MAPPER.readTree("{\"ready\":true,\"group\":1,\"state\":\"follower\",\"term\":1}");
+  private static final Monitor.Own LEADER = own("leader", FeatureLevel.FIRST);
+  private static final JsonNode NEW =
+      Json.MAPPER.valueToTree(Map.of("top_feature_level", FeatureLevel.TOP));
+  private static final JsonNode OF_0_2_0 =
+      Json.MAPPER.readTree("{\"ready\":true,\"group\":1,\"state\":\"follower\",\"commands\":2}");
 
-  private final Map<String, JsonNode> statuses = new HashMap<>(Map.of("b", NEW));
+  private final Map<String, JsonNode> statuses =
+      new HashMap<>(Map.of("b", NEW, "c", NEW, "chassis", NEW));
   private final List<Command> submitted = new ArrayList<>();
-  private final LimitRollout rollout =
-      new LimitRollout(
+  private final LevelRollout rollout =
+      new LevelRollout(
           NAMES.stream().map(name -> new Member(name, "127.0.0.1", 1)).toList(),
+          List.of(new Member("chassis", "127.0.0.1", 1)),
           member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
           command -> completedFuture(submitted.add(command)));
 
   @Test
-  void theLimitWaitsForAMemberThatIsSilentOrOldOrNotInTheClusterFile() {
-    rollout.advance(LEADER, NAMES);
-    statuses.put("c", OF_0_1_0);
-    rollout.advance(LEADER, NAMES);
-    statuses.put("c", NEW);
+  void theLevelWaitsForANodeThatIsSilentOrOldOrNotInTheClusterFile() {
+    for (String node : List.of("c", "chassis")) {
+      statuses.remove(node);
+      rollout.advance(LEADER, NAMES);
+      statuses.put(node, OF_0_2_0);
+      rollout.advance(LEADER, NAMES);
+      statuses.put(node, NEW);
+    }
     rollout.advance(LEADER, List.of("a", "b", "c", "d"));
     assertThat(submitted).isEmpty();
 
     rollout.advance(LEADER, NAMES);
-    assertThat(submitted).containsExactly(new Command.LimitRules(Limits.RULES_PER_CHANGE));
+    assertThat(submitted).containsExactly(new Command.RaiseLevel(FeatureLevel.TOP));
   }
 
   @Test
-  void onlyTheLeaderSetsItAndItLeavesAnotherNumberAlone() {
-    statuses.put("c", NEW);
-    rollout.advance(own("follower", null), NAMES);
-    rollout.advance(own("leader", 5L), NAMES);
+  void onlyTheLeaderRaisesItAndOnlyOnce() {
+    rollout.advance(own("follower", FeatureLevel.FIRST), NAMES);
+    rollout.advance(own("leader", FeatureLevel.TOP), NAMES);
     assertThat(submitted).isEmpty();
   }
 
   @Test
-  void everyNodeOfANewClusterRefuses(@TempDir Path dir) throws IOException {
+  void everyNodeOfANewClusterHasTheLimitsFromTheStart(@TempDir Path dir) throws IOException {
     try (var inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L))) {
       CheckedApi api = inputs.api(0);
-      assertThat(
-              Waiting.until(
-                  Duration.ofSeconds(60),
-                  () -> api.get("/status").ok().path("rules_per_change").isNumber()))
-          .isTrue();
       api.change("", IntStream.range(0, 1000).mapToObj(i -> putSwitch(i)).toArray(String[]::new))
           .ok();
       api.addTenant("t");
@@ -100,7 +99,7 @@ class LimitRolloutTest {
         .toArray(String[]::new);
   }
 
-  private static Monitor.Own own(String state, Long rulesPerChange) {
-    return new Monitor.Own(true, 1, state, "a", 1, null, Command.VERSION, rulesPerChange);
+  private static Monitor.Own own(String state, int level) {
+    return new Monitor.Own(true, 1, state, "a", 1, null, level, null);
   }
 }

@@ -1,0 +1,84 @@
+package dev.tern.config;
+
+import dev.tern.config.Problem.Code;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The cluster's {@link FeatureLevel}, and the groups at which it rose. Immutable. */
+public final class Levels {
+  static final Levels FIRST = new Levels(List.of());
+
+  private record Step(int level, long firstGroup) {}
+
+  private final List<Step> steps;
+
+  private Levels(List<Step> steps) {
+    this.steps = steps;
+  }
+
+  public int current() {
+    return steps.isEmpty() ? FeatureLevel.FIRST : steps.getLast().level;
+  }
+
+  /** The level at which a group was applied. Those before there were levels count as the first. */
+  public int at(long group) {
+    int level = FeatureLevel.FIRST;
+    for (Step step : steps) {
+      level = step.firstGroup <= group ? step.level : level;
+    }
+    return level;
+  }
+
+  /** Throws a {@link Refusal} if the cluster has not reached the level. */
+  public void require(int level) {
+    if (level > current()) {
+      throw tooLow(level);
+    }
+  }
+
+  /** Throws a {@link Refusal} that names the first field whose level is not reached. */
+  public void require(List<Operation> ops) {
+    for (int i = 0; current() < FeatureLevel.TOP && i < ops.size(); i++) {
+      Operation op = ops.get(i);
+      for (Field<?> field : Field.of(op.target().kind())) {
+        if (field.level() > current() && op.fields().mentions(field)) {
+          throw tooLow(field.level()).in(field).at(i, op.target());
+        }
+      }
+    }
+  }
+
+  private Refusal tooLow(int level) {
+    return new Refusal(
+        Code.UPGRADING,
+        "this needs feature level "
+            + level
+            + ", and the cluster is at "
+            + current()
+            + "; the level rises once every controller in the cluster file runs this release");
+  }
+
+  Levels raisedTo(int level, long firstGroup) {
+    if (level > FeatureLevel.TOP) {
+      throw new IllegalStateException(
+          "the cluster is at feature level " + level + ", which needs a newer version of Tern");
+    }
+    return new Levels(
+        Stream.concat(steps.stream(), Stream.of(new Step(level, firstGroup))).toList());
+  }
+
+  void write(ByteBuf out) {
+    Wire.writeList(out, steps, (to, step) -> to.writeInt(step.level).writeLong(step.firstGroup));
+  }
+
+  static Levels read(ByteBuf in) {
+    Levels levels = FIRST;
+    for (int count = Wire.readCount(in); count > 0; count--) {
+      levels = levels.raisedTo(in.readInt(), in.readLong());
+    }
+    return levels;
+  }
+}
