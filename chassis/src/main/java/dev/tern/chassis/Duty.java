@@ -35,7 +35,7 @@ final class Duty {
   /**
    * Decides again, about once a tick.
    *
-   * @param able whether this replica is connected to the switch and gets answers
+   * @param able whether this replica has all that it needs to move the switch forward
    * @param handBack asked last, whether the switch may change hands now
    */
   void review(int switchKey, boolean able, Twin twin, BooleanSupplier handBack) {

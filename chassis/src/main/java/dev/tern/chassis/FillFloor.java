@@ -13,6 +13,8 @@ final class FillFloor {
   private static final long UNKNOWN = Long.MAX_VALUE;
   private static final long ASK_AGAIN_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final InputLinks inputs;
   private long question;
   private long askedAt;
@@ -24,6 +26,22 @@ final class FillFloor {
 
   boolean known() {
     return floor != UNKNOWN;
+  }
+
+  /** Whether the switch waits for an answer that the twin may have more luck with. */
+  boolean overdue() {
+    return question != 0
+        && !known()
+        && inputs.commitPoint(question) == null
+        && inputs.unansweredFor(OVERDUE_NANOS);
+  }
+
+  /** The twin may have filled the switch since the question, and the switch lost that too. */
+  void askAfresh() {
+    if (question != 0) {
+      question = inputs.askCommitPoint();
+      floor = UNKNOWN;
+    }
   }
 
   /** Whether a fill from the head is safe. The first call asks. */

@@ -300,12 +300,13 @@ final class SwitchControl implements Session.Listener {
   }
 
   void review() {
-    boolean able = connected && !silent && !attempts.stuck();
+    boolean able = connected && !silent && !attempts.stuck() && !floor.overdue();
     boolean before = duty.driving();
     duty.review(key, able, fleet.twin(), this::mayHandBack);
     if (duty.driving() != before) {
       // The twin has written since, or will.
       author = Author.UNKNOWN;
+      floor.askAfresh();
       attempts.forgetRefusal();
       fleet.toDecide(this);
     }

@@ -29,7 +29,7 @@ final class SwitchChurn {
         .formatted(name);
   }
 
-  private static String put(int name, int machine) {
+  static String put(int name, int machine) {
     return """
     {"op": "put", "kind": "switch", "name": "hv-%d", "address": "tcp:127.0.0.1:%d",
      "datapath_id": "%016x", "tunnel_ip": "172.16.0.%d"}"""
