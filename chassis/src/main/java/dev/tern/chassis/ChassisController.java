@@ -5,6 +5,7 @@ import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.node.Tunable;
+import dev.tern.universal.ChassisRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,6 +58,11 @@ public final class ChassisController {
 
   /** Starts the named node's replicas. They run until the host stops. */
   public static ChassisController start(Host host, ClusterFile cluster, String name) {
+    return start(host, cluster, name, ChassisRecord.RULES_VERSION);
+  }
+
+  /** Lets a test stand in for another release. */
+  static ChassisController start(Host host, ClusterFile cluster, String name, int rulesVersion) {
     List<Replica> own = cluster.replicasOn(cluster.chassis(), name);
     List<Loop> drivers =
         IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
@@ -66,7 +72,8 @@ public final class ChassisController {
     var replicas = new ArrayList<ChassisReplica>();
     for (Replica replica : own) {
       Loop compute = host.newLoop("shard-" + replica.shard().index());
-      replicas.add(new ChassisReplica(compute, drivers, background, cluster, replica));
+      replicas.add(
+          new ChassisReplica(compute, drivers, background, cluster, replica, rulesVersion));
       replicas.getLast().start(cluster);
     }
     return new ChassisController(name, replicas);

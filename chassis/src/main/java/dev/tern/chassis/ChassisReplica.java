@@ -21,7 +21,6 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.stream.BulkConsumer;
 import dev.tern.stream.Position;
 import dev.tern.stream.StreamReceiver;
-import dev.tern.universal.ChassisRecord;
 import io.prometheus.metrics.core.metrics.Gauge;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -73,7 +72,12 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
    * @param background for slow work that no change waits for
    */
   ChassisReplica(
-      Loop loop, List<Loop> driverLoops, Loop background, ClusterFile cluster, Replica replica) {
+      Loop loop,
+      List<Loop> driverLoops,
+      Loop background,
+      ClusterFile cluster,
+      Replica replica,
+      int rulesVersion) {
     this.loop = loop;
     this.background = background;
     this.replica = replica;
@@ -88,7 +92,15 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
             .toList();
     context =
         new Fleet.Context(
-            loop, replica, pace, drivers, twin, inputs, lagging, this::laggingChanged);
+            loop,
+            replica,
+            rulesVersion,
+            pace,
+            drivers,
+            twin,
+            inputs,
+            lagging,
+            this::laggingChanged);
     store = new RuleStore(replica.shard());
     status = ShardStatus.cold(replica);
     List<List<Endpoint>> senders =
@@ -131,7 +143,7 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
 
   @Override
   public int consumedVersion() {
-    return ChassisRecord.RULES_VERSION;
+    return context.rulesVersion();
   }
 
   @Override
@@ -247,6 +259,11 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
   private void laggingChanged(int switchKey) {
     reports.laggingChanged(switchKey);
     twin.laggingChanged(switchKey);
+  }
+
+  @Override
+  public int rulesVersion() {
+    return context.rulesVersion();
   }
 
   @Override

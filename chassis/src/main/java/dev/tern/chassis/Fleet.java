@@ -37,6 +37,7 @@ final class Fleet implements RuleStore.Listener {
   record Context(
       Loop loop,
       Replica replica,
+      int rulesVersion,
       Pace pace,
       List<Driver> drivers,
       Twin twin,
@@ -275,6 +276,10 @@ final class Fleet implements RuleStore.Listener {
 
   long cluster() {
     return cluster;
+  }
+
+  int rulesVersion() {
+    return context.rulesVersion;
   }
 
   /** The last group taken from the streams. A switch's own frontier may stand before it. */

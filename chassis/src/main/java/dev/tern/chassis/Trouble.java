@@ -2,6 +2,7 @@ package dev.tern.chassis;
 
 import dev.tern.confirm.Lack;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,7 @@ enum Trouble {
   SILENT("not answering"),
   REFUSING("refused a bundle: %2$s"),
   FOREIGN("holds the rules of cluster %3$016x; adopt it to replace them"),
-  OLDER_RULES(LaggingSwitch.AWAITS_TAKEOVER),
+  OLDER_RULES("holds the rules of an older release; being taken over"),
   NEWER_RULES("holds the rules of a newer release"),
   EDITED("its table was edited; being repaired"),
   UNCHECKED("its table is being checked"),
@@ -55,6 +56,10 @@ enum Trouble {
         record.deleted(),
         serving,
         spoiled,
-        this == GONE);
+        switch (this) {
+          case NONE -> Condition.SOUND;
+          case GONE -> Condition.GONE;
+          default -> Condition.DOUBTFUL;
+        });
   }
 }

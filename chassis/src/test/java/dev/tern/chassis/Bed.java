@@ -18,6 +18,7 @@ import dev.tern.node.Replica;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
+import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,7 @@ import java.util.stream.IntStream;
  */
 final class Bed {
   static final long CLUSTER = 0xc1;
+  static final int RULES = ChassisRecord.RULES_VERSION;
   static final Duration LONG = Duration.ofSeconds(30);
 
   final SimWorld world;
@@ -53,6 +55,7 @@ final class Bed {
   private final Map<String, Long> tuning = new HashMap<>(Map.of("chassis_drivers", 2L));
   private final Map<String, ClusterFile> files = new HashMap<>();
   private final Map<String, ChassisController> controllers = new HashMap<>();
+  private final Map<String, Integer> rulesVersions = new HashMap<>();
   private final List<Plan> plans = new ArrayList<>();
   private final List<Upstream> upstreams = new ArrayList<>();
 
@@ -66,7 +69,7 @@ final class Bed {
   Bed(long seed, int switches, Map<String, Long> extraTuning) {
     world = new SimWorld(seed);
     tuning.putAll(extraTuning);
-    ClusterFile file = file(members("chassis", 2));
+    ClusterFile file = file("logical", members("chassis", 2));
     installs =
         new Installs(
             world.host("input-0").newLoop("confirm"),
@@ -78,13 +81,7 @@ final class Bed {
               }
             });
     plans.add(cloud.plan());
-    for (Member member : file.logical()) {
-      SimHost host = world.host(member.name());
-      hosts.put(member.name(), host);
-      for (Replica replica : file.replicasOn(file.logical(), member.name())) {
-        upstreams.add(new Upstream(host.newLoop("logical"), replica, CLUSTER, plan(), 0));
-      }
-    }
+    startLogical(file, RULES);
     startTier("chassis", 2);
     IntStream.range(0, switches).forEach(_ -> cloud.register(newMachine(), 1, 0));
     commit();
@@ -96,14 +93,38 @@ final class Bed {
         .toList();
   }
 
-  private ClusterFile file(List<Member> chassis) {
+  private ClusterFile file(String logical, List<Member> chassis) {
     return new ClusterFile(
-        1, "", null, true, members("input", 1), members("logical", 2), chassis, new Tuning(tuning));
+        1, "", null, true, members("input", 1), members(logical, 2), chassis, new Tuning(tuning));
+  }
+
+  private void startLogical(ClusterFile file, int rules) {
+    for (Member member : file.logical()) {
+      SimHost host = world.host(member.name());
+      hosts.put(member.name(), host);
+      for (Replica replica : file.replicasOn(file.logical(), member.name())) {
+        upstreams.add(
+            new Upstream(host.newLoop("logical"), replica, CLUSTER, rules, plan(), group()));
+      }
+    }
   }
 
   void startTier(String layer, int nodes) {
-    ClusterFile file = file(members(layer, nodes));
+    startChassis(file("logical", members(layer, nodes)), RULES);
+  }
+
+  /**
+   * Starts both lower layers of a release with the next rules version, which has the same rules.
+   */
+  void startNewerTier(String layer, int nodes) {
+    ClusterFile file = file("logical-" + layer, members(layer, nodes));
+    startLogical(file, RULES + 1);
+    startChassis(file, RULES + 1);
+  }
+
+  private void startChassis(ClusterFile file, int rules) {
     for (Member member : file.chassis()) {
+      rulesVersions.put(member.name(), rules);
       files.put(member.name(), file);
       start(member.name());
     }
@@ -115,7 +136,9 @@ final class Bed {
       hosts.get(name).kill();
     }
     hosts.put(name, world.host(name));
-    controllers.put(name, ChassisController.start(hosts.get(name), files.get(name), name));
+    controllers.put(
+        name,
+        ChassisController.start(hosts.get(name), files.get(name), name, rulesVersions.get(name)));
   }
 
   /** How many switches the node serves, as the first or as the second replica. */
@@ -145,6 +168,11 @@ final class Bed {
     long before = highest.getOrDefault(machine.datapathId(), 0L);
     assertThat(to).as("Forward only").isGreaterThanOrEqualTo(before);
     highest.put(machine.datapathId(), to);
+    if (commit.from() != null && commit.from().cluster() == CLUSTER) {
+      assertThat(commit.to().rules())
+          .as("the release")
+          .isGreaterThanOrEqualTo(commit.from().rules());
+    }
     Plan plan = plans.get((int) to);
     assertThat(machine.rules())
         .as("Prefix")

@@ -8,7 +8,6 @@ import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
-import dev.tern.universal.ChassisRecord;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -17,14 +16,16 @@ final class Upstream implements SnapshotSource {
   private final Loop loop;
   private final Shard shard;
   private final long cluster;
+  private final int rules;
   private final StreamSender sender;
   private Plan plan;
   private long group;
 
-  Upstream(Loop loop, Replica replica, long cluster, Plan plan, long group) {
+  Upstream(Loop loop, Replica replica, long cluster, int rules, Plan plan, long group) {
     this.loop = loop;
     this.shard = replica.shard();
     this.cluster = cluster;
+    this.rules = rules;
     this.plan = plan;
     this.group = group;
     this.sender = new StreamSender(loop, replica.endpoint(), this, Tuning.DEFAULTS);
@@ -60,7 +61,7 @@ final class Upstream implements SnapshotSource {
 
   @Override
   public int producedVersion() {
-    return ChassisRecord.RULES_VERSION;
+    return rules;
   }
 
   @Override

@@ -35,7 +35,8 @@ public final class Check {
     }
     var findings = new Findings();
     var audits = new TreeMap<String, SwitchAudit>();
-    switchLogs.forEach((name, log) -> audits.put(name, new SwitchAudit(name, log, findings)));
+    switchLogs.forEach(
+        (name, log) -> audits.put(name, new SwitchAudit(name, log, options.upgraded, findings)));
     List<SwitchAudit> switches = List.copyOf(audits.values());
     var history = new ClientHistory(folder.clients(), findings);
     progress.accept("read " + history.changes().size() + " changes of the client record");

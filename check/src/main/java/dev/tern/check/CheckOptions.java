@@ -10,4 +10,11 @@ public final class CheckOptions {
       paramLabel = "TIME",
       description = "The longest that a saved change may take to install (default: 10s).")
   public Duration maxDelay = Duration.ofSeconds(10);
+
+  @Option(
+      names = "--upgraded",
+      description =
+          "The run began on a release with other rules: compare a switch's rules only once this"
+              + " release has taken it over. Order and delays are checked throughout.")
+  public boolean upgraded;
 }

@@ -30,6 +30,12 @@ final class SwitchAudit {
   /** From the hash of table, priority and match to the hash of the whole rule. */
   private final Long2LongOpenHashMap table = new Long2LongOpenHashMap();
 
+  /** Whether another release writes the table. This one takes over with an empty bundle. */
+  private boolean olderRules;
+
+  /** Whether the last bundle's rules were compared. */
+  private boolean compared = true;
+
   private long digest;
   private long version;
   private long highestVersion;
@@ -37,7 +43,8 @@ final class SwitchAudit {
   private long rulesWritten;
   private long boots;
 
-  SwitchAudit(String name, Path log, Findings findings) {
+  SwitchAudit(String name, Path log, boolean olderRules, Findings findings) {
+    this.olderRules = olderRules;
     this.name = name;
     this.cursor = new LogCursor(log);
     this.findings = findings;
@@ -78,6 +85,8 @@ final class SwitchAudit {
           name + " ends at group " + version + " without group " + due.element().effect().group);
     } else if (table.isEmpty() && expectedSize > 0) {
       findings.add(Promise.DELIVERED, name + " restarted and was never filled again");
+    } else if (digest != expectedDigest && !compared) {
+      findings.add(Promise.DELIVERED, name + " ends with the rules of another release" + sizes());
     }
     return new CheckReport.Totals(1, bundles, rulesWritten, table.size(), Math.max(0, boots - 1));
   }
@@ -104,6 +113,8 @@ final class SwitchAudit {
 
   private void bundle(LogEntry entry) {
     int sizeBefore = table.size();
+    compared = !olderRules;
+    olderRules &= entry.from != entry.to || !entry.added.isEmpty() || !entry.deleted.isEmpty();
     apply(entry);
     while (!due.isEmpty() && due.element().effect().group <= entry.to) {
       Step step = due.remove();
@@ -119,7 +130,7 @@ final class SwitchAudit {
     } else if (entry.from > version) {
       report(
           Promise.PREFIX, "starts from group " + entry.from + ", but the switch held " + version);
-    } else if (digest != expectedDigest) {
+    } else if (compared && digest != expectedDigest) {
       report(Promise.PREFIX, "does not hold the rules of group " + entry.to + sizes());
     }
     if (2 * table.size() < Math.min(sizeBefore, expectedSize)) {

@@ -29,6 +29,7 @@ public final class Tern {
           UpCommand.class,
           DownCommand.class,
           ResizeCommand.class,
+          UpgradeCommand.class,
 
           // The client.
           ApplyCommand.class,

@@ -32,6 +32,7 @@ final class ChassisLink implements LinkHandler {
   private @Nullable Link link;
   private @Nullable Shard shard;
   private String node = "";
+  private int rulesVersion;
   private int lastTypeRead;
   private List<Endpoint> votersSent = List.of();
 
@@ -56,6 +57,10 @@ final class ChassisLink implements LinkHandler {
 
   String node() {
     return node;
+  }
+
+  int rulesVersion() {
+    return rulesVersion;
   }
 
   boolean idle() {
@@ -109,6 +114,7 @@ final class ChassisLink implements LinkHandler {
     }
     node = Wire.readString(frame);
     lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
+    rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
     shard = reported;
     tiers.add(reported, this);
   }

@@ -4,7 +4,10 @@ package dev.tern.confirm;
 final class Frames {
   static final int FORMAT = 2;
 
-  /** Chassis: format, shard index, shard count, node name; since 0.3.0, the last type it reads. */
+  /**
+   * Chassis: format, shard index, shard count, node name; since 0.3.0, the last type it reads and
+   * its rules version.
+   */
   static final int HELLO = 1;
 
   /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */

@@ -34,6 +34,8 @@ public final class InputLinks {
 
   /** What the links need from their replica. */
   public interface Reporter {
+    int rulesVersion();
+
     Progress progress();
 
     /** The live map; {@link #changed} is called for each change to it. */
@@ -170,6 +172,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shard.count());
             Wire.writeString(out, node);
             Wire.writeVarLong(out, Frames.VOTERS);
+            Wire.writeVarLong(out, reporter.rulesVersion());
           });
       seatsOwed.addAll(seats.keySet());
       open.add(this);

@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.node.Shard;
 import java.util.List;
 
 /**
@@ -8,8 +9,15 @@ import java.util.List;
  * @param installed every switch has confirmed every group through this one, leaving out deleted
  *     switches that cannot be reached
  * @param lagging in order of key
+ * @param covered the shards of which some replica is heard just now, and keeps up with the log
  */
-public record InstallStatus(long installed, List<Reporter> reporters, List<LaggingSwitch> lagging) {
+public record InstallStatus(
+    long installed, List<Reporter> reporters, List<LaggingSwitch> lagging, List<Shard> covered) {
+  /** Whether the switch would be among the lagging, if something were wrong with it. */
+  public boolean knows(int switchKey) {
+    return covered.stream().anyMatch(shard -> shard.owns(switchKey));
+  }
+
   /**
    * One chassis replica with a link to this input controller.
    *

@@ -51,6 +51,7 @@ public final class Installs {
 
   private long installedOnLive;
   private volatile long installedThrough;
+  private volatile boolean anySpoiled;
   private volatile List<Endpoint> voters = List.of();
 
   /**
@@ -81,9 +82,12 @@ public final class Installs {
     return seats.taken();
   }
 
-  /** Every switch has confirmed every group through this one. It never falls, and trails a tick. */
+  /**
+   * Every switch has confirmed every group through this one. It trails a tick, and is 0 while some
+   * table is known to be wrong.
+   */
   public long installedThrough() {
-    return installedThrough;
+    return anySpoiled ? 0 : installedThrough;
   }
 
   /**
@@ -115,6 +119,11 @@ public final class Installs {
         });
   }
 
+  /** Spares old changes the wait for a switch of which a restarted replica knows nothing. */
+  public void departed(Departures departures) {
+    loop.execute(() -> tiers.follow(departures));
+  }
+
   /** How far the switches have moved on, however long a few of them stay away. */
   public void settled(Consumer<Settled> answer) {
     loop.execute(() -> answer.accept(tiers.settled()));
@@ -124,7 +133,9 @@ public final class Installs {
     loop.execute(
         () -> {
           raiseFrontier();
-          answer.accept(new InstallStatus(installedOnLive, tiers.reporters(), tiers.lagging()));
+          answer.accept(
+              new InstallStatus(
+                  installedOnLive, tiers.reporters(), tiers.lagging(), tiers.covered()));
         });
   }
 
@@ -176,6 +187,7 @@ public final class Installs {
 
   private void raiseFrontier() {
     tiers.follow(log.get());
+    anySpoiled = tiers.anySpoiled();
     installedThrough = Math.max(installedThrough, tiers.installedThrough());
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
   }

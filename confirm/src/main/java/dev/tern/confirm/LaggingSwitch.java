@@ -14,8 +14,6 @@ import java.util.List;
  * @param driven whether the reporter is the replica that writes to it
  * @param spoiled the tenants that it carries, if its table is known to be wrong. Their changes are
  *     not installed, whatever it once confirmed
- * @param gone whether it is deleted and another datapath has its address. It then holds up no
- *     change
  */
 public record LaggingSwitch(
     int key,
@@ -26,9 +24,16 @@ public record LaggingSwitch(
     boolean deleted,
     boolean driven,
     List<Integer> spoiled,
-    boolean gone) {
-  /** The reason of a switch that a release with newer rules has yet to rewrite. */
-  public static final String AWAITS_TAKEOVER = "holds the rules of an older release";
+    Condition condition) {
+  /** What is known of the table as it is now. */
+  public enum Condition {
+    /** It is right, but for what the switch lacks. */
+    SOUND,
+    /** It is wrong, or the replica cannot see it. */
+    DOUBTFUL,
+    /** The switch is deleted, and another datapath has its address. It holds up no change. */
+    GONE
+  }
 
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
@@ -40,18 +45,25 @@ public record LaggingSwitch(
   }
 
   /** Whether the switch has yet to confirm its part of the change. */
-  boolean holdsUp(Change change) {
-    if (gone) {
+  boolean holdsUp(Change change, Departures departures) {
+    if (condition == Condition.GONE) {
       return false;
     }
     for (int tenant : change.tenants()) {
       for (Lack lack : lacks) {
-        if (lack.covers(tenant, change.group())) {
+        if (lack.covers(tenant, change.group())
+            && (lack.tenant() == tenant || mayHaveCarried(tenant, lack.through(), departures))) {
           return true;
         }
       }
     }
     return writtenBy(change) && firstLacking() <= change.group();
+  }
+
+  private boolean mayHaveCarried(int tenant, long through, Departures departures) {
+    return tenant == Change.SYSTEM_TENANT
+        || departures.mayHaveLeft(tenant, key, through)
+        || lacks.stream().anyMatch(lack -> lack.tenant() == tenant);
   }
 
   /** Whether the switch's table is wrong, and should hold a part of the change. */
@@ -77,7 +89,7 @@ public record LaggingSwitch(
     }
     out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
     Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
-    out.writeBoolean(gone);
+    out.writeBoolean(condition == Condition.DOUBTFUL).writeBoolean(condition == Condition.GONE);
   }
 
   /** Release 0.2.0 neither writes nor reads the last two fields. */
@@ -92,6 +104,11 @@ public record LaggingSwitch(
         in.readBoolean(),
         in.readBoolean(),
         in.isReadable() ? Wire.readList(in, Wire::readVarInt) : List.of(),
-        in.isReadable() && in.readBoolean());
+        in.isReadable() ? readCondition(in) : Condition.DOUBTFUL);
+  }
+
+  private static Condition readCondition(ByteBuf in) {
+    boolean doubtful = in.readBoolean();
+    return in.readBoolean() ? Condition.GONE : doubtful ? Condition.DOUBTFUL : Condition.SOUND;
   }
 }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaView {
   /** One second of an input controller's ticks. A replica reports 20 times as often. */
-  private static final int SILENT_TICKS = 100;
+  static final int SILENT_TICKS = 100;
 
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>();
@@ -161,9 +161,9 @@ public final class ReplicaView {
   }
 
   /** Whether one switch of the shard has the change. */
-  boolean vouchesFor(int switchKey, Change change) {
+  boolean vouchesFor(int switchKey, Change change, Departures departures) {
     LaggingSwitch entry = lagging.get(switchKey);
-    return promptSwitchesHave(change) && (entry == null || !entry.holdsUp(change));
+    return promptSwitchesHave(change) && (entry == null || !entry.holdsUp(change, departures));
   }
 
   boolean promptSwitchesHave(Change change) {
@@ -208,7 +208,7 @@ public final class ReplicaView {
     }
     for (int key : change.switches()) {
       LaggingSwitch entry = lagging.get(key);
-      if (entry != null && entry.holdsUp(change) && stopAt.test(key)) {
+      if (entry != null && entry.holdsUp(change, Departures.UNKNOWN) && stopAt.test(key)) {
         return true;
       }
     }
@@ -222,7 +222,7 @@ public final class ReplicaView {
     }
     for (var keys = candidates.iterator(); keys.hasNext(); ) {
       int key = keys.nextInt();
-      if (lagging.get(key).holdsUp(change) && stopAt.test(key)) {
+      if (lagging.get(key).holdsUp(change, Departures.UNKNOWN) && stopAt.test(key)) {
         return true;
       }
     }

@@ -43,6 +43,11 @@ final class Tiers {
       return views().anyMatch(view -> view.promptSwitchesHave(change));
     }
 
+    /** The replicas whose word is about the present. */
+    private Stream<ChassisLink> heard() {
+      return links.stream().filter(link -> link.view().fresh() && holds(link.view()));
+    }
+
     private Stream<ReplicaView> views() {
       return links.stream().map(ChassisLink::view).filter(Tiers.this::holds);
     }
@@ -50,10 +55,20 @@ final class Tiers {
 
   private final Map<Integer, List<Replicas>> byShardCount = new TreeMap<>();
   private AppliedLog log = AppliedLog.NOTHING;
+  private Departures departures = Departures.UNKNOWN;
+
+  /** The log's last group at each of the last ticks. */
+  private final long[] recentGroups = new long[ReplicaView.SILENT_TICKS];
+
+  private int oldestRecent;
 
   /** Takes the log's state. An old one makes answers late, but never wrong. */
   void follow(AppliedLog applied) {
     log = applied;
+  }
+
+  void follow(Departures known) {
+    departures = known;
   }
 
   private boolean ours(ReplicaView view) {
@@ -65,6 +80,8 @@ final class Tiers {
   }
 
   void tick() {
+    recentGroups[oldestRecent] = log.group();
+    oldestRecent = (oldestRecent + 1) % recentGroups.length;
     all().forEach(replicas -> replicas.links.forEach(link -> link.view().tick()));
   }
 
@@ -72,7 +89,11 @@ final class Tiers {
   private boolean vouched(int switchKey, Change change) {
     return byShardCount.values().stream()
         .flatMap(tier -> owner(tier, switchKey).views())
-        .anyMatch(view -> view.vouchesFor(switchKey, change));
+        .anyMatch(view -> view.vouchesFor(switchKey, change, departures));
+  }
+
+  boolean anySpoiled() {
+    return all().flatMap(Replicas::heard).anyMatch(link -> !link.view().spoiled().isEmpty());
   }
 
   /** The switches that should hold a part of the change, and are known to be wrong just now. */
@@ -255,22 +276,50 @@ final class Tiers {
     return new Settled(group, List.copyOf(lagging));
   }
 
-  /** The switches that lag according to the replica that drives them, or to all replicas. */
+  /**
+   * The switches that lag according to the replica that drives them, or to all replicas. An older
+   * release has no say about a switch for which a newer one is heard.
+   */
   List<LaggingSwitch> lagging() {
     var lagging = new TreeMap<Integer, LaggingSwitch>();
+    boolean mixed =
+        all().flatMap(Replicas::heard).map(ChassisLink::rulesVersion).distinct().count() > 1;
     for (Replicas replicas : all().toList()) {
-      List<ReplicaView> views = replicas.views().toList();
-      for (ReplicaView view : views) {
-        for (LaggingSwitch entry : view.lagging()) {
+      List<ChassisLink> heard = replicas.heard().toList();
+      for (ChassisLink link : heard) {
+        List<ReplicaView> peers =
+            heard.stream()
+                .filter(peer -> peer.rulesVersion() == link.rulesVersion())
+                .map(ChassisLink::view)
+                .toList();
+        for (LaggingSwitch entry : link.view().lagging()) {
+          if (mixed && superseded(link, entry.key())) {
+            continue;
+          }
           if (entry.driven()) {
             lagging.put(entry.key(), entry);
-          } else if (views.stream().allMatch(other -> other.lagging(entry.key()) != null)) {
+          } else if (peers.stream().allMatch(peer -> peer.lagging(entry.key()) != null)) {
             lagging.putIfAbsent(entry.key(), entry);
           }
         }
       }
     }
     return List.copyOf(lagging.values());
+  }
+
+  private boolean superseded(ChassisLink link, int switchKey) {
+    return byShardCount.values().stream()
+        .flatMap(tier -> owner(tier, switchKey).heard())
+        .anyMatch(other -> other.rulesVersion() > link.rulesVersion());
+  }
+
+  /** The shards with a replica that is heard, and has what was saved a second ago. */
+  List<Shard> covered() {
+    long due = recentGroups[oldestRecent];
+    return all()
+        .filter(replicas -> replicas.heard().anyMatch(link -> link.view().head() >= due))
+        .map(replicas -> replicas.shard)
+        .toList();
   }
 
   List<InstallStatus.Reporter> reporters() {

@@ -53,7 +53,16 @@ class InstallsTest {
     Replica lags(int key, Lack... lacks) {
       lagging.put(
           key,
-          new LaggingSwitch(key, "hv", "late", List.of(lacks), 0, false, false, List.of(), false));
+          new LaggingSwitch(
+              key,
+              "hv",
+              "late",
+              List.of(lacks),
+              0,
+              false,
+              false,
+              List.of(),
+              LaggingSwitch.Condition.SOUND));
       links.changed(key);
       return this;
     }
@@ -67,6 +76,11 @@ class InstallsTest {
       links.report();
       world.run(ofMillis(20));
       return this;
+    }
+
+    @Override
+    public int rulesVersion() {
+      return 1;
     }
 
     @Override

@@ -14,18 +14,35 @@ public final class Resize {
   public static void run(LocalCluster cluster, Chaos chaos, int logical, int chassis) {
     cluster.awaitReady(cluster.controllers());
     ClusterSpec spec = cluster.spec().resized(logical, chassis);
-    var layout = new Layout(cluster.dir(), spec);
-    List<Node> oldTier = join(cluster.nodes(Role.LOGICAL), cluster.nodes(Role.CHASSIS));
-    List<Node> newTier = layout.controllers(List.of(Role.LOGICAL, Role.CHASSIS), cluster.nodes());
+    List<Node> oldTier = lowerLayers(cluster);
+    List<Node> newTier = newTier(cluster, spec);
     try (var undo = new Cleanup(() -> retire(cluster, newTier))) {
-      cluster.update(manifest -> manifest.withNodes(join(manifest.nodes(), newTier)));
-      layout.writeClusterFile(cluster.access().token(), join(cluster.nodes(Role.INPUT), newTier));
-      chaos.note("start", newTier);
-      cluster.start(newTier);
-      cluster.awaitReady(newTier);
+      startTier(cluster, chaos, spec, newTier);
       undo.cancel();
     }
     cluster.update(manifest -> manifest.withSpec(spec));
+    finish(cluster, chaos, oldTier);
+  }
+
+  static List<Node> lowerLayers(LocalCluster cluster) {
+    return join(cluster.nodes(Role.LOGICAL), cluster.nodes(Role.CHASSIS));
+  }
+
+  static List<Node> newTier(LocalCluster cluster, ClusterSpec spec) {
+    return new Layout(cluster.dir(), spec)
+        .controllers(List.of(Role.LOGICAL, Role.CHASSIS), cluster.nodes());
+  }
+
+  static void startTier(LocalCluster cluster, Chaos chaos, ClusterSpec spec, List<Node> tier) {
+    cluster.update(manifest -> manifest.withNodes(join(manifest.nodes(), tier)));
+    new Layout(cluster.dir(), spec)
+        .writeClusterFile(cluster.access().token(), join(cluster.nodes(Role.INPUT), tier));
+    chaos.note("start", tier);
+    cluster.start(tier);
+    cluster.awaitReady(tier);
+  }
+
+  static void finish(LocalCluster cluster, Chaos chaos, List<Node> oldTier) {
     chaos.note("retire", oldTier);
     retire(cluster, oldTier);
     // Input controllers read the cluster file at start, for the nodes that their status lists.

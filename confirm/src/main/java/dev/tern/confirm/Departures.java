@@ -1,0 +1,19 @@
+package dev.tern.confirm;
+
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The tenants that have left each switch, as far as the log does not show that the switch has
+ * confirmed it. Apart from those that it carries, a switch can lack the changes of no others.
+ *
+ * @param group the last group that is counted
+ * @param tenants by the key of the switch
+ */
+public record Departures(long group, Map<Integer, Set<Integer>> tenants) {
+  static final Departures UNKNOWN = new Departures(0, Map.of());
+
+  boolean mayHaveLeft(int tenant, int switchKey, long through) {
+    return group < through || tenants.getOrDefault(switchKey, Set.of()).contains(tenant);
+  }
+}
