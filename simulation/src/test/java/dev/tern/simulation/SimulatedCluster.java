@@ -26,16 +26,28 @@ final class SimulatedCluster {
   final CommittedLog log = new CommittedLog();
   final Promises promises = new Promises(log);
   final Map<String, SimHost> hosts = new LinkedHashMap<>();
+
+  /**
+   * The threads on which each logical node builds large parts. They can be paused by themselves.
+   */
+  final Map<String, SimHost> builders = new LinkedHashMap<>();
+
   final Map<String, SimulatedInput> inputs = new LinkedHashMap<>();
   final List<ModelSwitch> switches = new ArrayList<>();
   final ClusterFile file;
 
-  /** So few that most runs send many of their small changes through the bulk lane. */
   private final int promptRules;
 
+  /** Most such clusters send many of their small changes through the bulk lane. */
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
+    int promptRules = List.of(0, 12, 24, 48, 2048).get(world.random().nextInt(5));
+    this(world, logical, chassis, switchCount, tuning, promptRules);
+  }
+
+  SimulatedCluster(
+      SimWorld world, int logical, int chassis, int switchCount, Tuning tuning, int promptRules) {
     this.world = world;
-    this.promptRules = List.of(0, 12, 24, 48, 2048).get(world.random().nextInt(5));
+    this.promptRules = promptRules;
     this.file =
         new ClusterFile(
             ClusterFile.FORMAT,
@@ -72,7 +84,10 @@ final class SimulatedCluster {
       int onDisk = world.random().nextInt(log.size() + 1);
       inputs.put(name, new SimulatedInput(host, file, member, log, onDisk));
     } else if (file.logical().contains(member)) {
-      LogicalController.start(host, file, name, promptRules);
+      SimHost builder = world.host(name + "-builders");
+      builders.put(name, builder);
+      LogicalController.start(
+          loop -> (loop.contains("bulk") ? builder : host).newLoop(loop), file, name, promptRules);
     } else {
       ChassisController.start(host, file, name);
     }
@@ -87,6 +102,7 @@ final class SimulatedCluster {
       }
     }
     hosts.values().forEach(SimHost::resume);
+    builders.values().forEach(SimHost::resume);
     inputs.values().forEach(input -> input.cutFromLeader(false));
     for (ModelSwitch machine : switches) {
       machine.host().resume();

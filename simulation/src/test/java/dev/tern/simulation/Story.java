@@ -86,6 +86,9 @@ final class Story {
       } else {
         change.run();
       }
+      if (random.nextInt(4) == 0) {
+        cluster.builders.values().forEach(random.nextBoolean() ? SimHost::pause : SimHost::resume);
+      }
       world.run(ofNanos(random.nextLong(50_000L << random.nextInt(13))));
     }
     cluster.mend();
