@@ -268,10 +268,7 @@ final class Fleet implements RuleStore.Listener {
 
   Session open(SwitchPut record, Session.Listener listener) {
     int indexInShard = record.key() / context.replica.shard().count();
-    return context
-        .drivers
-        .get(indexInShard % context.drivers.size())
-        .open(record.key(), record.address(), record.datapathId(), listener);
+    return context.drivers.get(indexInShard % context.drivers.size()).open(record, listener);
   }
 
   long cluster() {

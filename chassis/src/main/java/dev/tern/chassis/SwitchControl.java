@@ -2,6 +2,9 @@ package dev.tern.chassis;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.chassis.seat.Seating;
+import dev.tern.chassis.seat.Seating.Knowledge;
+import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Stage;
@@ -9,8 +12,10 @@ import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.SeatReport;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +55,10 @@ final class SwitchControl implements Session.Listener {
   private SwitchPut record;
 
   private @Nullable Session session;
+
+  /** Null unless a real switch is connected. */
+  private @Nullable Seating seating;
+
   private boolean connected;
   private boolean displaced;
   private boolean silent;
@@ -120,7 +129,9 @@ final class SwitchControl implements Session.Listener {
   }
 
   void put(SwitchPut next) {
-    if (!next.address().equals(record.address()) || next.datapathId() != record.datapathId()) {
+    if (!next.address().equals(record.address())
+        || next.datapathId() != record.datapathId()
+        || !Objects.equals(next.ovsdb(), record.ovsdb())) {
       displaced = false;
       hangUp();
     }
@@ -136,7 +147,8 @@ final class SwitchControl implements Session.Listener {
     if (backlog.lacksChanged()) {
       fleet.toReport(this);
     }
-    if (duty.driving() || session == null) {
+    boolean reseated = seating != null && seating.add(update);
+    if (duty.driving() || session == null || reseated) {
       fleet.toDecide(this);
     }
   }
@@ -195,6 +207,21 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
+  public void sighted(Sighting sighting) {
+    if (seating == null) {
+      seating = new Seating(table, head(), Objects.requireNonNull(session)::follow);
+    }
+    seating.sighted(sighting);
+    changed();
+  }
+
+  @Override
+  public void chartWanted() {
+    Objects.requireNonNull(seating).chartWanted();
+    fleet.toDecide(this);
+  }
+
+  @Override
   public void waitingForDriver(boolean waiting) {
     attempts.waitingForDriver(waiting);
   }
@@ -213,6 +240,8 @@ final class SwitchControl implements Session.Listener {
     floor.forget();
     attempts.abandon();
     setServing(false);
+    seating = null;
+    reportSeats(null);
     fleet.toReport(this);
   }
 
@@ -363,6 +392,9 @@ final class SwitchControl implements Session.Listener {
     } else if (duty.driving() && trust.vouches() && !backlog.lagging()) {
       extend(attempts.heading());
     }
+    if (seating != null) {
+      reviewSeats(seating);
+    }
     if (backlog.lacksChanged() || trouble() != reportedTrouble) {
       fleet.toReport(this);
     }
@@ -371,6 +403,32 @@ final class SwitchControl implements Session.Listener {
     } else {
       fleet.restless().add(this);
     }
+  }
+
+  private void reviewSeats(Seating seats) {
+    Version held = ours();
+    Knowledge knowledge;
+    if (silent || record.deleted() || !trust.vouches()) {
+      knowledge = Knowledge.NONE;
+    } else if (held != null && held.group() <= head() && duty.driving()) {
+      knowledge = Knowledge.FIRST_HAND;
+    } else {
+      knowledge = held != null || author == Author.UNKNOWN ? Knowledge.FROM_TWIN : Knowledge.NONE;
+    }
+    seats.review(knowledge, fleet.cluster(), head(), backlog.oldestGroup());
+    boolean overrulesTwin = serving && knowledge == Knowledge.NONE && record.ovsdb() != null;
+    reportSeats(overrulesTwin ? IntSet.of() : seats.taken());
+  }
+
+  private void reportSeats(@Nullable IntSet taken) {
+    var report = taken == null ? null : new SeatReport(fleet.cluster(), serving, taken);
+    if (fleet.inputs().seats(key, report)) {
+      fleet.progressed();
+    }
+  }
+
+  private @Nullable String bridgeTrouble() {
+    return seating == null ? null : seating.trouble();
   }
 
   /** Whether this replica serves the switch, and knows it to hold just what it should. */
@@ -520,7 +578,9 @@ final class SwitchControl implements Session.Listener {
       case US ->
           trust.wrong()
               ? Trouble.EDITED
-              : trust.overdue(fleet.now()) ? Trouble.UNCHECKED : Trouble.NONE;
+              : trust.overdue(fleet.now())
+                  ? Trouble.UNCHECKED
+                  : bridgeTrouble() != null ? Trouble.BRIDGE : Trouble.NONE;
     };
   }
 
@@ -534,7 +594,7 @@ final class SwitchControl implements Session.Listener {
         serving && trust.wrong() ? List.copyOf(table.tenants()) : List.of(),
         serving,
         disconnection,
-        attempts.refusal(),
+        attempts.refused() ? attempts.refusal() : Objects.toString(bridgeTrouble()),
         foreign ? Objects.requireNonNull(version).cluster() : 0);
   }
 }

@@ -19,6 +19,7 @@ enum Trouble {
   NEWER_RULES("holds the rules of a newer release"),
   EDITED("its table was edited; being repaired"),
   UNCHECKED("its table is being checked"),
+  BRIDGE("%2$s"),
   EMPTY("being filled"),
   EMPTY_WITHOUT_LEADER("empty; waiting for the leader's commit point");
 
@@ -30,7 +31,7 @@ enum Trouble {
 
   /** Whether updates are still expected to reach the switch promptly. */
   boolean harmless() {
-    return this == NONE || this == UNCHECKED;
+    return this == NONE || this == UNCHECKED || this == BRIDGE;
   }
 
   /** The switch as reports list it, or null if nothing is wrong and it lacks nothing. */

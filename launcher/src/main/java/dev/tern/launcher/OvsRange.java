@@ -5,7 +5,9 @@ import static java.util.stream.Collectors.joining;
 import dev.tern.client.TernClient;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,12 +76,15 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
   /** Saves the switches as resources. */
   void register(TernClient client) {
     if (count > 0) {
-      client.change(
-          numbers()
-              .mapToObj(
-                  number -> SwitchRange.put(number, scheme() + ":" + host + ":" + port(number)))
-              .toList());
+      client.change(numbers().mapToObj(this::put).toList());
     }
+  }
+
+  private Map<String, String> put(int number) {
+    String place = scheme() + ":" + host + ":";
+    var put = new HashMap<>(SwitchRange.put(number, place + port(number)));
+    put.put("ovsdb", place + (port(number) + DATABASE_OFFSET));
+    return put;
   }
 
   /** Waits until each switch can send to every other. */

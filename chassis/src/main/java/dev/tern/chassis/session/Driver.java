@@ -1,7 +1,7 @@
 package dev.tern.chassis.session;
 
-import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
+import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -68,8 +68,8 @@ public final class Driver {
   }
 
   /** Dials a switch, from the next flush until the session is closed. */
-  public Session open(int switchKey, Endpoint address, long datapathId, Session.Listener listener) {
-    var session = new Session(this, switchKey, address, datapathId, listener);
+  public Session open(SwitchPut record, Session.Listener listener) {
+    var session = new Session(this, record, listener);
     toDriver(
         () -> {
           sessions.add(session);

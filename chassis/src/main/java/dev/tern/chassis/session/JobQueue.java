@@ -1,5 +1,6 @@
 package dev.tern.chassis.session;
 
+import dev.tern.chassis.seat.Usher;
 import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
 import dev.tern.openflow.Reply;
@@ -21,6 +22,7 @@ final class JobQueue implements BundleWindow.Holder {
   private final Driver driver;
   private final Link link;
   private final Swap swap;
+  private final @Nullable Usher usher;
   private final int switchKey;
   private final Session.Listener listener;
   private final Consumer<Runnable> toCompute;
@@ -42,12 +44,14 @@ final class JobQueue implements BundleWindow.Holder {
       Driver driver,
       Link link,
       Swap swap,
+      @Nullable Usher usher,
       int switchKey,
       Session.Listener listener,
       Consumer<Runnable> toCompute) {
     this.driver = driver;
     this.link = link;
     this.swap = swap;
+    this.usher = usher;
     this.switchKey = switchKey;
     this.listener = listener;
     this.toCompute = toCompute;
@@ -129,7 +133,7 @@ final class JobQueue implements BundleWindow.Holder {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
     driver.countJobs(1);
-    run = new JobRun(driver.loop(), link, swap, switchKey, job, nextXid, this::aside);
+    run = new JobRun(driver.loop(), link, swap, usher, switchKey, job, nextXid, this::aside);
     run.start();
     queueChunk();
   }

@@ -1,5 +1,7 @@
 package dev.tern.chassis.session;
 
+import dev.tern.chassis.seat.Seats;
+import dev.tern.chassis.seat.Usher;
 import dev.tern.chassis.session.Job.Outcome;
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.Edit;
@@ -58,6 +60,7 @@ final class JobRun {
   private final Loop loop;
   private final Link link;
   private final Swap swap;
+  private final @Nullable Usher usher;
   private final int switchKey;
   private final Job job;
   private final Aside aside;
@@ -76,11 +79,20 @@ final class JobRun {
   private long phaseBegan;
 
   /** Uses the xid and the one after it. */
-  JobRun(Loop loop, Link link, Swap swap, int switchKey, Job job, int xid, Aside aside) {
+  JobRun(
+      Loop loop,
+      Link link,
+      Swap swap,
+      @Nullable Usher usher,
+      int switchKey,
+      Job job,
+      int xid,
+      Aside aside) {
     this.aside = aside;
     this.loop = loop;
     this.link = link;
     this.swap = swap;
+    this.usher = usher;
     this.switchKey = switchKey;
     this.job = job;
     this.xid = xid;
@@ -95,6 +107,7 @@ final class JobRun {
               advance.rules(),
               () -> Delta.of(advance.edits(), switchKey),
               delta -> {
+                handOver(advance.edits(), List.of(), advance.to());
                 stage(advance.from(), advance.to(), delta);
                 return null;
               });
@@ -153,10 +166,11 @@ final class JobRun {
   private @Nullable Outcome answered(Reply reply) {
     if (reply instanceof Reply.Barrier && writer != null && writer.finished()) {
       writer = null;
-      phase = Phase.COMMITTING;
-      link.send(
-          Messages.bundleControl(link.buffer(16), xid, BundleWriter.BUNDLE, BundleControl.COMMIT));
-      lap(Stage.BARRIER);
+      if (usher == null) {
+        commit();
+      } else {
+        usher.whenSafe(this::commit);
+      }
     } else if (reply instanceof Reply.Bundle bundle
         && bundle.done() == BundleControl.COMMIT
         && phase == Phase.COMMITTING) {
@@ -178,10 +192,27 @@ final class JobRun {
     return null;
   }
 
+  /** Tells the usher of the seats that the edits give, beyond those that the rules give already. */
+  private void handOver(List<Edit> edits, List<EncodedRule> held, Version target) {
+    if (usher != null) {
+      usher.beginHandover(Seats.in(edits).beyond(held), target.cluster(), target.group());
+    }
+  }
+
+  private void commit() {
+    phase = Phase.COMMITTING;
+    link.send(
+        Messages.bundleControl(link.buffer(16), xid, BundleWriter.BUNDLE, BundleControl.COMMIT));
+    lap(Stage.BARRIER);
+  }
+
   private void failed(ErrorCode error) {
     switch (phase) {
       case READING, DUMPING -> throw new ProtocolException("it will not list its rules: " + error);
       case STAGING, COMMITTING -> {
+        if (usher != null) {
+          usher.endHandover();
+        }
         failure = error;
         writer = null;
         phase = Phase.DISCARDING;
@@ -227,15 +258,17 @@ final class JobRun {
     return merge(
         rules.size() + resync.fill().stream().mapToInt(Edit::size).sum(),
         () -> Delta.between(rules, Delta.of(resync.fill(), switchKey).adds()),
-        delta -> compared(resync, held, delta));
+        delta -> compared(resync, held, rules, delta));
   }
 
-  private @Nullable Outcome compared(Job.Resync resync, @Nullable Version held, Delta delta) {
+  private @Nullable Outcome compared(
+      Job.Resync resync, @Nullable Version held, List<EncodedRule> rules, Delta delta) {
     if (delta.size() == 0 && (resync.audit() || resync.to().equals(held))) {
       SessionMetrics.CLEAN_AUDITS.inc();
       return new Outcome(held, null, null, true);
     }
     difference = resync.audit() ? delta : null;
+    handOver(resync.fill(), rules, resync.to());
     stage(held, resync.to(), delta);
     return null;
   }

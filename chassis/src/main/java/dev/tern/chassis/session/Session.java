@@ -2,13 +2,19 @@ package dev.tern.chassis.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tern.chassis.seat.Chart;
+import dev.tern.chassis.seat.Sighting;
+import dev.tern.chassis.seat.Usher;
 import dev.tern.node.Endpoint;
+import dev.tern.node.Expiries;
 import dev.tern.node.Framing;
+import dev.tern.node.Identity;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.ChassisRecord.SwitchPut;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Session {
   /** Hears from a session, on the compute loop and in order, until the session is closed. */
-  public interface Listener {
+  public interface Listener extends Usher.Listener {
     void connected();
 
     /** Another datapath answers at the address. {@link #disconnected} follows. */
@@ -68,6 +74,7 @@ public final class Session {
   private static final int PROBE_XID = -1;
 
   private final Driver driver;
+  private final SwitchPut record;
   private final int switchKey;
   private final Endpoint address;
   private final long datapathId;
@@ -82,11 +89,12 @@ public final class Session {
   private long redialNanos = FIRST_REDIAL_NANOS;
   private boolean ended;
 
-  Session(Driver driver, int switchKey, Endpoint address, long datapathId, Listener listener) {
+  Session(Driver driver, SwitchPut record, Listener listener) {
+    this.record = record;
     this.driver = driver;
-    this.switchKey = switchKey;
-    this.address = address;
-    this.datapathId = datapathId;
+    this.switchKey = record.key();
+    this.address = record.address();
+    this.datapathId = record.datapathId();
     this.listener = listener;
   }
 
@@ -108,6 +116,12 @@ public final class Session {
     driver.toDriver(() -> target.watch(on));
   }
 
+  /** Gives the usher a chart, or takes it away. This connection must have had a sighting. */
+  public void follow(@Nullable Chart chart) {
+    Connection target = announced();
+    driver.toDriver(() -> Objects.requireNonNull(target.usher).follow(chart));
+  }
+
   private Connection announced() {
     if (announced == null) {
       throw new IllegalStateException("switch " + switchKey + " is not connected");
@@ -121,6 +135,7 @@ public final class Session {
         () -> {
           ended = true;
           driver.forget(this);
+          Expiries.forget("switch " + record.name());
           if (connection != null) {
             connection.close("no longer needed");
           }
@@ -149,6 +164,18 @@ public final class Session {
         });
   }
 
+  private final class UsherNews implements Usher.Listener {
+    @Override
+    public void sighted(Sighting sighting) {
+      tell(() -> listener.sighted(sighting));
+    }
+
+    @Override
+    public void chartWanted() {
+      tell(listener::chartWanted);
+    }
+  }
+
   private final class Connection implements LinkHandler {
     private final Watch watch = new Watch(address, listener, Session.this::tell);
     private @Nullable Link link;
@@ -156,6 +183,9 @@ public final class Session {
 
     /** Null until the handshake is over. */
     private @Nullable JobQueue jobs;
+
+    /** Null also for a switch with no ports, such as a simulated one. */
+    private @Nullable Usher usher;
 
     private boolean watched;
     private boolean probed;
@@ -165,9 +195,16 @@ public final class Session {
     @Override
     public void opened(Link opened) {
       link = opened;
+      String impostor = Identity.notSwitch(opened, record.name());
       if (ended) {
         close("no longer needed");
+      } else if (impostor != null) {
+        close(impostor);
       } else {
+        Identity holder = opened.peer();
+        if (holder != null) {
+          Expiries.watch("switch " + record.name(), holder.expires());
+        }
         ByteBuf out = Swap.probe(Messages.hello(opened.buffer(160)), PROBE_XID);
         opened.send(Messages.featuresRequest(out, 0));
       }
@@ -198,7 +235,9 @@ public final class Session {
         }
       } else if (jobs == null) {
         handshake(reply);
-      } else if (!watch.handle(reply) && jobs.handle(reply)) {
+      } else if (!watch.handle(reply)
+          && (usher == null || !usher.handle(reply))
+          && jobs.handle(reply)) {
         redialNanos = FIRST_REDIAL_NANOS;
       }
     }
@@ -214,9 +253,13 @@ public final class Session {
           tell(listener::displaced);
           close("its datapath id is %016x, not %016x".formatted(features.datapathId(), datapathId));
         }
-        case Reply.Features _ -> {
+        case Reply.Features features -> {
           Link opened = Objects.requireNonNull(link);
-          jobs = new JobQueue(driver, opened, swap, switchKey, listener, Session.this::tell);
+          usher =
+              features.hasPorts()
+                  ? new Usher(driver.loop(), opened, record, new UsherNews())
+                  : null;
+          jobs = new JobQueue(driver, opened, swap, usher, switchKey, listener, Session.this::tell);
           tell(
               () -> {
                 announced = this;
@@ -238,6 +281,9 @@ public final class Session {
     void tick() {
       if (link == null) {
         return;
+      }
+      if (usher != null) {
+        usher.tick();
       }
       silentTicks = jobs != null && jobs.takeStarted() ? 1 : silentTicks + 1;
       if (silentTicks >= CLOSE_AT_TICK + (jobs == null ? 0 : jobs.runningSize()) / RULES_PER_TICK) {
@@ -270,6 +316,9 @@ public final class Session {
       link = null;
       if (jobs != null) {
         jobs.close();
+      }
+      if (usher != null) {
+        usher.close();
       }
       tell(
           () -> {

@@ -1,0 +1,36 @@
+package dev.tern.chassis.ovsdb;
+
+import dev.tern.node.Json;
+import dev.tern.node.ProtocolException;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.async.ByteArrayFeeder;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.util.TokenBuffer;
+
+/** Cuts a stream of bytes into the JSON messages that follow one another in it. */
+final class JsonStream {
+  static final int MAX_MESSAGE_BYTES = 8 << 20;
+
+  private final JsonParser parser = Json.MAPPER.createNonBlockingByteArrayParser();
+  private TokenBuffer message = TokenBuffer.forGeneration();
+  private int messageBytes;
+
+  void feed(byte[] bytes, Consumer<JsonNode> messages) {
+    ((ByteArrayFeeder) parser.nonBlockingInputFeeder()).feedInput(bytes, 0, bytes.length);
+    messageBytes += bytes.length;
+    while (parser.nextToken() != JsonToken.NOT_AVAILABLE) {
+      message.copyCurrentEvent(parser);
+      if (parser.streamReadContext().inRoot()) {
+        JsonNode whole = Json.MAPPER.readTree(message.asParser());
+        message = TokenBuffer.forGeneration();
+        messageBytes = 0;
+        messages.accept(whole);
+      }
+    }
+    if (messageBytes > MAX_MESSAGE_BYTES) {
+      throw new ProtocolException("a message is longer than " + MAX_MESSAGE_BYTES + " bytes");
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.tern.chassis.seat;
+
+import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.Interface;
+import dev.tern.chassis.ovsdb.Transaction;
+import dev.tern.universal.Seat;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** The seats that a bundle is about to give to interfaces that did not have them. */
+record Handover(Set<Seat> seats, Fence fence) {
+  /** Ends every other interface's request for those seats, and fences out whoever might ask. */
+  Transaction preparation(Bridge bridge) {
+    var transaction = new Transaction(bridge);
+    Set<Integer> numbers = seats.stream().map(Seat::number).collect(Collectors.toSet());
+    for (Interface each : bridge.interfaces()) {
+      if (numbers.contains(each.request())
+          && !seats.contains(new Seat(each.request(), each.mark()))) {
+        transaction.withdrawRequest(each);
+      }
+    }
+    if (!fence.reachedOn(bridge)) {
+      fence.raise(transaction);
+    }
+    return transaction;
+  }
+}

@@ -1,0 +1,62 @@
+package dev.tern.chassis.seat;
+
+import dev.tern.chassis.table.Edit;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.Seat;
+import dev.tern.universal.UniversalRule;
+import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The net effect of some changes to a table on its seats. */
+public final class Seats {
+  private final Object2IntLinkedOpenHashMap<Seat> net = new Object2IntLinkedOpenHashMap<>();
+
+  private Seats() {}
+
+  /** Of edits to one switch, in any order. */
+  public static Seats in(List<Edit> edits) {
+    var seats = new Seats();
+    for (Edit edit : edits) {
+      seats.count(edit.removed(), -1);
+      seats.count(edit.added(), 1);
+    }
+    return seats;
+  }
+
+  /** Takes off those that a table gives already. */
+  public Seats beyond(List<EncodedRule> table) {
+    table.forEach(rule -> count(rule, -1));
+    return this;
+  }
+
+  private void count(List<UniversalRule> rules, int step) {
+    for (UniversalRule rule : rules) {
+      if (rule instanceof UniversalRule.Local local) {
+        count(local.rule(), step);
+      }
+    }
+  }
+
+  private void count(EncodedRule rule, int step) {
+    Seat seat = Seat.givenBy(rule);
+    if (seat != null) {
+      net.addTo(seat, step);
+    }
+  }
+
+  Set<Seat> given() {
+    return withSign(1);
+  }
+
+  Set<Seat> takenAway() {
+    return withSign(-1);
+  }
+
+  private Set<Seat> withSign(int sign) {
+    var seats = new LinkedHashSet<>(net.keySet());
+    seats.removeIf(seat -> Integer.signum(net.getInt(seat)) != sign);
+    return seats;
+  }
+}
