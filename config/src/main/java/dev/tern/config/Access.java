@@ -47,6 +47,10 @@ public record Access(int key, String tenant) {
     }
   }
 
+  static Refusal unknownToken() {
+    return new Refusal(Code.UNAUTHENTICATED, "the token is not valid, or was revoked");
+  }
+
   static Refusal operatorsOnly(Field<?> field) {
     return new Refusal(Code.FORBIDDEN, "only operators may set this").in(field);
   }

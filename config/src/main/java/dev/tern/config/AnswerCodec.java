@@ -20,26 +20,14 @@ final class AnswerCodec {
     out.writeBoolean(result instanceof Result.Accepted);
     switch (result) {
       case Result.Accepted accepted -> writeAccepted(out, ops, accepted);
-      case Result.Refused(Problem problem) -> {
-        Wire.writeString(out, problem.code().name());
-        Wire.writeString(out, problem.reason());
-        Wire.writeVarLong(out, problem.op() + 1L);
-        Wire.writeString(out, Objects.toString(problem.subject(), ""));
-        Wire.writeString(out, Objects.toString(problem.field(), ""));
-      }
+      case Result.Refused(Problem problem) -> writeProblem(out, problem);
       case Result.Done _ -> throw new IllegalArgumentException("not the answer to a change");
     }
   }
 
   static Result read(ByteBuf in, List<Operation> ops) {
     if (!in.readBoolean()) {
-      return new Result.Refused(
-          new Problem(
-              Code.valueOf(Wire.readString(in)),
-              Wire.readString(in),
-              Wire.readVarInt(in) - 1,
-              optional(in),
-              optional(in)));
+      return new Result.Refused(readProblem(in));
     }
     return new Result.Accepted(
         Wire.readVarLong(in),
@@ -54,6 +42,23 @@ final class AnswerCodec {
             }),
         Wire.readList(in, Wire::readVarInt),
         Wire.readList(in, Wire::readVarInt));
+  }
+
+  static void writeProblem(ByteBuf out, Problem problem) {
+    Wire.writeString(out, problem.code().name());
+    Wire.writeString(out, problem.reason());
+    Wire.writeVarLong(out, problem.op() + 1L);
+    Wire.writeString(out, Objects.toString(problem.subject(), ""));
+    Wire.writeString(out, Objects.toString(problem.field(), ""));
+  }
+
+  static Problem readProblem(ByteBuf in) {
+    return new Problem(
+        Code.valueOf(Wire.readString(in)),
+        Wire.readString(in),
+        Wire.readVarInt(in) - 1,
+        optional(in),
+        optional(in));
   }
 
   private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {

@@ -90,7 +90,8 @@ final class Answers {
   }
 
   /**
-   * The answer that the key got before, or else a new one, which is remembered unless temporary.
+   * The answer that the key got before, or else a new one, which is remembered unless it is
+   * temporary or has yet to be explained.
    */
   Result answer(Access caller, Key key, List<Operation> ops, Supplier<Result> apply) {
     long high = key.high;
@@ -110,7 +111,8 @@ final class Answers {
     }
     checkRoom(caller);
     Result result = apply.get();
-    if (!(result instanceof Result.Refused(Problem problem) && problem.temporary())) {
+    if (!(result instanceof Result.Refused(Problem problem)
+        && (problem.temporary() || problem.missing() != null))) {
       AnswerCodec.write(scratch.clear(), ops, result);
       append(high, low, body, caller.key(), scratch);
     }

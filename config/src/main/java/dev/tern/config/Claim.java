@@ -35,10 +35,11 @@ record Claim(Field<?> field, int scope, long value) {
 
   /**
    * Scopes and values both count up from small numbers, which a record's own hash would pile up.
+   * Tenants choose MACs, so the hash is not known in advance.
    */
   @Override
   public int hashCode() {
-    return Long.hashCode((value + ((long) scope << 32) + field.bit()) * 0x9e3779b97f4a7c15L);
+    return (int) (((value + ((long) scope << 32) + field.bit()) * Claims.SCATTER) >>> Integer.SIZE);
   }
 
   @Override

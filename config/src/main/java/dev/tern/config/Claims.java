@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Claims {
   /** Odd, so values stay distinct; and random, so no tenant can choose values that collide. */
-  private static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
+  static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
 
   private final Tables.IntTo<Tables.LongToInt> byScope = new Tables.IntTo<>();
 

@@ -5,6 +5,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -31,6 +32,31 @@ public sealed interface Command {
     @Override
     public void require(Levels levels) {
       levels.require(change.ops());
+    }
+  }
+
+  /** Applies a change of one operation, if its target meets a precondition. */
+  record Conditional(Precondition precondition, Submit submit) implements Command {
+    static final byte TYPE = 16;
+
+    @Override
+    public void require(Levels levels) {
+      levels.require(FeatureLevel.IDENTITY);
+      submit.require(levels);
+    }
+  }
+
+  /**
+   * Gives a change's idempotency key this answer, unless it has one. It applies nothing.
+   *
+   * @param change a {@link Submit} or a {@link Conditional}
+   */
+  record Refuse(Problem problem, Command change) implements Command {
+    static final byte TYPE = 17;
+
+    @Override
+    public int level() {
+      return FeatureLevel.IDENTITY;
     }
   }
 
@@ -76,6 +102,14 @@ public sealed interface Command {
             case Submit(Token token, Change change) ->
                 Change.encode(
                     out.writeByte(2).writeLong(token.high()).writeLong(token.low()), change);
+            case Conditional(Precondition precondition, Submit submit) -> {
+              precondition.write(out.writeByte(Conditional.TYPE));
+              out.writeBytes(submit.encode());
+            }
+            case Refuse(Problem problem, Command change) -> {
+              AnswerCodec.writeProblem(out.writeByte(Refuse.TYPE), problem);
+              out.writeBytes(change.encode());
+            }
             case Settle(long group, List<Integer> lagging) ->
                 Wire.writeList(
                     out.writeByte(3).writeLong(group),
@@ -119,6 +153,9 @@ public sealed interface Command {
       case 6 -> new LimitRules(in.readLong());
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));
+      case Conditional.TYPE ->
+          new Conditional(Precondition.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
+      case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));
       default ->
           throw new ProtocolException(
               "the log holds a command of type " + type + ", which needs a newer version of Tern");

@@ -1,9 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.Caller.Token;
-import dev.tern.config.Problem.Code;
 import dev.tern.confirm.AppliedLog;
-import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -13,16 +11,15 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link
- * #appliedLog}, {@link #levels} and {@link #rulesPerChange} may be called from others; all that it
- * returns is immutable. It reads no clock and depends on no hash order. Reads and dry runs throw
- * {@link Refusal}.
+ * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link #tokenIds},
+ * {@link #appliedLog}, {@link #levels} and {@link #rulesPerChange} may be called from others; all
+ * that it returns is immutable. It reads no clock and depends on no hash order. Other threads read
+ * a {@link Catalog}, and try changes in a {@link Sandbox}.
  */
 public final class ConfigMachine {
   /**
@@ -33,23 +30,19 @@ public final class ConfigMachine {
    */
   public record Applied(List<Result> results, @Nullable Group group) {}
 
-  /**
-   * Part of a list, in the order of names.
-   *
-   * @param next what to pass as {@code after} for the rest, or null at the end
-   */
-  public record Page(List<View> items, @Nullable String next) {}
-
-  /**
-   * What a change would do.
-   *
-   * @param before all that the tenants in {@code answer} own now
-   * @param records what would change of it, and the switches that would be written or deleted
-   */
-  public record DryRun(Result.Accepted answer, List<Resource> before, List<ConfigRecord> records) {}
-
-  private volatile State state = new State();
+  private final boolean remembers;
+  private volatile State state;
   private volatile AppliedLog appliedLog = AppliedLog.NOTHING;
+
+  public ConfigMachine() {
+    this(new State(), true);
+  }
+
+  /** Unless it {@code remembers}, it pays no heed to idempotency keys. */
+  ConfigMachine(State state, boolean remembers) {
+    this.state = state;
+    this.remembers = remembers;
+  }
 
   /** Makes this the machine of a new cluster that has no log. */
   public void found(long clusterId) {
@@ -169,19 +162,6 @@ public final class ConfigMachine {
     return FanOut.estimate(state.store, caller, ops);
   }
 
-  /** Tries a change and takes it back. */
-  public DryRun dryRun(Caller caller, List<Operation> ops) {
-    Transaction transaction = state.begin(authenticate(caller));
-    transaction.run(ops);
-    Result.Accepted answer = transaction.answer();
-    NetEffect effect = new NetEffect();
-    transaction.report(effect);
-    transaction.rollBack();
-    List<Resource> before = new ArrayList<>();
-    answer.tenants().forEach(tenant -> before.addAll(resourcesOf(tenant)));
-    return new DryRun(answer, before, effect.records());
-  }
-
   /** Who the caller is, or null if its token is not known here yet or any more. Thread-safe. */
   public @Nullable Access accessOf(Caller caller) {
     return state.tokens.find(caller);
@@ -197,7 +177,7 @@ public final class ConfigMachine {
     access.checkRead(name);
     Resource resource = state.store.find(name);
     if (resource == null) {
-      throw new Drafts(state.store, access, 0).missing(name);
+      throw new Drafts(state.store, access, 0, false).missing(name);
     }
     return resource;
   }
@@ -218,48 +198,9 @@ public final class ConfigMachine {
     return resources;
   }
 
-  /**
-   * Lists resources of one kind. A tenant that lists tenants sees itself.
-   *
-   * @param tenant ignored for switches and tenants
-   * @param after a name to start after, or null
-   * @param limit at least 1
-   */
-  public Page list(Caller caller, Kind kind, String tenant, @Nullable String after, int limit) {
-    Access access = authenticate(caller);
-    if (kind == Kind.TENANT && !access.isOperator()) {
-      return new Page(List.of(get(caller, ResourceName.ofTenant(access.tenant()))), null);
-    }
-    ResourceName scope = new ResourceName(kind, kind.inTenant() ? tenant : "", "");
-    access.checkRead(scope);
-    int holder =
-        kind.inTenant()
-            ? resource(caller, ResourceName.ofTenant(tenant)).key()
-            : Resource.SYSTEM_TENANT;
-    Holdings holdings = state.store.holdings(holder);
-    List<String> names =
-        holdings.namesAfter(
-            kind, after == null ? "" : after, Comparator.naturalOrder(), limit + 1L);
-    Views views = new Views(state.store);
-    List<View> items =
-        names.stream()
-            .limit(limit)
-            .map(name -> views.of(Objects.requireNonNull(holdings.find(kind, name)), access))
-            .toList();
-    return new Page(items, names.size() > limit ? names.get(limit - 1) : null);
-  }
-
-  /** The ports that are bound to a switch, oldest first. */
-  public List<View> portsOn(Caller caller, String switchName) {
-    Resource node = resource(caller, ResourceName.ofSwitch(switchName));
-    return state.store.referrers(node).stream()
-        .map(port -> new Views(state.store).of(port, Access.OPERATOR))
-        .toList();
-  }
-
   /** The ids of a tenant's tokens, oldest first. */
-  public List<String> tokenIds(String tenant) {
-    return state.tokens.of(tenant(tenant).key()).stream().map(Token::id).toList();
+  public List<String> tokenIds(int tenant) {
+    return state.tokens.of(tenant).stream().map(Token::id).toList();
   }
 
   /** How many live resources of a kind there are. */
@@ -286,12 +227,16 @@ public final class ConfigMachine {
     switch (logged.command) {
       case Command.Submit(Caller caller, Change change) -> {
         Access access = authenticate(caller);
-        Answers.Key key = logged.key(access);
-        return key == null
-            ? group.submit(access, change, logged)
-            : state.answers.answer(
-                access, key, change.ops(), () -> group.submit(access, change, logged));
+        Answers.Key key = remembers ? logged.key(access) : null;
+        Supplier<Result> first =
+            () ->
+                logged.refusal == null
+                    ? group.submit(access, change, logged)
+                    : new Result.Refused(logged.refusal);
+        return key == null ? first.get() : state.answers.answer(access, key, change.ops(), first);
       }
+      case Command.Conditional _, Command.Refuse _ ->
+          throw new IllegalArgumentException("a submit was not unwrapped");
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
       case Command.IssueToken(String name, Token token) ->
@@ -309,10 +254,10 @@ public final class ConfigMachine {
     return resource(Caller.OPERATOR, ResourceName.ofTenant(name));
   }
 
-  private Access authenticate(Caller caller) {
+  Access authenticate(Caller caller) {
     Access access = accessOf(caller);
     if (access == null) {
-      throw new Refusal(Code.UNAUTHENTICATED, "the token is not valid, or was revoked");
+      throw Access.unknownToken();
     }
     return access;
   }

@@ -28,6 +28,13 @@ final class Drafts {
   private final Store store;
   private final Access access;
   private final long revision;
+
+  /**
+   * Whether a missing name gets its suggestion here, as in release 0.2.0. Answers are part of the
+   * state, so that lasts until the feature level rises.
+   */
+  private final boolean suggests;
+
   private final Map<ResourceName, Draft> byName = new HashMap<>(4);
   private final List<Draft> all = new ArrayList<>(2);
   private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
@@ -41,7 +48,8 @@ final class Drafts {
   private boolean lone;
   private int reached;
 
-  Drafts(Store store, Access access, long revision) {
+  Drafts(Store store, Access access, long revision, boolean suggests) {
+    this.suggests = suggests;
     this.store = store;
     this.access = access;
     this.revision = revision;
@@ -81,11 +89,14 @@ final class Drafts {
     return byKind.containsKey(name.kind()) ? byName.get(name) : null;
   }
 
-  /** The refusal for a name that stands for nothing, with the nearest that does. */
+  /** The refusal for a name that stands for nothing. */
   Refusal missing(ResourceName name) {
     ResourceName tenant = ResourceName.ofTenant(name.tenant());
     if (name.kind().inTenant() && store.find(tenant) == null && find(tenant) == null) {
       return missing(tenant);
+    }
+    if (!suggests) {
+      return Refusal.missing(name);
     }
     Set<String> near = new LinkedHashSet<>();
     Holdings saved = store.around(name);

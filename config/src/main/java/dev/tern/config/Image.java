@@ -13,11 +13,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -160,6 +163,21 @@ public final class Image {
 
   /** Writes everything before the first page of answers. */
   public void writeHead(OutputStream stream) throws IOException {
+    writeHead(stream, answers.pages().size());
+  }
+
+  /** A state that shares no object with the one that was captured. */
+  State stateWithoutAnswers() {
+    var bytes = new ByteArrayOutputStream();
+    try {
+      writeHead(bytes, 0);
+      return read(new ByteArrayInputStream(bytes.toByteArray()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void writeHead(OutputStream stream, int pages) throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(stream));
     out.writeInt(MAGIC);
     out.writeInt(version);
@@ -199,7 +217,7 @@ public final class Image {
     out.writeLong(answers.clock());
     out.writeLong(answers.logTime());
     out.writeLong(answers.openedAt());
-    out.writeInt(answers.pages().size());
+    out.writeInt(pages);
     out.flush();
   }
 

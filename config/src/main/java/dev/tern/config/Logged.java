@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
  * that speak of a change are for a {@link Command.Submit} only.
  */
 final class Logged {
+  /** Never a {@link Command.Conditional} or {@link Command.Refuse}: it is the submit inside. */
   final Command command;
+
+  final @Nullable Precondition precondition;
+
+  /** What the change is to be refused with, untried. */
+  final @Nullable Problem refusal;
+
+  private final long preconditionHash;
   private final byte[] bytes;
   private final int changeFrom;
   private final int opsUntil;
@@ -22,6 +30,14 @@ final class Logged {
   Logged(byte[] bytes) {
     this.bytes = bytes;
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
+    refusal = bytes[0] == Command.Refuse.TYPE ? AnswerCodec.readProblem(in.skipBytes(1)) : null;
+    int from = in.readerIndex();
+    precondition =
+        bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;
+    preconditionHash =
+        precondition == null
+            ? 0
+            : Digests.HASH.hashBytesToLong(bytes, from, in.readerIndex() - from);
     Caller caller = Command.readSubmitter(in);
     changeFrom = in.readerIndex();
     List<Operation> ops = caller == null ? List.of() : Wire.readList(in, Operation::decode);
@@ -42,7 +58,7 @@ final class Logged {
     String text = ((Command.Submit) command).change().idempotencyKey();
     if (text != null && (key == null || key.caller() != caller.key())) {
       long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
-      key = Answers.Key.of(caller, text, ops);
+      key = Answers.Key.of(caller, text, ops ^ preconditionHash);
     }
     return key;
   }

@@ -37,6 +37,9 @@ final class OpenGroup implements Transaction.Effects {
   Result submit(Access access, Change change, @Nullable Logged logged) {
     Transaction transaction = state.begin(access);
     try {
+      if (logged != null && logged.precondition != null) {
+        logged.precondition.check(state, access, change.ops().getFirst());
+      }
       List<Operation> taken = transaction.run(change.ops());
       Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
@@ -48,8 +51,12 @@ final class OpenGroup implements Transaction.Effects {
       return new Result.Refused(refusal.problem());
     }
     state.revision++;
-    transaction.commit(this);
-    answers.add(transaction.answer());
+    try {
+      transaction.commit(this);
+      answers.add(transaction.answer());
+    } catch (Refusal refusal) {
+      throw new IllegalStateException("a change was refused after it took effect", refusal);
+    }
     return answers.getLast();
   }
 

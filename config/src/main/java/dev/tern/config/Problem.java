@@ -12,10 +12,22 @@ import tools.jackson.databind.node.ObjectNode;
  * @param op the index of the operation at fault, or {@link #NO_OP}
  * @param subject that operation's resource, such as {@code port acme/web-1}
  * @param field the path of the field at fault, such as {@code rules[2].port_min}
+ * @param missing a name that stands for nothing, until {@link Catalog#explain} has looked for the
+ *     nearest one
  */
 public record Problem(
-    Code code, String reason, int op, @Nullable String subject, @Nullable String field) {
+    Code code,
+    String reason,
+    int op,
+    @Nullable String subject,
+    @Nullable String field,
+    @Nullable ResourceName missing) {
   public static final int NO_OP = -1;
+
+  public Problem(
+      Code code, String reason, int op, @Nullable String subject, @Nullable String field) {
+    this(code, reason, op, subject, field, null);
+  }
 
   /** The kinds of refusal. */
   public enum Code {
@@ -57,6 +69,10 @@ public record Problem(
   /** Whether the same request may succeed later, so that its idempotency key must stay unused. */
   public boolean temporary() {
     return code == Code.OVERLOADED || code == Code.UNSETTLED;
+  }
+
+  Problem explained(String hint) {
+    return new Problem(code, reason + hint, op, subject, field);
   }
 
   /** The operation, the field and the cause in one line. */

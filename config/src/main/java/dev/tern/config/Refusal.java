@@ -13,13 +13,18 @@ public final class Refusal extends RuntimeException {
     this(new Problem(code, reason, Problem.NO_OP, null, null));
   }
 
-  private Refusal(Problem problem) {
+  public Refusal(Problem problem) {
     super(null, null, false, false);
     this.problem = problem;
   }
 
   static Refusal invalid(String reason) {
     return new Refusal(Code.INVALID, reason);
+  }
+
+  static Refusal missing(ResourceName name) {
+    return new Refusal(
+        new Problem(Code.NOT_FOUND, "there is no " + name, Problem.NO_OP, null, null, name));
   }
 
   public Problem problem() {
@@ -40,7 +45,13 @@ public final class Refusal extends RuntimeException {
     String rest = problem.field();
     String path = rest == null ? step : rest.startsWith("[") ? step + rest : step + "." + rest;
     return new Refusal(
-        new Problem(problem.code(), problem.reason(), problem.op(), problem.subject(), path));
+        new Problem(
+            problem.code(),
+            problem.reason(),
+            problem.op(),
+            problem.subject(),
+            path,
+            problem.missing()));
   }
 
   /** Names the operation, unless one is named already. */
@@ -53,6 +64,7 @@ public final class Refusal extends RuntimeException {
                 problem.reason(),
                 op,
                 subject == null ? null : subject.toString(),
-                problem.field()));
+                problem.field(),
+                problem.missing()));
   }
 }

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A look-up in a large store costs what its cache misses cost. So the indexes hold numbers
  * rather than objects, and the resource of each kind that was used last is at hand without one.
  */
-final class Store {
+final class Store implements Resources {
   private static final Holdings NOTHING = new Holdings();
   private static final Claims NO_CLAIMS = new Claims();
 
@@ -78,7 +80,8 @@ final class Store {
     return recentKeys[index(kind)] == key ? recent[index(kind)] : keep(keyed(kind).get(key));
   }
 
-  Resource get(Kind kind, int key) {
+  @Override
+  public Resource get(Kind kind, int key) {
     return requireNonNull(find(kind, key));
   }
 
@@ -133,11 +136,6 @@ final class Store {
     return byTenant.touch(tenant);
   }
 
-  ResourceName nameOf(Resource resource) {
-    String tenant = resource.kind().inTenant() ? get(Kind.TENANT, resource.tenant()).name() : "";
-    return new ResourceName(resource.kind(), tenant, resource.name());
-  }
-
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
   List<Resource> referrers(Resource resource) {
     if (resource instanceof Tenant) {
@@ -146,19 +144,35 @@ final class Store {
     if (referring(resource).count(resource.key()) == 0) {
       return List.of();
     }
-    long[] sorted =
-        referring(resource)
-            .owners(resource.key())
-            .intStream()
-            .filter(owner -> !(resource instanceof Subnet && owner == GATEWAY))
-            .mapToLong(owner -> referrer(resource, owner))
-            .toArray();
+    long[] sorted = referrerIds(resource).toArray();
     Arrays.sort(sorted);
     List<Resource> found = new ArrayList<>(sorted.length);
     for (long id : sorted) {
-      found.add(get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id));
+      found.add(get(id));
     }
     return found;
+  }
+
+  /** The first of the {@link #referrers}, found without sorting or fetching the rest. */
+  Optional<Resource> firstReferrer(Resource resource) {
+    if (resource instanceof Tenant) {
+      return referrers(resource).stream().findFirst();
+    }
+    return referring(resource).count(resource.key()) == 0
+        ? Optional.empty()
+        : referrerIds(resource).min().stream().mapToObj(this::get).findFirst();
+  }
+
+  private LongStream referrerIds(Resource resource) {
+    return referring(resource)
+        .owners(resource.key())
+        .intStream()
+        .filter(owner -> !(resource instanceof Subnet && owner == GATEWAY))
+        .mapToLong(owner -> referrer(resource, owner));
+  }
+
+  private Resource get(long id) {
+    return get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id);
   }
 
   private static long referrer(Resource to, int owner) {

@@ -6,8 +6,8 @@ import dev.tern.model.Resource;
 import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,12 +16,12 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The hashes of tenants' tokens. Any thread may call {@link #find}. */
+/** The hashes of tenants' tokens. Any thread may call {@link #find} and {@link #of}. */
 final class Tokens {
   private record Issued(Access access, List<Token> tokens) {}
 
   private final Map<Token, Access> byHash = new ConcurrentHashMap<>();
-  private final Int2ObjectOpenHashMap<Issued> byTenant = new Int2ObjectOpenHashMap<>();
+  private final Map<Integer, Issued> byTenant = new ConcurrentHashMap<>();
 
   @Nullable Access find(Caller caller) {
     return caller instanceof Token token ? byHash.get(token) : Access.OPERATOR;
@@ -79,7 +79,7 @@ final class Tokens {
 
   /** Returns what will write the tokens as they are now. */
   Consumer<ByteBuf> capture() {
-    Map<Integer, Issued> copy = byTenant.clone();
+    Map<Integer, Issued> copy = new HashMap<>(byTenant);
     return out ->
         Wire.writeList(
             out,

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ final class Transaction {
     this.upPorts = state.upPorts;
     this.levels = state.levels;
     this.mostRules = state.rulesPerChange;
-    this.drafts = new Drafts(store, access, revision);
+    this.drafts = new Drafts(store, access, revision, levels.current() < FeatureLevel.IDENTITY);
     this.ports = new PortAllocator(store, numbers);
     this.seating =
         levels.current() < FeatureLevel.IDENTITY
@@ -261,9 +262,9 @@ final class Transaction {
 
   private void checkUnreferenced(Draft draft) {
     if (draft.replaced && draft.before != null) {
-      List<Resource> referrers = store.referrers(draft.before);
-      if (!referrers.isEmpty()) {
-        throw Resolver.inUse(draft, nameOf(referrers.getFirst()));
+      Optional<Resource> referrer = store.firstReferrer(draft.before);
+      if (referrer.isPresent()) {
+        throw Resolver.inUse(draft, nameOf(referrer.get()));
       }
     }
   }

@@ -17,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Turns saved resources back into the fields that would save them. */
-record Views(Store store) {
+record Views(Resources store) {
   View of(Resource resource, Access access) {
     Fields fields = fields(resource);
     if (resource instanceof Port port

@@ -187,14 +187,14 @@ class ChangesTest {
   }
 
   @Test
-  void listsInPages() {
+  void listsInTheOrderOfNames() {
     driver.accept("put network acme/c", "put network acme/a", "put network acme/b");
-    ConfigMachine.Page first = driver.machine.list(Caller.OPERATOR, Kind.NETWORK, "acme", null, 2);
-    ConfigMachine.Page second =
-        driver.machine.list(Caller.OPERATOR, Kind.NETWORK, "acme", first.next(), 2);
-    assertThat(first.items()).extracting(view -> view.id().name()).containsExactly("a", "b");
-    assertThat(second.items()).extracting(view -> view.id().name()).containsExactly("c", "net");
-    assertThat(second.next()).isNull();
+    assertThat(driver.list(Caller.OPERATOR, Kind.NETWORK, "acme", null))
+        .extracting(view -> view.id().name())
+        .containsExactly("a", "b", "c", "net");
+    assertThat(driver.list(Caller.OPERATOR, Kind.NETWORK, "acme", "b"))
+        .extracting(view -> view.id().name())
+        .containsExactly("c", "net");
   }
 
   @Test

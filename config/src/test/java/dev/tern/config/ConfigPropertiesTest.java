@@ -42,7 +42,7 @@ class ConfigPropertiesTest {
       Change change = changes.next();
       Result tried;
       try {
-        tried = all.machine.dryRun(Caller.OPERATOR, change.ops()).answer();
+        tried = all.dryRun(Caller.OPERATOR, change.ops()).answer();
       } catch (Refusal refusal) {
         tried = new Result.Refused(refusal.problem());
       }

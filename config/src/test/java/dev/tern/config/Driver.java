@@ -2,11 +2,13 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.model.Kind;
 import dev.tern.node.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.core.json.JsonReadFeature;
@@ -93,10 +95,39 @@ final class Driver {
 
   Result send(Caller caller, String key, String... ops) {
     try {
-      return submit(caller, new Change(OperationParser.change(body(ops)), key));
+      var submit = new Command.Submit(caller, new Change(OperationParser.change(body(ops)), key));
+      return explained(submit, apply(submit));
     } catch (Refusal refusal) {
       return new Result.Refused(refusal.problem());
     }
+  }
+
+  /** What the API makes of a refusal for a missing name. */
+  private Result explained(Command.Submit submit, Result result) {
+    if (!(result instanceof Result.Refused(Problem problem)) || problem.missing() == null) {
+      return result;
+    }
+    Access access = machine.accessOf(submit.caller());
+    return apply(
+        new Command.Refuse(catalog().explain(access, problem, submit.change().ops()), submit));
+  }
+
+  Catalog catalog() {
+    return Catalog.of(machine.capture());
+  }
+
+  List<View> list(Caller caller, Kind kind, String tenant, String after) {
+    Catalog catalog = catalog();
+    Access access = machine.accessOf(caller);
+    List<View> views = new ArrayList<>();
+    catalog
+        .list(access, kind, tenant, after)
+        .forEachRemaining(item -> views.add(catalog.view(access, item)));
+    return views;
+  }
+
+  Sandbox.DryRun dryRun(Caller caller, List<Operation> ops) {
+    return new Sandbox(machine.capture()).dryRun(caller, ops, null);
   }
 
   Result.Accepted accept(String... ops) {

@@ -33,6 +33,7 @@ public final class RandomChanges {
   private final SplittableRandom random;
   private final Shape shape;
   private final ConfigMachine machine = new ConfigMachine();
+  private Catalog catalog = Catalog.EMPTY;
 
   public RandomChanges(long seed, Shape shape) {
     this.random = new SplittableRandom(seed);
@@ -52,8 +53,7 @@ public final class RandomChanges {
   public Group nextGroup(int mostChanges) {
     while (true) {
       int count = machine.position().group() == 0 ? 1 : 1 + random.nextInt(mostChanges);
-      Group group =
-          machine.replay(IntStream.range(0, count).mapToObj(_ -> propose()).toList()).group();
+      Group group = replay(IntStream.range(0, count).mapToObj(_ -> propose()).toList());
       if (group != null) {
         return group;
       }
@@ -63,8 +63,14 @@ public final class RandomChanges {
   /** The next change, valid or not. If valid, it is a group of its own here. */
   public Change next() {
     Change change = propose();
-    machine.replay(List.of(change));
+    replay(List.of(change));
     return change;
+  }
+
+  private Group replay(List<Change> changes) {
+    Group group = machine.replay(changes).group();
+    catalog = group == null ? catalog : catalog.after(group.position(), group.records());
+    return group;
   }
 
   private Change propose() {
@@ -258,10 +264,9 @@ public final class RandomChanges {
 
   private List<String> names(Kind kind, String tenant) {
     List<String> names = new ArrayList<>();
-    machine
-        .list(Caller.OPERATOR, kind, tenant, null, Integer.MAX_VALUE)
-        .items()
-        .forEach(view -> names.add(view.id().name()));
+    catalog
+        .list(Access.OPERATOR, kind, tenant, null)
+        .forEachRemaining(resource -> names.add(resource.name()));
     return names;
   }
 

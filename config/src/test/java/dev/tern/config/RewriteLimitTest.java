@@ -147,8 +147,7 @@ class RewriteLimitTest {
     assertThat(refusal)
         .startsWith("413 the change would rewrite too many rules")
         .doesNotContainPattern("\\d{4}");
-    assertThatThrownBy(
-            () -> driver.machine.dryRun(token, OperationParser.change(Driver.body(move))))
+    assertThatThrownBy(() -> driver.dryRun(token, OperationParser.change(Driver.body(move))))
         .hasMessage(refusal.substring("413 ".length()));
     limit(Limits.RULES_PER_CHANGE);
     assertThat(refused(driver.send(token, "key", move))).isEqualTo(refusal);

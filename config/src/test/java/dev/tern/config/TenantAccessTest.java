@@ -54,27 +54,32 @@ class TenantAccessTest {
         .contains("\"switch\":\"hv-1\"");
     assertThat(driver.field("port acme/a", "switch")).isEqualTo("hv-1");
     assertThat(answer.resources())
-        .containsAll(driver.machine.list(acme, Kind.PORT, "acme", null, 9).items())
+        .containsAll(driver.list(acme, Kind.PORT, "acme", null))
         .allSatisfy(view -> assertThat(view.toJson()).doesNotContain("switch", "ofport"));
   }
 
   @Test
   void readsOnlyItsOwn() {
-    assertThat(driver.machine.list(acme, Kind.TENANT, "", null, 9).items())
+    assertThat(driver.list(acme, Kind.TENANT, "", null))
         .extracting(view -> view.id().name())
         .containsExactly("acme");
-    assertThatThrownBy(() -> driver.machine.list(acme, Kind.SWITCH, "acme", null, 9))
+    assertThatThrownBy(() -> driver.list(acme, Kind.SWITCH, "acme", null))
         .hasMessageContaining("operators only");
-    assertThatThrownBy(() -> driver.machine.list(acme, Kind.PORT, "bolt", null, 9))
+    assertThatThrownBy(() -> driver.list(acme, Kind.PORT, "bolt", null))
         .hasMessageContaining("for tenant acme only");
-    assertThatThrownBy(() -> driver.machine.portsOn(acme, "hv-1"))
+    assertThatThrownBy(
+            () ->
+                driver
+                    .catalog()
+                    .resource(driver.machine.accessOf(acme), ResourceName.ofSwitch("hv-1")))
         .hasMessageContaining("operators only");
   }
 
   @Test
   void aTokenIsStoredHashedAndEndsWhenRevoked() {
     assertThat(new String(driver.image(), StandardCharsets.ISO_8859_1)).doesNotContain(SECRET);
-    assertThat(driver.machine.tokenIds("acme")).containsExactly(acme.id());
+    assertThat(driver.machine.tokenIds(driver.machine.accessOf(acme).key()))
+        .containsExactly(acme.id());
     assertThat(Driver.refused(driver.apply(new Command.RevokeToken("bolt", acme.id()))))
         .startsWith("404");
     driver.apply(new Command.RevokeToken("acme", acme.id()));

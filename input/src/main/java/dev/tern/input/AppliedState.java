@@ -3,6 +3,7 @@ package dev.tern.input;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
+import dev.tern.config.Sandbox;
 import dev.tern.consensus.StateMachine;
 import dev.tern.model.Kind;
 import dev.tern.stream.Position;
@@ -21,6 +22,8 @@ final class AppliedState implements StateMachine<Result> {
   private final ConfigMachine machine;
   private final GroupPublisher publisher;
   private final GroupHistory history;
+  private final Catalogs catalogs;
+  private final DryRuns dryRuns;
   private final Consumer<Group> observer;
   private volatile long cluster;
   private volatile int switches;
@@ -30,10 +33,14 @@ final class AppliedState implements StateMachine<Result> {
       ConfigMachine machine,
       GroupPublisher publisher,
       GroupHistory history,
+      Catalogs catalogs,
+      DryRuns dryRuns,
       Consumer<Group> observer) {
     this.machine = machine;
     this.publisher = publisher;
     this.history = history;
+    this.catalogs = catalogs;
+    this.dryRuns = dryRuns;
     this.observer = observer;
   }
 
@@ -46,6 +53,7 @@ final class AppliedState implements StateMachine<Result> {
   @Override
   public void begin(int level) {
     pass(machine.begin(level));
+    dryRuns.restart();
   }
 
   @Override
@@ -58,6 +66,8 @@ final class AppliedState implements StateMachine<Result> {
     Position position = machine.position();
     cluster = position.cluster();
     history.restart(position.group());
+    catalogs.restart(machine.capture());
+    dryRuns.restart();
     countSwitches();
     if (position.cluster() != 0) {
       publisher.restart();
@@ -69,6 +79,7 @@ final class AppliedState implements StateMachine<Result> {
     long start = System.nanoTime();
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands);
     pass(applied.group());
+    dryRuns.add(() -> Sandbox.Step.of(timeMillis, commands, applied, machine.position()));
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
   }
@@ -76,6 +87,7 @@ final class AppliedState implements StateMachine<Result> {
   private void pass(@Nullable Group group) {
     if (group != null) {
       publisher.publish(group);
+      catalogs.add(group);
       history.add(group);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {

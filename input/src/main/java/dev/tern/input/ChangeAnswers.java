@@ -1,5 +1,7 @@
 package dev.tern.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tern.config.Result;
 import dev.tern.config.View;
 import dev.tern.input.InstallWaits.Standing;
@@ -14,7 +16,7 @@ import tools.jackson.core.JsonGenerator;
  * Prints the answers to saved changes. A short request can have a long answer, and may wait minutes
  * for the switches. So many resources are printed at once, and wait as bytes that are counted.
  */
-record ChangeAnswers(Workers workers) {
+record ChangeAnswers(long cluster, Workers workers) {
   private static final Response NO_RESOURCES = resources(List.of());
 
   /** The answer, once it is known how the change stands. */
@@ -26,14 +28,18 @@ record ChangeAnswers(Workers workers) {
       call.request().lease().hold(0);
       return standing.thenApplyAsync(
           stands ->
-              Responses.object(
-                  json -> {
-                    writeHead(json, call, group, stands);
-                    Responses.writeList(json, "resources", views);
-                  }),
+              tagged(
+                  Responses.object(
+                      json -> {
+                        writeHead(json, call, group, stands);
+                        Responses.writeList(json, "resources", views);
+                      }),
+                  call,
+                  views),
           call.request().thread());
     }
-    return CompletableFuture.supplyAsync(() -> keep(call, resources(views)), workers.bulk(call))
+    return CompletableFuture.supplyAsync(
+            () -> keep(call, tagged(resources(views), call, views)), workers.bulk(call))
         .thenCombineAsync(
             standing,
             (kept, stands) ->
@@ -41,6 +47,15 @@ record ChangeAnswers(Workers workers) {
                     Responses.object(json -> writeHead(json, call, group, stands)),
                     kept.getAndSet(NO_RESOURCES)),
             workers.bulk(call));
+  }
+
+  /** A write to a resource's own URL gets the ETag that a read of it would. */
+  private Response tagged(Response response, Call call, List<View> views) {
+    if (call.variable("name").isEmpty() || views.isEmpty()) {
+      return response;
+    }
+    View view = views.getFirst();
+    return Etags.tagged(response, cluster, view.revision(), view.toJson().getBytes(UTF_8));
   }
 
   /** Holds the printed resources for as long as the client is there to read them. */

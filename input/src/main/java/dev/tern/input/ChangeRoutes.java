@@ -3,13 +3,11 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Change;
-import dev.tern.config.Command;
-import dev.tern.config.ConfigMachine.DryRun;
 import dev.tern.config.Operation;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.OperationParser;
-import dev.tern.config.Problem;
 import dev.tern.config.Result;
+import dev.tern.config.Sandbox.DryRun;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.node.Json;
@@ -68,9 +66,6 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
-    if (call.request().conditions().any()) {
-      throw new ApiException(400, "If-Match and If-None-Match are not supported; use if_revision");
-    }
     // A node that is not ready lets the log say so: a 503 sends the client to another.
     Response refusal =
         dryRun || !configuration.ready()
@@ -94,10 +89,11 @@ record ChangeRoutes(
   private CompletableFuture<Response> save(Call call, List<Operation> ops) {
     boolean wait = call.waitsForInstall();
     long deadline = call.installDeadline();
-    Command command = new Command.Submit(call.caller(), new Change(ops, idempotencyKey(call)));
+    var change = new Change(ops, idempotencyKey(call));
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
-    CompletableFuture<Result> result = admission.saving(submit(command));
+    CompletableFuture<Result> result =
+        admission.saving(new Submitter(configuration, settler, workers).submit(call, change));
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {
@@ -106,9 +102,9 @@ record ChangeRoutes(
           Reach reach = Reach.of(accepted);
           CompletableFuture<Standing> standing =
               wait
-                  ? waits.until(reach, deadline)
+                  ? waits.until(reach, deadline, workers.bulk(call))
                   : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
-          return new ChangeAnswers(workers)
+          return new ChangeAnswers(configuration.cluster(), workers)
               .when(standing, call, accepted)
               .whenComplete(
                   (_, _) -> {
@@ -118,24 +114,9 @@ record ChangeRoutes(
         });
   }
 
-  /** A change that lacks only word of the switches' progress gets that word and a second try. */
-  private CompletableFuture<Result> submit(Command command) {
-    return configuration
-        .submit(command)
-        .thenCompose(
-            result ->
-                result instanceof Result.Refused(Problem problem)
-                        && problem.code() == Problem.Code.UNSETTLED
-                    ? settler
-                        .settle()
-                        .thenComposeAsync(_ -> configuration.submit(command), workers.bulk())
-                    : completedFuture(result));
-  }
-
   private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
-    return configuration
-        .read(machine -> machine.dryRun(call.caller(), ops))
-        .thenApplyAsync(run -> answer(call, run), workers.compiler(call));
+    return configuration.read(
+        call, workers.compiler(call), _ -> answer(call, configuration.dryRun(call, ops)));
   }
 
   /** The counts follow from where ports are placed, so a tenant gets none. */

@@ -2,29 +2,40 @@ package dev.tern.input;
 
 import dev.tern.config.Access;
 import dev.tern.config.Caller;
+import dev.tern.config.Catalog;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Levels;
+import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
+import dev.tern.config.Sandbox.DryRun;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RefusedException;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.node.http.Conditions;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated configuration, as any thread may use it. Futures complete on the apply thread,
- * which every change waits for: move anything slow to another.
+ * The replicated configuration, as any thread may use it. A command's future completes on the apply
+ * thread, which every change waits for: move anything slow to another.
  */
 final class Configuration {
   private final ConfigMachine machine;
   private final ReplicatedLog<Result> log;
+  private final Catalogs catalogs;
+  private final DryRuns dryRuns;
 
-  Configuration(ConfigMachine machine, ReplicatedLog<Result> log) {
+  Configuration(
+      ConfigMachine machine, ReplicatedLog<Result> log, Catalogs catalogs, DryRuns dryRuns) {
     this.machine = machine;
     this.log = log;
+    this.catalogs = catalogs;
+    this.dryRuns = dryRuns;
   }
 
   /** Who the caller is as far as this node has applied the log, or null. */
@@ -56,12 +67,54 @@ final class Configuration {
     return log.readBarrier();
   }
 
-  /** Runs a query that sees every acknowledged change. */
-  <T> CompletableFuture<T> read(Function<ConfigMachine, T> query) {
-    return caughtUp().thenCompose(_ -> peek(query));
+  /** Runs a query on a worker. It sees every change that was acknowledged before the call. */
+  <T> CompletableFuture<T> read(Call call, Executor worker, Function<Catalog, T> query) {
+    return caughtUp()
+        .thenCompose(
+            _ ->
+                Workers.ifWanted(
+                    call,
+                    worker,
+                    () -> {
+                      Catalog catalog = current();
+                      var _ = Api.authenticate(this, call.caller());
+                      return query.apply(catalog);
+                    }));
   }
 
-  /** Runs a query on whatever this node has applied. */
+  /** All that this node has applied. It may take long, so call it on a worker. */
+  Catalog current() {
+    return catalogs.current();
+  }
+
+  /** What this node had applied a moment ago. It takes no time. */
+  Catalog catalog() {
+    return catalogs.latest();
+  }
+
+  /** Tries a change after all that this node has applied. Call it on a worker. */
+  DryRun dryRun(Call call, List<Operation> ops) {
+    Conditions conditions = call.request().conditions();
+    try {
+      return dryRuns.run(
+          call.caller(), ops, conditions.any() ? Etags.precondition(conditions) : null);
+    } catch (Refusal refusal) {
+      throw new Refusal(current().explain(call.access(), refusal.problem(), ops));
+    }
+  }
+
+  /** Call often, on a worker, so that little is left to do for a read or a dry run. */
+  void keepUp() {
+    var _ = catalogs.current();
+    dryRuns.keepUp();
+  }
+
+  /** The ids of a tenant's tokens, oldest first. */
+  List<String> tokenIds(int tenant) {
+    return machine.tokenIds(tenant);
+  }
+
+  /** Runs a query on the apply thread. It must take about as long as one small change. */
   <T> CompletableFuture<T> peek(Function<ConfigMachine, T> query) {
     return CompletableFuture.supplyAsync(() -> query.apply(machine), log.applyThread());
   }
@@ -71,16 +124,20 @@ final class Configuration {
    * past the feature level never enters the log, where it would stop an older member.
    */
   CompletableFuture<Result> submit(Command command) {
+    return submit(command, command.encode());
+  }
+
+  /** The same, for a command that is encoded already. */
+  CompletableFuture<Result> submit(Command command, byte[] encoded) {
     try {
       command.require(levels());
     } catch (Refusal _) {
-      return caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(command));
+      return caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(encoded));
     }
-    return propose(command);
+    return propose(encoded);
   }
 
-  private CompletableFuture<Result> propose(Command command) {
-    byte[] encoded = command.encode();
+  private CompletableFuture<Result> propose(byte[] encoded) {
     if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES) {
       throw new ApiException(413, "the change is too large to save; split it");
     }

@@ -31,7 +31,9 @@ record GroupRoutes(
           List<SavedChange> changes = find(group).changes();
           return waits
               .until(
-                  Reach.union(group, changes.stream().map(SavedChange::reach).toList()), deadline)
+                  Reach.union(group, changes.stream().map(SavedChange::reach).toList()),
+                  deadline,
+                  workers.bulk())
               .thenApplyAsync(
                   standing ->
                       Responses.object(

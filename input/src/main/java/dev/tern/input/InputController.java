@@ -21,6 +21,7 @@ import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -43,6 +44,7 @@ public final class InputController implements AutoCloseable {
   private final CompletableFuture<ReplicatedLog<Result>> startedLog = new CompletableFuture<>();
 
   private final AppliedState state;
+  private final Configuration configuration;
   private final Monitor monitor;
 
   /**
@@ -67,13 +69,16 @@ public final class InputController implements AutoCloseable {
     try {
       Loop loop = host.newLoop("installs");
       var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
+      Executor applyThread = task -> startedLog.thenAccept(log -> log.applyThread().execute(task));
+      var catalogs = new Catalogs();
+      var dryRuns = new DryRuns(machine::capture, applyThread);
       var publisher =
           new GroupPublisher(
               host.newLoop("groups"),
               cluster.endpoint(self, Service.GROUPS),
               tuning,
               machine,
-              task -> startedLog.thenAccept(log -> log.applyThread().execute(task)),
+              applyThread,
               task -> workers.bulk().execute(() -> Fatal.guard(task)),
               this::logReady);
       var installs =
@@ -83,13 +88,13 @@ public final class InputController implements AutoCloseable {
               machine::appliedLog,
               this::fetchCommitPoint);
       var sampler = new InstallSampler(installs, timeline, this::logReady);
-      state = new AppliedState(machine, publisher, history, sampler);
+      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
       startedLog.complete(log);
 
-      var configuration = new Configuration(machine, log);
+      configuration = new Configuration(machine, log, catalogs, dryRuns);
       var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
       var admission = new Admission(tuning, backlog, System::nanoTime);
       var pace = new RefusalPace();
@@ -109,6 +114,9 @@ public final class InputController implements AutoCloseable {
       loop.execute(
           () -> {
             monitor.start(loop, installs);
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(50),
+                () -> workers.housekeeping().execute(configuration::keepUp));
             loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(LogQueue.TICK_NANOS, admission::update);
             loop.every(
@@ -131,7 +139,7 @@ public final class InputController implements AutoCloseable {
       new ResourceRoutes(configuration, installs, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
-      new TokenRoutes(configuration).addTo(routes);
+      new TokenRoutes(configuration, workers).addTo(routes);
       new TraceRoutes(configuration, waits, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);
       new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
@@ -165,6 +173,10 @@ public final class InputController implements AutoCloseable {
   /** Whether this node has caught up, knows a leader and is making progress. */
   public boolean ready() {
     return monitor.ready();
+  }
+
+  Configuration configuration() {
+    return configuration;
   }
 
   Routes routes() {

@@ -3,7 +3,7 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Access;
-import dev.tern.config.ConfigMachine;
+import dev.tern.config.Catalog;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.Pending;
 import dev.tern.model.Kind;
@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -50,39 +51,41 @@ record InstallWaits(Installs installs, Configuration configuration) {
     return installed;
   }
 
-  /** Completes when the change is installed, or at the deadline on {@link System#nanoTime}. */
-  CompletableFuture<Standing> until(Reach reach, long deadline) {
+  /**
+   * Completes when the change is installed, or at the deadline on {@link System#nanoTime}.
+   *
+   * @param worker where the pending switches are named
+   */
+  CompletableFuture<Standing> until(Reach reach, long deadline, Executor worker) {
     var pending = new CompletableFuture<Pending>();
     installs.await(reach.awaited(), Math.max(0, deadline - System.nanoTime()), pending::complete);
-    return pending.thenCompose(held -> standing(reach, held));
+    return pending.thenCompose(
+        held ->
+            held.installed()
+                ? completedFuture(Standing.INSTALLED)
+                : CompletableFuture.supplyAsync(() -> standing(reach, held), worker));
   }
 
-  private CompletableFuture<Standing> standing(Reach reach, Pending pending) {
-    if (pending.installed()) {
-      return completedFuture(Standing.INSTALLED);
-    }
+  private Standing standing(Reach reach, Pending pending) {
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
-    if (pending.undecided().isEmpty()) {
-      return completedFuture(new Standing(false, names));
+    if (!pending.undecided().isEmpty()) {
+      Catalog catalog = configuration.current();
+      for (int key : carriers(catalog, reach)) {
+        Resource node = catalog.find(Kind.SWITCH, key);
+        if (node != null && pending.undecided(key)) {
+          names.add(node.name());
+        }
+      }
     }
-    return configuration.peek(
-        machine -> {
-          for (int key : carriers(machine, reach)) {
-            Resource node = machine.find(Kind.SWITCH, key);
-            if (node != null && pending.undecided(key)) {
-              names.add(node.name());
-            }
-          }
-          return new Standing(false, names);
-        });
+    return new Standing(false, names);
   }
 
   /** The switches that the change wrote, or that carry one of its tenants now. */
-  private static IntSet carriers(ConfigMachine machine, Reach reach) {
+  private static IntSet carriers(Catalog catalog, Reach reach) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
-      for (Resource resource : machine.resourcesOf(tenant)) {
+      for (Resource resource : catalog.resourcesOf(tenant)) {
         if (resource instanceof Port port && port.binding() != null) {
           keys.add(port.binding().switchKey());
         }

@@ -1,18 +1,25 @@
 package dev.tern.input;
 
-import dev.tern.config.ConfigMachine.Page;
+import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
+import dev.tern.config.View;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.SwitchRules;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.http.Response;
 import java.nio.charset.StandardCharsets;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Every call that reads resources. Each sees all changes that were acknowledged before it. */
 record ResourceRoutes(Configuration configuration, Installs installs, Workers workers) {
   private static final int LONGEST_PAGE = 1000;
+
+  /** A page ends with the resource that brings it to this size. */
+  private static final int PAGE_BYTES = 1 << 20;
+
   private static final int LIST_COST = 5;
 
   static String collection(Kind kind) {
@@ -36,45 +43,75 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
-    return configuration
-        .read(machine -> machine.get(call.caller(), name))
-        .thenApplyAsync(
-            view -> Response.of(Response.JSON, view.toJson().getBytes(StandardCharsets.UTF_8)),
-            call.request().thread());
+    return configuration.read(
+        call,
+        workers.bulk(call),
+        catalog -> {
+          View view = catalog.view(call.access(), catalog.resource(call.access(), name));
+          byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
+          return tagged(catalog, view.revision(), Response.of(Response.JSON, body));
+        });
   }
 
   private CompletableFuture<Response> list(Call call, Kind kind) {
     int limit = (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
     String after = call.request().parameter("after");
-    return configuration
-        .read(machine -> machine.list(call.caller(), kind, call.variable("tenant"), after, limit))
-        .thenApplyAsync(ResourceRoutes::print, workers.bulk(call));
+    return configuration.read(
+        call,
+        workers.bulk(call),
+        catalog -> {
+          var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
+          return page(call, catalog, items, limit, PAGE_BYTES);
+        });
   }
 
   private CompletableFuture<Response> ports(Call call) {
-    return configuration
-        .read(machine -> new Page(machine.portsOn(call.caller(), call.variable("name")), null))
-        .thenApplyAsync(ResourceRoutes::print, workers.bulk(call));
+    var name = ResourceName.ofSwitch(call.variable("name"));
+    return configuration.read(
+        call,
+        workers.bulk(call),
+        catalog -> {
+          var ports = catalog.portsOn(catalog.resource(call.access(), name).key()).iterator();
+          return page(call, catalog, ports, Integer.MAX_VALUE, Integer.MAX_VALUE);
+        });
   }
 
-  private static Response print(Page page) {
-    return Responses.object(
-        json -> {
-          Responses.writeList(json, "items", page.items());
-          if (page.next() != null) {
-            json.writeStringProperty("next", page.next());
-          }
-        });
+  private static Response page(
+      Call call, Catalog catalog, Iterator<Resource> items, int limit, int enoughBytes) {
+    Response page =
+        Responses.object(
+            json -> {
+              json.writeArrayPropertyStart("items");
+              String last = null;
+              for (int count = 0;
+                  items.hasNext() && count < limit && Responses.printed(json) < enoughBytes;
+                  count++) {
+                Resource item = items.next();
+                catalog.view(call.access(), item).writeTo(json);
+                last = item.name();
+              }
+              json.writeEndArray();
+              if (items.hasNext()) {
+                json.writeStringProperty("next", last);
+              }
+            });
+    return tagged(catalog, 0, page);
+  }
+
+  private static Response tagged(Catalog catalog, long revision, Response response) {
+    return Etags.tagged(response, catalog.position().cluster(), revision, response.body());
   }
 
   private CompletableFuture<Response> rules(Call call) {
     var name = ResourceName.ofSwitch(call.variable("name"));
     return configuration
         .read(
-            machine -> {
+            call,
+            workers.bulk(call),
+            catalog -> {
               var answer = new CompletableFuture<Optional<SwitchRules>>();
-              int key = machine.resource(call.caller(), name).key();
-              installs.rules(key, machine.position().group(), answer::complete);
+              int key = catalog.resource(call.access(), name).key();
+              installs.rules(key, catalog.position().group(), answer::complete);
               return answer;
             })
         .thenCompose(answer -> answer)

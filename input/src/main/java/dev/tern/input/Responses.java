@@ -34,13 +34,19 @@ final class Responses {
     return Response.of(Response.JSON, bytes.toByteArray());
   }
 
-  /** One object with the members of two, of which neither is empty. */
+  /** How many bytes an {@link #object} has so far. */
+  static int printed(JsonGenerator json) {
+    return ((ByteArrayBuilder) json.streamWriteOutputTarget()).size()
+        + json.streamWriteOutputBuffered();
+  }
+
+  /** One object with the members of two, of which neither is empty, and the second's headers. */
   static Response merge(Response first, Response second) {
     int length = first.body().length;
     byte[] both = Arrays.copyOf(first.body(), length + second.body().length - 1);
     both[length - 1] = ',';
     System.arraycopy(second.body(), 1, both, length, second.body().length - 1);
-    return Response.of(Response.JSON, both);
+    return new Response(200, Response.JSON, second.headers(), both);
   }
 
   static void writeList(JsonGenerator json, String name, List<? extends JsonWritable> items) {

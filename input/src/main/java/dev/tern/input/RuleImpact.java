@@ -1,6 +1,6 @@
 package dev.tern.input;
 
-import dev.tern.config.ConfigMachine.DryRun;
+import dev.tern.config.Sandbox.DryRun;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;

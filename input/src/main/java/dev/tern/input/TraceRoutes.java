@@ -1,24 +1,21 @@
 package dev.tern.input;
 
-import dev.tern.config.ConfigMachine;
+import dev.tern.config.Catalog;
 import dev.tern.config.Literals;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
-import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.http.Response;
 import dev.tern.pipeline.trace.Probe;
 import dev.tern.pipeline.trace.Trace;
 import dev.tern.pipeline.trace.Tracer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -35,9 +32,8 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
   private static final int DEFAULT_TTL = 64;
   private static final Pattern ADDRESS_LIKE = Pattern.compile("[0-9]+(\\.[0-9]+){3}|.*[:/].*");
 
-  /** What a trace needs of the configuration, all from one group. */
-  private record Scene(
-      long group, Probe probe, List<Resource> resources, Map<Integer, String> switchNames) {}
+  /** A trace through one group's rules, printed but for how those stand. */
+  private record Traced(Reach reach, Response printed) {}
 
   void addTo(Routes routes) {
     routes.forTenants(
@@ -48,52 +44,42 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
   }
 
   private CompletableFuture<Response> trace(Call call) {
-    return workers.compiling(
-        call,
-        compiler ->
-            configuration
-                .read(machine -> scene(call, machine))
-                .thenCompose(
-                    scene ->
-                        standing(scene)
-                            .thenApplyAsync(standing -> answer(call, scene, standing), compiler)));
+    return configuration
+        .read(call, workers.compiler(call), catalog -> trace(call, catalog))
+        .thenCompose(
+            traced ->
+                waits
+                    .until(
+                        traced.reach,
+                        System.nanoTime() + INSTALL_WAIT.toNanos(),
+                        workers.bulk(call))
+                    .thenApplyAsync(
+                        standing -> answer(call, traced, standing), call.request().thread()));
   }
 
-  private CompletableFuture<Standing> standing(Scene scene) {
-    var reach = new Reach(scene.group, List.of(scene.probe.from().tenant()), List.of());
-    return waits.until(reach, System.nanoTime() + INSTALL_WAIT.toNanos());
-  }
-
-  private static Response answer(Call call, Scene scene, Standing standing) {
+  private static Traced trace(Call call, Catalog catalog) {
+    Probe probe = probe(call, catalog);
+    int tenant = probe.from().tenant();
     Trace trace =
         Tracer.trace(
-            scene.resources,
-            key -> Objects.requireNonNull(scene.switchNames.get(key)),
-            scene.probe);
-    return Responses.object(
-        json -> {
-          standing.writeTo(json.writeNumberProperty("group", scene.group), call.access());
-          json.writePOJOProperty(
-              "trace", call.access().isOperator() ? trace : trace.withoutPlacement());
-        });
+            catalog.resourcesOf(tenant), key -> catalog.get(Kind.SWITCH, key).name(), probe);
+    return new Traced(
+        new Reach(catalog.position().group(), List.of(tenant), List.of()),
+        Response.json(
+            Map.of("trace", call.access().isOperator() ? trace : trace.withoutPlacement())));
   }
 
-  private static Scene scene(Call call, ConfigMachine machine) {
-    Probe probe = probe(call, machine);
-    List<Resource> resources = machine.resourcesOf(probe.from().tenant());
-    Map<Integer, String> switchNames = new HashMap<>();
-    for (Resource resource : resources) {
-      if (resource instanceof Port port && port.binding() != null) {
-        switchNames.computeIfAbsent(
-            port.binding().switchKey(),
-            key -> Objects.requireNonNull(machine.find(Kind.SWITCH, key)).name());
-      }
-    }
-    return new Scene(machine.position().group(), probe, resources, switchNames);
+  private static Response answer(Call call, Traced traced, Standing standing) {
+    return Responses.merge(
+        Responses.object(
+            json ->
+                standing.writeTo(
+                    json.writeNumberProperty("group", traced.reach.group()), call.access())),
+        traced.printed);
   }
 
-  private static Probe probe(Call call, ConfigMachine machine) {
-    Port from = port(call, machine, call.variable("name"));
+  private static Probe probe(Call call, Catalog catalog) {
+    Port from = port(call, catalog, call.variable("name"));
     String to = parameter(call, "to", Function.identity(), "");
     if (to.isEmpty()) {
       throw Call.invalid("to", "a port's name or an IPv4 address", to);
@@ -116,7 +102,7 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
         parameter(call, "dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
         ADDRESS_LIKE.matcher(to).matches()
             ? parameter(call, "to", Literals::ip, 0)
-            : port(call, machine, to).ip(),
+            : port(call, catalog, to).ip(),
         (int) call.number("dst_port", 0, 1, LAST_PORT),
         (int) call.number("ttl", DEFAULT_TTL, 0, 255));
   }
@@ -130,9 +116,9 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
     }
   }
 
-  private static Port port(Call call, ConfigMachine machine, String name) {
+  private static Port port(Call call, Catalog catalog, String name) {
     return (Port)
-        machine.resource(call.caller(), new ResourceName(Kind.PORT, call.variable("tenant"), name));
+        catalog.resource(call.access(), new ResourceName(Kind.PORT, call.variable("tenant"), name));
   }
 
   private static <T> T parameter(Call call, String name, Function<String, T> parse, T byDefault) {

@@ -6,7 +6,6 @@ import dev.tern.node.http.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -32,11 +31,6 @@ final class Workers implements AutoCloseable {
   /** The same, on behalf of whoever made the call. */
   Executor bulk(Call call) {
     return call.access().isOperator() ? bulk() : job -> bulk.execute(call.access().key(), 1, job);
-  }
-
-  /** Runs a job that compiles whole tenants. */
-  <T> CompletableFuture<T> compiling(Call call, Function<Executor, CompletableFuture<T>> job) {
-    return job.apply(compiler(call));
   }
 
   /** For the controller's own periodic work. */

@@ -116,7 +116,8 @@ public record CheckedApi(URI base, String token) {
 
   private static Reply check(HttpResponse<String> response) {
     String path = response.uri().getPath();
-    if (path.startsWith("/v1/") && !path.endsWith("/openapi.json")) {
+    boolean bodiless = response.statusCode() == 304 || response.request().method().equals("HEAD");
+    if (path.startsWith("/v1/") && !path.endsWith("/openapi.json") && !bodiless) {
       boolean ok = response.statusCode() == 200;
       String type = ok ? "application/json" : "application/problem+json";
       assertThat(response.headers().firstValue("Content-Type")).hasValue(type);

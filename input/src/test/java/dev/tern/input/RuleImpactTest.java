@@ -7,9 +7,10 @@ import dev.tern.config.Caller;
 import dev.tern.config.Change;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.ConfigMachine.DryRun;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.RandomChanges.Shape;
+import dev.tern.config.Sandbox;
+import dev.tern.config.Sandbox.DryRun;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
@@ -24,6 +25,10 @@ import org.junit.jupiter.api.Test;
 class RuleImpactTest {
   private record Placed(int tenant, int switchKey, EncodedRule rule) {}
 
+  private static DryRun dryRun(ConfigMachine machine, Change change) {
+    return new Sandbox(machine.capture()).dryRun(Caller.OPERATOR, change.ops(), null);
+  }
+
   @Test
   void aDryRunCountsWhatTheChangeThenDoesToEveryTable() {
     var changes = new RandomChanges(1, new Shape(5, 2, 12, false));
@@ -31,7 +36,7 @@ class RuleImpactTest {
     machine.replay(changes.nextGroup(1).changes());
     for (int step = 0; step < 400; step++) {
       Change change = changes.nextGroup(1).changes().getFirst();
-      RuleImpact impact = RuleImpact.of(machine.dryRun(Caller.OPERATOR, change.ops()));
+      RuleImpact impact = RuleImpact.of(dryRun(machine, change));
       Set<Placed> before = tables(machine);
       machine.replay(List.of(change));
       Set<Placed> after = tables(machine);
@@ -54,14 +59,14 @@ class RuleImpactTest {
       for (int step = 0; step < 300; step++) {
         Change change = changes.nextGroup(1).changes().getFirst();
         limit(machine, Long.MAX_VALUE);
-        var run = machine.dryRun(Caller.OPERATOR, change.ops());
+        var run = dryRun(machine, change);
         // Without the switches' records, their own base rules are left out.
         var records =
             run.records().stream().filter(it -> it.tenant() != Resource.SYSTEM_TENANT).toList();
         RuleImpact impact = RuleImpact.of(new DryRun(run.answer(), run.before(), records));
         if (run.records().stream().map(ConfigRecord::key).distinct().count() > 2) {
           limit(machine, impact.added() + impact.removed() - 1);
-          assertThatThrownBy(() -> machine.dryRun(Caller.OPERATOR, change.ops()), change.toJson())
+          assertThatThrownBy(() -> dryRun(machine, change), change.toJson())
               .hasMessageContaining("counts as rewriting");
           checked++;
         }

@@ -1,0 +1,15 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+
+/** Resources whose references all resolve among them. */
+interface Resources {
+  /** The key must be in use. */
+  Resource get(Kind kind, int key);
+
+  default ResourceName nameOf(Resource resource) {
+    String tenant = resource.kind().inTenant() ? get(Kind.TENANT, resource.tenant()).name() : "";
+    return new ResourceName(resource.kind(), tenant, resource.name());
+  }
+}

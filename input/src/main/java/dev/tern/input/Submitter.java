@@ -1,0 +1,70 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import dev.tern.config.Problem;
+import dev.tern.config.Result;
+import dev.tern.node.http.Conditions;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Takes a change through the log until it has its lasting result. Meanwhile only its bytes are
+ * kept. An acceptance completes on the apply thread, and a refusal never does.
+ */
+record Submitter(Configuration configuration, Settler settler, Workers workers) {
+  CompletableFuture<Result> submit(Call call, Change change) {
+    var plain = new Command.Submit(call.caller(), change);
+    Conditions conditions = call.request().conditions();
+    Command command =
+        conditions.any() ? new Command.Conditional(Etags.precondition(conditions), plain) : plain;
+    byte[] bytes = command.encode();
+    return configuration
+        .submit(command, bytes)
+        .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
+  }
+
+  /** A change that lacks only word of the switches' progress gets that word and a second try. */
+  private CompletableFuture<Result> tryAgain(Call call, byte[] bytes, Problem problem) {
+    if (problem.code() != Problem.Code.UNSETTLED) {
+      return explain(call, bytes, problem);
+    }
+    return settler
+        .settle()
+        .thenComposeAsync(
+            _ -> configuration.submit(Command.decode(bytes), bytes), workers.bulk(call))
+        .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
+  }
+
+  /**
+   * Suggests a name in place of a missing one. The log has left an idempotency key unused for that,
+   * and now records the whole answer, unless a twin of this request got there first.
+   */
+  private CompletableFuture<Result> explain(Call call, byte[] bytes, Problem problem) {
+    if (problem.missing() == null) {
+      return completedFuture(new Result.Refused(problem));
+    }
+    Command refused = Command.decode(bytes);
+    Change change =
+        (refused instanceof Command.Conditional conditional
+                ? conditional.submit()
+                : (Command.Submit) refused)
+            .change();
+    Problem explained = configuration.current().explain(call.access(), problem, change.ops());
+    return change.idempotencyKey() == null
+        ? completedFuture(new Result.Refused(explained))
+        : configuration
+            .submit(new Command.Refuse(explained, refused))
+            .thenApplyAsync(result -> result, call.request().thread());
+  }
+
+  private Function<Result, CompletableFuture<Result>> ifRefused(
+      Call call, Function<Problem, CompletableFuture<Result>> next) {
+    return result ->
+        result instanceof Result.Refused(Problem problem)
+            ? completedFuture(problem).thenComposeAsync(next, workers.bulk(call))
+            : completedFuture(result);
+  }
+}

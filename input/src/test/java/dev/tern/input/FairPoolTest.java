@@ -1,0 +1,50 @@
+package dev.tern.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(30)
+class FairPoolTest {
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+
+  @Test
+  void aCallerWithStuckJobsLeavesThreadsForOthers() throws InterruptedException {
+    try (var pool = new FairPool("test", 2)) {
+      var done = new CountDownLatch(1);
+      for (int i = 0; i < 10; i++) {
+        pool.execute(1, 1, released::join);
+      }
+      pool.execute(2, 1, done::countDown);
+      done.await();
+      assertThat(released.complete(null)).isTrue();
+    }
+  }
+
+  @Test
+  void aNewcomerWaitsForOneJobOfEachCallerAtMost() throws InterruptedException {
+    try (var pool = new FairPool("test", 1)) {
+      List<Integer> order = new CopyOnWriteArrayList<>();
+      var done = new CountDownLatch(41);
+      pool.execute(0, 1, released::join);
+      for (int i = 0; i <= 40; i++) {
+        int caller = i == 40 ? 3 : 1 + i % 2;
+        pool.execute(
+            caller,
+            1,
+            () -> {
+              order.add(caller);
+              done.countDown();
+            });
+      }
+      released.complete(null);
+      done.await();
+      assertThat(order.subList(0, 3)).containsExactlyInAnyOrder(1, 2, 3);
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.input.CheckedApi.Reply;
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** What a tenant with large security groups can make an input controller hold. */
+@Timeout(120)
+class HeldBytesTest {
+  private static final String GROUPS = "/v1/tenants/big/security-groups";
+  private static final int COUNT = 30;
+  private static final long MIB = 1 << 20;
+
+  private static Inputs inputs;
+  private static CheckedApi api;
+  private static CheckedApi big;
+
+  private final List<Socket> sockets = new ArrayList<>();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 1, Map.of("tenant_rate", 1_000_000L, "tenant_burst", 1_000_000L));
+    api = inputs.api(0);
+    api.addTenant("big");
+    big = api.as(api.issueToken("big"));
+    String rule = "{'direction': 'ingress', 'protocol': 'udp', 'remote_cidr': '10.100.100.100/32'}";
+    String rules = "'rules': [" + String.join(",", Collections.nCopies(1000, rule)) + "]";
+    for (int i = 0; i < COUNT; i++) {
+      api.change("", put("security_group", "big/g" + i, rules)).ok();
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    inputs.close();
+  }
+
+  @AfterEach
+  void leave() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    assertThat(Waiting.until(Duration.ofSeconds(20), () -> held() == 0)).isTrue();
+  }
+
+  private static long held() {
+    String text = api.get("/metrics").text();
+    String line = text.lines().filter(it -> it.startsWith("tern_http_held")).findFirst().get();
+    return (long) Double.parseDouble(line.substring(line.indexOf(' ')));
+  }
+
+  private void sendAndReadNothing(String request, String body) throws IOException {
+    var socket = new Socket();
+    sockets.add(socket);
+    socket.setReceiveBufferSize(4096);
+    socket.connect(new InetSocketAddress(api.base().getHost(), api.base().getPort()));
+    String text =
+        "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(request, big.token(), body.length(), body);
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+  }
+
+  @Test
+  void aPageEndsAtItsSizeAndTheNextGoesOn() {
+    List<String> names = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      Reply reply = big.get(GROUPS + "?after=" + after);
+      assertThat((long) reply.text().length()).isLessThan(MIB + 100_000);
+      JsonNode page = reply.ok();
+      names.addAll(CheckedApi.strings(page.get("items"), "/name"));
+      after = page.path("next").stringValue(null);
+    }
+    assertThat(names).hasSize(COUNT).doesNotHaveDuplicates().isSorted();
+  }
+
+  @Test
+  void unreadAnswersStopOnlyTheirOwnTenant() throws IOException {
+    for (int i = 0; i < 100; i++) {
+      sendAndReadNothing("GET " + GROUPS, "");
+    }
+    assertThat(big.get(GROUPS + "/g0").expect(429).get("detail").asString()).contains("unread");
+    assertThat(held()).isBetween(32 * MIB, 34 * MIB);
+    api.get(GROUPS).ok();
+    api.addTenant("small");
+    api.as(api.issueToken("small")).get("/v1/tenants/small/subnets").ok();
+    leave();
+    big.get(GROUPS).ok();
+  }
+
+  @Test
+  void aLongAnswerIsCountedWhileItWaitsAndDroppedWhenItsClientLeaves() throws IOException {
+    String body =
+        CheckedApi.body(
+            IntStream.range(0, COUNT)
+                .mapToObj(i -> put("security_group", "big/g" + i, "").replace("put", "patch"))
+                .toArray(String[]::new));
+    sendAndReadNothing("POST /v1/changes?wait=installed&timeout=10m", body.replace('\'', '"'));
+    assertThat(Waiting.until(Duration.ofSeconds(20), () -> held() > 2 * MIB)).isTrue();
+    JsonNode timedOut = api.send("POST", "/v1/changes?wait=installed&timeout=10ms", body).ok();
+    assertThat(timedOut.get("installed").asBoolean()).isFalse();
+    assertThat(timedOut.get("resources")).hasSize(COUNT);
+  }
+}
