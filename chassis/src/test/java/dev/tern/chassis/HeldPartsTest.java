@@ -102,7 +102,7 @@ class HeldPartsTest {
       next.recordsSince(plans.getLast(), WHOLE, WHOLE).stream()
           .map(ChassisRecord::decode)
           .sorted(
-              Comparator.comparing(
+              Comparator.comparingInt(
                   record ->
                       record instanceof ChassisRecord.SpanLeave
                           ? 2

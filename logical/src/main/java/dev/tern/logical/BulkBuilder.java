@@ -8,16 +8,15 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Builds a replica's held parts on a loop of their own, when a receiver is ready for them. The
- * stream's history keeps only the parts, so it reaches back as far as the input layer's does. The
- * records of the last few are kept here, and a receiver that is further behind has its own built
- * again.
+ * Builds a replica's held parts on other loops, when a receiver is ready for them. The stream's
+ * history keeps only the parts, so it reaches back as far as the input layer's does. The records of
+ * the last few are kept here, and a receiver that is further behind has its own built again.
  */
 final class BulkBuilder {
   private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Loop loop;
-  private final Loop builder;
+  private final List<Loop> builders;
   private final Runnable afterBuild;
   private final Recent<Output, ShardedOutput> built;
 
@@ -26,9 +25,9 @@ final class BulkBuilder {
    *
    * @param afterBuild run on that loop when more records are ready
    */
-  BulkBuilder(Loop loop, Loop builder, long keptBytes, Runnable afterBuild) {
+  BulkBuilder(Loop loop, List<Loop> builders, long keptBytes, Runnable afterBuild) {
     this.loop = loop;
-    this.builder = builder;
+    this.builders = builders;
     this.afterBuild = afterBuild;
     this.built = new Recent<>(keptBytes, ShardedOutput::bytes);
     loop.execute(() -> loop.every(IDLE_NANOS, built::clearIfIdle));
@@ -53,20 +52,16 @@ final class BulkBuilder {
       }
       if (!building) {
         building = true;
-        builder.execute(this::build);
+        LogicalMetrics.BULK_BUILDS.inc();
+        parts.build(builders, records -> loop.execute(() -> built(records)));
       }
       return false;
     }
 
-    private void build() {
-      ShardedOutput records = parts.build();
-      LogicalMetrics.BULK_BUILDS.inc();
-      loop.execute(
-          () -> {
-            building = false;
-            built.put(this, records);
-            afterBuild.run();
-          });
+    private void built(ShardedOutput records) {
+      building = false;
+      built.put(this, records);
+      afterBuild.run();
     }
 
     @Override

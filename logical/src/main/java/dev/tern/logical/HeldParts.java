@@ -1,13 +1,19 @@
 package dev.tern.logical;
 
 import dev.tern.node.Shard;
-import dev.tern.universal.ChassisRecord;
+import dev.tern.universal.ChassisRecord.HeldPart;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The parts of one group that are announced, and left to be built for the bulk lane. */
 final class HeldParts {
   private record Held(Part part, int[] shards) {}
+
+  private static final int REWRITES_PER_TASK = 256;
 
   private final List<Held> parts = new ArrayList<>();
   private final boolean[] reached;
@@ -36,18 +42,58 @@ final class HeldParts {
     return parts.stream().mapToLong(held -> held.part.bytes()).sum();
   }
 
-  /** Gives the same records each time, on any thread. */
-  ShardedOutput build() {
+  /**
+   * Builds the records, the same each time, in pieces that the builders share.
+   *
+   * @param done run by the builder that finishes last
+   */
+  void build(List<? extends Executor> builders, Consumer<ShardedOutput> done) {
+    var tasks = new ArrayList<Runnable>();
+    var piecesByPart = parts.stream().map(held -> divide(held.part, tasks)).toList();
+    var unfinished = new AtomicInteger(tasks.size());
+    for (int i = 0; i < tasks.size(); i++) {
+      Runnable task = tasks.get(i);
+      builders
+          .get(i % builders.size())
+          .execute(
+              () -> {
+                task.run();
+                if (unfinished.decrementAndGet() == 0) {
+                  done.accept(join(piecesByPart));
+                }
+              });
+    }
+  }
+
+  /** Adds the tasks that build a part, and returns the outputs that they fill, in order. */
+  private List<ShardedOutput> divide(Part part, List<Runnable> tasks) {
+    var removals = new ArrayList<ShardedOutput>();
+    var others = new ArrayList<ShardedOutput>();
+    var rest = new ShardedOutput(reached.length);
+    tasks.add(() -> part.writeRest(rest, groups));
+    for (int first = 0; first < part.rewrites(); first += REWRITES_PER_TASK) {
+      int from = first;
+      int to = Math.min(part.rewrites(), first + REWRITES_PER_TASK);
+      var removed = new ShardedOutput(reached.length);
+      var added = new ShardedOutput(reached.length);
+      removals.add(removed);
+      others.add(added);
+      tasks.add(() -> part.writeRewrites(from, to, removed, added));
+    }
+    return Stream.of(removals, others, List.of(rest)).flatMap(List::stream).toList();
+  }
+
+  private ShardedOutput join(List<List<ShardedOutput>> piecesByPart) {
     var all = new ShardedOutput(reached.length);
-    for (Held held : parts) {
-      var own = new ShardedOutput(reached.length);
-      held.part.write(own, groups);
-      for (int shard : held.shards) {
-        int count = own.recordsFor(new Shard(shard, reached.length)).size();
-        all.toShards(
-            new int[] {shard}, new ChassisRecord.HeldPart(held.part.tenant, count).encode());
+    for (int i = 0; i < parts.size(); i++) {
+      Held held = parts.get(i);
+      List<ShardedOutput> pieces = piecesByPart.get(i);
+      for (int index : held.shards) {
+        var shard = new Shard(index, reached.length);
+        int count = pieces.stream().mapToInt(piece -> piece.recordsFor(shard).size()).sum();
+        all.toShards(new int[] {index}, new HeldPart(held.part.tenant, count).encode());
       }
-      all.addAll(own);
+      pieces.forEach(all::addAll);
     }
     LogicalMetrics.RECORDS_OUT.inc(all.records());
     return all;

@@ -6,10 +6,12 @@ import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A logical controller: the shard replicas that the cluster file gives this node, each on a loop of
- * its own. It keeps nothing on disk. Any thread may ask for its status.
+ * its own, and a few loops on which they build large parts. It keeps nothing on disk. Any thread
+ * may ask for its status.
  */
 public final class LogicalController {
   /**
@@ -34,6 +36,8 @@ public final class LogicalController {
    */
   static final int PROMPT_RULES = 2048;
 
+  private static final int BUILDERS = 4;
+
   private final String name;
   private final List<LogicalReplica> replicas;
 
@@ -49,11 +53,12 @@ public final class LogicalController {
   /** For simulations, whose changes are small. Every node of a layer must get the same number. */
   public static LogicalController start(
       Host host, ClusterFile cluster, String name, int promptRules) {
+    List<Loop> builders =
+        IntStream.range(0, BUILDERS).mapToObj(i -> host.newLoop("logical-bulk-" + i)).toList();
     List<LogicalReplica> replicas = new ArrayList<>();
     for (Replica replica : cluster.replicasOn(cluster.logical(), name)) {
       Loop loop = host.newLoop("logical-shard-" + replica.shard().index());
-      Loop builder = host.newLoop("logical-bulk-" + replica.shard().index());
-      replicas.add(new LogicalReplica(loop, builder, cluster, replica, promptRules));
+      replicas.add(new LogicalReplica(loop, builders, cluster, replica, promptRules));
     }
     replicas.forEach(LogicalReplica::start);
     return new LogicalController(name, replicas);

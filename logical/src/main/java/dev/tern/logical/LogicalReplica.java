@@ -43,7 +43,8 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   private IncrementalCompiler compiler;
   private @Nullable Position position;
 
-  LogicalReplica(Loop loop, Loop builder, ClusterFile cluster, Replica replica, int promptRules) {
+  LogicalReplica(
+      Loop loop, List<Loop> builders, ClusterFile cluster, Replica replica, int promptRules) {
     this.promptRules = promptRules;
     this.loop = loop;
     this.shard = replica.shard();
@@ -57,7 +58,7 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
             .toList();
     this.sender = new StreamSender(loop, replica.endpoint(), this, cluster.tuning());
     long keptBytes = cluster.tuning().get(Tunable.STREAM_HISTORY_KB) << 10;
-    this.bulk = new BulkBuilder(loop, builder, keptBytes, sender::flushBulk);
+    this.bulk = new BulkBuilder(loop, builders, keptBytes, sender::flushBulk);
     this.receiver = new StreamReceiver(loop, shard, List.of(inputs), this, cluster.tuning());
   }
 

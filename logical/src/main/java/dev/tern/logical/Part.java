@@ -128,9 +128,19 @@ final class Part {
         .toArray();
   }
 
-  /** Builds the records. Rules come before memberships, which a shard applies all at once. */
+  /** How many resources it rewrites. */
+  int rewrites() {
+    return before.size();
+  }
+
+  /** Builds all the records. */
   void write(ShardedOutput out, GroupRules groups) {
-    writeRewrites(out);
+    writeRewrites(0, rewrites(), out, out);
+    writeRest(out, groups);
+  }
+
+  /** What follows the rewrites. Memberships come last, since a shard applies them all at once. */
+  void writeRest(ShardedOutput out, GroupRules groups) {
     for (Introduction each : introductions) {
       if (each.shards.length > 0) {
         groups.of(each.group).forEach(record -> out.toShards(each.shards, record));
@@ -148,8 +158,11 @@ final class Part {
     }
   }
 
-  /** Removals come first, since one resource may take over another's rule. */
-  private void writeRewrites(ShardedOutput out) {
+  /**
+   * Builds the records of some of the rewrites. All removals must be sent before any addition,
+   * since one resource may take over another's rule.
+   */
+  void writeRewrites(int from, int to, ShardedOutput removals, ShardedOutput additions) {
     IntSet left = new IntOpenHashSet(0);
     for (ChassisRecord record : memberships) {
       if (record instanceof ChassisRecord.SpanLeave) {
@@ -157,7 +170,7 @@ final class Part {
       }
     }
     List<UniversalRule> added = new ArrayList<>();
-    for (int i = 0; i < before.size(); i++) {
+    for (int i = from; i < to; i++) {
       Set<UniversalRule> gone = new LinkedHashSet<>(before.get(i).rules());
       for (UniversalRule rule : after.get(i).rules()) {
         if (!gone.remove(rule)) {
@@ -168,14 +181,14 @@ final class Part {
         var add = new ChassisRecord.RuleAdd(rule);
         // A switch that leaves the span loses its local rules with the leave.
         if (!left.contains(add.switchKey())) {
-          out.route(add.switchKey(), staying, ChassisRecord.removalOf(add.encode()));
+          removals.route(add.switchKey(), staying, ChassisRecord.removalOf(add.encode()));
         }
       }
     }
     for (UniversalRule rule : added) {
       var add = new ChassisRecord.RuleAdd(rule);
       if (add.switchKey() == WHOLE_SPAN || stays(shardOf(add.switchKey()))) {
-        out.route(add.switchKey(), staying, add.encode());
+        additions.route(add.switchKey(), staying, add.encode());
       }
     }
   }

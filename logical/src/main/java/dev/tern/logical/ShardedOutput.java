@@ -50,23 +50,27 @@ final class ShardedOutput implements GroupOutput {
   }
 
   void addAll(ShardedOutput other) {
-    long both = bytes + other.bytes;
     for (int shard = 0; shard < byShard.size(); shard++) {
-      for (byte[] record : other.byShard.get(shard)) {
-        append(shard, record);
+      if (!other.byShard.get(shard).isEmpty()) {
+        listOf(shard).addAll(other.byShard.get(shard));
       }
     }
-    bytes = both;
+    bytes += other.bytes;
+    records += other.records;
   }
 
   private void append(int shard, byte[] record) {
+    listOf(shard).add(record);
+    bytes += REFERENCE_BYTES;
+    records++;
+  }
+
+  private List<byte[]> listOf(int shard) {
     if (byShard.get(shard).isEmpty()) {
       byShard.set(shard, new ArrayList<>());
       bytes += LIST_BYTES;
     }
-    byShard.get(shard).add(record);
-    bytes += REFERENCE_BYTES;
-    records++;
+    return byShard.get(shard);
   }
 
   /** The number of records, over all shards. */
