@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Inflicts faults on a local cluster, and notes each step in its {@code chaos.jsonl}. */
 public final class Chaos {
@@ -82,6 +83,16 @@ public final class Chaos {
     requireCuttable(otherSide);
     note("cut from " + Words.nodes(otherSide), side);
     otherSide.forEach(other -> cut(side, other.host()));
+  }
+
+  /** Drops what the senders send to the receivers. A switch on either side stands for them all. */
+  public void cutOneWay(List<Node> senders, List<Node> receivers) {
+    requireCuttable(
+        Stream.concat(senders.stream(), receivers.stream()).filter(Node::isController).toList());
+    note("cut towards " + Words.nodes(receivers), senders);
+    for (String from : senders.stream().map(Node::host).distinct().toList()) {
+      receivers.stream().map(Node::host).distinct().forEach(to -> network().drop(from, to));
+    }
   }
 
   /** Ends the nodes' cuts, wakes those that are paused, and starts those that are stopped. */

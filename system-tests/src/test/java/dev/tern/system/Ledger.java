@@ -25,6 +25,13 @@ final class Ledger {
     this.client = client;
   }
 
+  /** Carries on from another ledger, through another client. */
+  Ledger(TernClient client, Ledger earlier) {
+    this(client);
+    next.set(earlier.next.get());
+    revisions.putAll(earlier.revisions);
+  }
+
   /** A change that fails if it is applied a second time. */
   static Map<String, Object> create(String tenant) {
     return Map.of("op", "put", "kind", "tenant", "name", tenant, "if_revision", 0);

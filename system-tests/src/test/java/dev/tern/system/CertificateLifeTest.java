@@ -1,0 +1,136 @@
+package dev.tern.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Pause;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures of docs/operations.md for certificates, with two real switches. */
+class CertificateLifeTest {
+  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final String EXPIRY = "tern_certificate_expiry_timestamp_seconds";
+
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private Path tls;
+
+  @BeforeEach
+  void start() {
+    cluster = TestCluster.start(dir, 0, "--tls", "--ovs=2");
+    tls = dir.resolve(Deployment.TLS_FOLDER);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anEndIsAnnouncedAndNamedAndASwitchCannotPassForAnother() throws Exception {
+    List<Node> logical = cluster.select("logical-0");
+    shorten("logical-0", 5);
+    shorten("hv-0", 3);
+    cluster.chaos().restart(cluster.select("logical-0", "hv-0"));
+    awaitStatus("the certificate of logical-0 expires on");
+    assertThat(daysLeft(logical)).isEqualTo(4);
+    assertThat(Waiting.until(LIMIT, () -> daysLeft(cluster.select("chassis-0")) == 2)).isTrue();
+    assertThat(Path.of(cluster.select("chassis-0").getFirst().output()))
+        .content()
+        .contains("the certificate of switch hv-0 expires on");
+
+    shorten("logical-0", 0);
+    Pause.sleep(Duration.ofSeconds(1));
+    cluster.chaos().inflict(Fault.KILL, logical);
+    Process refused = new ProcessBuilder(logical.getFirst().command()).start();
+    assertThat(refused.getErrorStream())
+        .asString(UTF_8)
+        .contains("the certificate of logical-0 expired on");
+    assertThat(refused.waitFor()).isNotZero();
+
+    certs("--renew");
+    cluster.chaos().restart(logical);
+    assertThat(daysLeft(logical)).isGreaterThan(3600);
+
+    for (String end : List.of(".pem", ".key")) {
+      Files.copy(
+          tls.resolve("hv-0" + end),
+          tls.resolve("hv-1" + end),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+    cluster.chaos().inflict(Fault.KILL, cluster.select("hv-1"), Duration.ZERO);
+    awaitStatus("its certificate is that of hv-0");
+  }
+
+  /** Switches are not restarted, so they must pick the files up by themselves. */
+  @OnRequest
+  @Test
+  void theAuthorityIsReplacedWhileChangesFlow() throws IOException {
+    var ledger = new Ledger(cluster.client());
+    for (String step : List.of("add", "sign", "retire")) {
+      certs("--replace-authority", step);
+      for (String key : List.of("hv-0.key", "hv-1.key")) {
+        Files.setLastModifiedTime(tls.resolve(key), FileTime.from(Instant.now()));
+      }
+      try (var client = new TernClient(cluster.local().access(), LIMIT)) {
+        ledger = new Ledger(client, ledger);
+        ledger.writeDuring(() -> cluster.chaos().roll(cluster.local().controllers()));
+        long saved = client.get("/v1/status").path("committed").asLong();
+        assertThat(
+                Waiting.until(
+                    LIMIT,
+                    () -> {
+                      var status = client.get("/v1/status");
+                      return status.path("installed").asLong() >= saved
+                          && status.path("lagging_switches").isEmpty();
+                    }))
+            .as(() -> step + ": " + client.get("/v1/status"))
+            .isTrue();
+        ledger.check(client);
+      }
+    }
+  }
+
+  private void certs(String... options) {
+    var words =
+        new ArrayList<>(List.of("certs", "--cluster", dir.resolve(Deployment.FILE).toString()));
+    words.addAll(List.of(options));
+    Cli.run(words.toArray(String[]::new)).ok();
+  }
+
+  private void shorten(String name, int days) throws Exception {
+    String script =
+        "openssl x509 -x509toreq -copy_extensions copy -in $0.pem -key $0.key -out request && openssl x509"
+            + " -req -copy_extensions copy -in request -CA ca.pem -CAkey ca.key -days $1 -out $0.pem";
+    var openssl = new ProcessBuilder("sh", "-c", script, name, Integer.toString(days));
+    assertThat(openssl.directory(tls.toFile()).start().waitFor()).isZero();
+  }
+
+  private long daysLeft(List<Node> node) {
+    Instant end = Instant.ofEpochSecond(cluster.metric(node, EXPIRY));
+    return Duration.between(Instant.now(), end).toDays();
+  }
+
+  private void awaitStatus(String words) {
+    assertThat(Waiting.until(LIMIT, () -> cluster.cli("status").out().contains(words)))
+        .as(() -> words + " in " + cluster.cli("status").out())
+        .isTrue();
+  }
+}
