@@ -7,6 +7,7 @@ import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Edit;
 import dev.tern.chassis.table.RuleStore;
+import dev.tern.confirm.Adoption;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
@@ -274,6 +275,13 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
   @Override
   public Int2ObjectMap<LaggingSwitch> lagging() {
     return lagging;
+  }
+
+  @Override
+  public void consider(Adoption question) {
+    if (fleet != null) {
+      fleet.consider(question);
+    }
   }
 
   @Override

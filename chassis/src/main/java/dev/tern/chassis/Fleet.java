@@ -5,6 +5,7 @@ import dev.tern.chassis.session.Session;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Adoption;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
@@ -216,6 +217,13 @@ final class Fleet implements RuleStore.Listener {
       }
     }
     toReport.clear();
+  }
+
+  void consider(Adoption question) {
+    SwitchControl control = switches.get(question.switchKey());
+    if (control != null) {
+      control.consider(question);
+    }
   }
 
   /** The table of a live switch. */

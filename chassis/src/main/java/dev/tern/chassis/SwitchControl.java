@@ -9,8 +9,11 @@ import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Stage;
 import dev.tern.chassis.session.Version;
+import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Adoption;
+import dev.tern.confirm.Adoption.Effect;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.SeatReport;
 import dev.tern.universal.ChassisRecord;
@@ -71,6 +74,11 @@ final class SwitchControl implements Session.Listener {
 
   /** The backlog's last confirmed group when the version was last asked for. */
   private long confirmedAtRead;
+
+  /** A question that waits for its turn, and the one that the running job will answer. */
+  private @Nullable Adoption asked;
+
+  private @Nullable Adoption previewed;
 
   private long auditedAt;
   private boolean serving;
@@ -236,6 +244,7 @@ final class SwitchControl implements Session.Listener {
     author = Author.UNKNOWN;
     version = null;
     justClaimed = false;
+    previewed = null;
     trust.lostSight();
     floor.forget();
     attempts.abandon();
@@ -258,6 +267,13 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void done(Job.Outcome outcome) {
     attempts.finish(outcome.refusal(), fleet.now());
+    if (previewed != null) {
+      Delta delta = Objects.requireNonNull(outcome.difference());
+      fleet.inputs().answer(previewed, new Effect(delta.adds().size(), delta.deletes().size()));
+      previewed = null;
+      holds(outcome.held());
+      return;
+    }
     Version before = ours();
     boolean wasWrong = trust.wrong();
     holds(outcome.held());
@@ -451,7 +467,16 @@ final class SwitchControl implements Session.Listener {
           read();
         }
       }
-      case ANOTHER_CLUSTER, NEWER_RELEASE -> readNowAndThen();
+      case ANOTHER_CLUSTER -> {
+        if (asked == null) {
+          readNowAndThen();
+        } else if (fleet.allowance().takeResync(this)) {
+          previewed = asked;
+          asked = null;
+          start(new Job.Preview(table.fill()), 2 * table.size(), true);
+        }
+      }
+      case NEWER_RELEASE -> readNowAndThen();
       case NOBODY -> {
         if (floor.reached(fleet.cluster(), head(), fleet.now())) {
           resync(false);
@@ -461,6 +486,20 @@ final class SwitchControl implements Session.Listener {
       }
       case OLDER_RELEASE -> claim(Objects.requireNonNull(version));
       case US -> follow(Objects.requireNonNull(version));
+    }
+  }
+
+  /** The driver answers, once it has come far enough. Until then the question is asked again. */
+  void consider(Adoption question) {
+    if (!serving || author == Author.UNKNOWN || head() < question.group()) {
+      return;
+    }
+    if (author != Author.ANOTHER_CLUSTER
+        || Objects.requireNonNull(version).cluster() != question.from()) {
+      fleet.inputs().answer(question, Effect.NONE);
+    } else if (!question.equals(previewed)) {
+      asked = question;
+      fleet.toDecide(this);
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** All that the clients sent and got. Their times must come from one clock. */
 final class ClientHistory {
@@ -84,6 +85,13 @@ final class ClientHistory {
     return before == null ? 0 : before.getValue();
   }
 
+  /** Whether a port is up does not follow from the committed order. */
+  static void withoutUp(@Nullable JsonNode resource) {
+    if (resource instanceof ObjectNode fields) {
+      fields.remove("up");
+    }
+  }
+
   List<Read> reads() {
     var reads = new ArrayList<Read>();
     for (Exchange exchange : readExchanges) {
@@ -91,6 +99,7 @@ final class ClientHistory {
         if (attempt.status() == 200 || attempt.status() == 404) {
           JsonNode resource =
               attempt.status() == 200 ? Json.MAPPER.readTree(attempt.answer()) : null;
+          withoutUp(resource);
           reads.add(
               new Read(
                   exchange.path(),

@@ -46,6 +46,7 @@ record SentChange(
       }
       JsonNode answer = Json.MAPPER.readTree(attempt.answer());
       long answeredGroup = answer.path("group").asLong();
+      answer.path("resources").forEach(ClientHistory::withoutUp);
       int answeredResources = answer.path("resources").hashCode();
       if (group != 0 && (answeredGroup != group || answeredResources != resources)) {
         findings.add(

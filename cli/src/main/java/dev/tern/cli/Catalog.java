@@ -30,7 +30,11 @@ record Catalog(TernClient client) {
   }
 
   JsonNode get(ResourceName name) {
-    return client.get(KindName.path(name.kind(), name.tenant(), name.name()));
+    return get(name, "");
+  }
+
+  JsonNode get(ResourceName name, String query) {
+    return client.get(KindName.path(name.kind(), name.tenant(), name.name()) + query);
   }
 
   List<JsonNode> list(Kind kind, String tenant) {

@@ -23,9 +23,14 @@ final class ChangeOptions {
   boolean await;
 
   @Option(
+      names = "--wait-up",
+      description = "The same, and then until every port that was written is plugged in.")
+  boolean awaitUp;
+
+  @Option(
       names = "--timeout",
       paramLabel = "TIME",
-      description = "How long --wait waits (default: 10s).")
+      description = "How long to wait (default: 10s).")
   Duration timeout = Duration.ofSeconds(10);
 
   @Option(
@@ -33,8 +38,12 @@ final class ChangeOptions {
       description = "Check the change and show its effect, but save nothing.")
   boolean dryRun;
 
+  private boolean waits() {
+    return await || awaitUp;
+  }
+
   TernClient connect() {
-    return client.connect(await ? timeout : Duration.ZERO);
+    return client.connect(waits() ? timeout : Duration.ZERO);
   }
 
   JsonNode submit(TernClient api, List<?> ops) {
@@ -45,7 +54,10 @@ final class ChangeOptions {
     String query =
         dryRun
             ? "?dry_run=true"
-            : await ? "?wait=installed&timeout=" + timeout.toMillis() + "ms" : "";
+            : waits()
+                ? "?wait=%s&timeout=%dms"
+                    .formatted(awaitUp ? "up" : "installed", timeout.toMillis())
+                : "";
     return api.send(
             "POST",
             "/v1/changes" + query,
@@ -67,7 +79,9 @@ final class ChangeOptions {
   }
 
   int exitCode(JsonNode answer) {
-    return await && !dryRun && !answer.path("installed").asBoolean(false)
+    return waits()
+            && !dryRun
+            && !(answer.path("installed").asBoolean(false) && answer.path("up").asBoolean(true))
         ? ExitCode.NOT_INSTALLED
         : 0;
   }
@@ -82,13 +96,23 @@ final class ChangeOptions {
                   .formatted(
                       effect.path("rules_added"),
                       effect.path("rules_removed"),
-                      effect.path("switches")));
+                      effect.path("switches")))
+          + (!effect.has("uncounted_switches")
+              ? ""
+              : " That leaves out "
+                  + pending(effect.get("uncounted_switches"))
+                  + ", whose rules could not be read.");
     }
     String saved = "Saved in group " + answer.path("group").asLong();
     if (answer.path("installed").asBoolean(false)) {
-      return saved + " and installed.";
+      return saved
+          + (!awaitUp
+              ? " and installed."
+              : answer.path("up").asBoolean(false)
+                  ? ", installed and up."
+                  : " and installed, but not every port is up.");
     }
-    return await
+    return waits()
         ? saved + ", but still waiting for " + pending(answer.path("pending_switches")) + "."
         : saved + ".";
   }

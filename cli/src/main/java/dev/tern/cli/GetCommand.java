@@ -4,10 +4,12 @@ import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +28,7 @@ import tools.jackson.databind.JsonNode;
       "  tern get subnet shop/web -o yaml",
       "  tern get all -t shop -o yaml > shop.yaml"
     })
-final class GetCommand implements Runnable {
+final class GetCommand implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "KIND",
@@ -44,12 +46,23 @@ final class GetCommand implements Runnable {
   @Option(names = "--switch", paramLabel = "SWITCH", description = "Only the ports on this switch.")
   @Nullable String switchName;
 
+  @Option(
+      names = "--wait-up",
+      description = "Wait until the named ports are plugged in and have their rules.")
+  boolean awaitUp;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "How long to wait (default: 10s).")
+  Duration timeout = Duration.ofSeconds(10);
+
   @Mixin TenantOption tenant = new TenantOption();
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
-  public void run() {
+  public Integer call() {
     boolean all = kindName.equalsIgnoreCase("all");
     if (all && !names.isEmpty()) {
       throw new IllegalArgumentException("'all' takes no names; choose a tenant with --tenant");
@@ -58,7 +71,11 @@ final class GetCommand implements Runnable {
     if (switchName != null && (kind != Kind.PORT || !names.isEmpty())) {
       throw new IllegalArgumentException("--switch goes with 'get ports' and no names");
     }
-    try (TernClient api = client.connect()) {
+    if (awaitUp && (kind != Kind.PORT || names.isEmpty())) {
+      throw new IllegalArgumentException("--wait-up goes with 'get port' and names");
+    }
+    long deadline = System.nanoTime() + timeout.toNanos();
+    try (TernClient api = client.connect(awaitUp ? timeout : Duration.ZERO)) {
       Catalog catalog = new Catalog(api);
       List<JsonNode> found =
           all
@@ -66,7 +83,8 @@ final class GetCommand implements Runnable {
               : names.isEmpty()
                   ? list(catalog, kind)
                   : Parallel.map(
-                      names, name -> catalog.get(catalog.resolve(kind, name, tenant.name)));
+                      names,
+                      name -> get(catalog, catalog.resolve(kind, name, tenant.name), deadline));
       output.print(
           names.size() == 1 ? found.getFirst() : Map.of("items", found),
           out -> {
@@ -75,7 +93,15 @@ final class GetCommand implements Runnable {
             }
             ResourceTables.print(out, found);
           });
+      return !awaitUp || found.stream().allMatch(port -> port.path("up").asBoolean(false))
+          ? 0
+          : ExitCode.NOT_INSTALLED;
     }
+  }
+
+  private JsonNode get(Catalog catalog, ResourceName name, long deadline) {
+    long millis = Math.max(0, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
+    return catalog.get(name, awaitUp ? "?wait=up&timeout=" + millis + "ms" : "");
   }
 
   private List<JsonNode> list(Catalog catalog, Kind kind) {

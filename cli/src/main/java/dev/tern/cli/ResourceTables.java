@@ -30,7 +30,7 @@ final class ResourceTables {
 
   /** The values that Tern may have chosen, which the caller needs next. */
   static String allocated(JsonNode resource) {
-    return Stream.of("cidr", "gateway_ip", "ip", "mac", "switch", "ofport")
+    return Stream.of("cidr", "gateway_ip", "ip", "mac", "switch", "ofport", "iface_id")
         .filter(resource::has)
         .map(field -> field + "=" + resource.get(field).asString())
         .collect(Collectors.joining(" "));
@@ -54,7 +54,7 @@ final class ResourceTables {
 
   private static List<String> columns(Kind kind) {
     return switch (kind) {
-      case SWITCH -> List.of("address", "datapath_id", "tunnel_ip");
+      case SWITCH -> List.of("address", "ovsdb", "datapath_id", "tunnel_ip");
       case TENANT -> List.of("quota");
       case NETWORK -> List.of();
       case ROUTER -> List.of("routes");
@@ -62,7 +62,16 @@ final class ResourceTables {
       case SECURITY_GROUP -> List.of("rules");
       case PORT ->
           List.of(
-              "subnet", "ip", "mac", "switch", "ofport", "filtered", "enabled", "security_groups");
+              "subnet",
+              "ip",
+              "mac",
+              "switch",
+              "ofport",
+              "filtered",
+              "enabled",
+              "security_groups",
+              "up",
+              "iface_id");
     };
   }
 

@@ -5,6 +5,7 @@ import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Startup;
 import dev.tern.launcher.Words;
+import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,13 +23,21 @@ final class UpCommand implements Runnable {
   @Mixin ShapeOptions shape = new ShapeOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
+  private List<String> foreign = List.of();
+
   @Override
   public void run() {
     LocalCluster cluster = LocalCluster.exists(dir.path()) ? resume() : create();
     output.print(
-        Map.of("dir", dir.path().toString(), "api", cluster.access().api()),
+        Map.of("dir", dir.path().toString(), "api", cluster.access().api(), "to_adopt", foreign),
         out -> {
           out.println("Ready: " + Words.nodes(cluster.nodes()) + ".");
+          if (!foreign.isEmpty()) {
+            out.printf(
+                "Another cluster's rules, as after a restore, are on %d of the switches, which get no changes."
+                    + " See what they would lose with 'tern adopt --all --dry-run', and then run 'tern adopt --all --wait'.%n",
+                foreign.size());
+          }
           out.println("The API is at " + cluster.access().api().getFirst() + ".");
           out.println("The operator token is in " + dir.dir.resolve("cluster.json") + ".");
         });
@@ -53,7 +62,7 @@ final class UpCommand implements Runnable {
   }
 
   private LocalCluster start(LocalCluster cluster) {
-    Startup.run(cluster, output.err()::println);
+    foreign = Startup.run(cluster, output.err()::println);
     return cluster;
   }
 }

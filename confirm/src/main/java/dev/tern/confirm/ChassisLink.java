@@ -9,6 +9,7 @@ import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ final class ChassisLink implements LinkHandler {
   private final Loop loop;
   private final Tiers tiers;
   private final SeatReports seats;
+  private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
   private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
@@ -40,6 +42,7 @@ final class ChassisLink implements LinkHandler {
       Loop loop,
       Tiers tiers,
       SeatReports seats,
+      AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
       Supplier<List<Endpoint>> voters,
       Runnable afterReport) {
@@ -47,6 +50,7 @@ final class ChassisLink implements LinkHandler {
     this.loop = loop;
     this.tiers = tiers;
     this.seats = seats;
+    this.adoptions = adoptions;
     this.commitPoints = commitPoints;
     this.afterReport = afterReport;
   }
@@ -73,6 +77,17 @@ final class ChassisLink implements LinkHandler {
     send(Frames.ASK_RULES, out -> Wire.writeVarLong(out, switchKey));
   }
 
+  /** Passes on the questions that are about this replica's switches. */
+  void askAbout(Collection<Adoption> questions) {
+    if (shard != null && link != null && link.writable() && lastTypeRead >= Frames.ASK_ADOPTION) {
+      for (Adoption question : questions) {
+        if (shard.owns(question.switchKey())) {
+          send(Frames.ASK_ADOPTION, question::write);
+        }
+      }
+    }
+  }
+
   @Override
   public void opened(Link link) {
     this.link = link;
@@ -88,6 +103,7 @@ final class ChassisLink implements LinkHandler {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
       case Frames.SEATS -> seats.read(this, frame);
+      case Frames.ADOPTION -> adoptions.read(frame);
       case Frames.SOME_RULES -> {
         if (rulesWanted == null || rules.size() > MAX_RULES) {
           throw new ProtocolException("more rules than were asked for");
@@ -117,6 +133,7 @@ final class ChassisLink implements LinkHandler {
     rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
     shard = reported;
     tiers.add(reported, this);
+    adoptions.links.add(this);
   }
 
   private void tellVoters() {
@@ -162,6 +179,7 @@ final class ChassisLink implements LinkHandler {
     if (shard != null) {
       tiers.remove(shard, this);
       seats.closed(this);
+      adoptions.links.remove(this);
     }
   }
 }

@@ -40,5 +40,11 @@ final class Frames {
   /** Chassis: a switch's key, and a {@link SeatReport} unless the last one is taken back. */
   static final int SEATS = 10;
 
+  /** Input: an {@link Adoption}. */
+  static final int ASK_ADOPTION = 11;
+
+  /** Chassis: an {@link Adoption}, with the rules that it would add and remove. */
+  static final int ADOPTION = 12;
+
   private Frames() {}
 }

@@ -43,6 +43,9 @@ public final class InputLinks {
 
     /** Answers once, on the loop. */
     void rules(int switchKey, Consumer<Optional<SwitchRules>> answer);
+
+    /** The answer goes to {@link #answer}, unless this replica cannot give one. */
+    void consider(Adoption question);
   }
 
   private final Loop loop;
@@ -104,6 +107,21 @@ public final class InputLinks {
     return true;
   }
 
+  /** Tells every input controller that has asked such a question. One that misses it asks again. */
+  public void answer(Adoption question, Adoption.Effect effect) {
+    for (ToInput input : open) {
+      if (input.asksAboutAdoptions && input.link.writable()) {
+        Wire.send(
+            input.link,
+            Frames.ADOPTION,
+            out -> {
+              question.write(out);
+              out.writeInt(effect.added()).writeInt(effect.removed());
+            });
+      }
+    }
+  }
+
   /** Sends a report on each link that can take one; the others get theirs when they drain. */
   public void report() {
     Progress progress = reporter.progress();
@@ -157,6 +175,7 @@ public final class InputLinks {
 
     private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
     private boolean answeringRules;
+    private boolean asksAboutAdoptions;
     private List<Endpoint> voters = List.of();
 
     @Override
@@ -171,7 +190,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shard.index());
             Wire.writeVarLong(out, shard.count());
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.VOTERS);
+            Wire.writeVarLong(out, Frames.ASK_ADOPTION);
             Wire.writeVarLong(out, reporter.rulesVersion());
           });
       seatsOwed.addAll(seats.keySet());
@@ -206,6 +225,10 @@ public final class InputLinks {
         case Frames.VOTERS -> {
           voters = Wire.readList(frame, Endpoint::read);
           dialAll();
+        }
+        case Frames.ASK_ADOPTION -> {
+          asksAboutAdoptions = true;
+          reporter.consider(Adoption.read(frame));
         }
         case Frames.ASK_RULES -> {
           if (answeringRules) {

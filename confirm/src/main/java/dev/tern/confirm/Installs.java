@@ -9,6 +9,7 @@ import dev.tern.node.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -44,6 +45,7 @@ public final class Installs {
   private final Supplier<AppliedLog> log;
   private final Tiers tiers = new Tiers();
   private final SeatReports seats = new SeatReports();
+  private final AdoptionQuestions adoptions;
   private final List<Wait> young = new ArrayList<>();
   private final Queue<Wait> old = new ArrayDeque<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
@@ -63,12 +65,15 @@ public final class Installs {
       Loop loop, Endpoint local, Supplier<AppliedLog> log, CommitPoint.Source commitPoints) {
     this.loop = loop;
     this.log = log;
+    this.adoptions = new AdoptionQuestions(loop::nanoTime);
     loop.execute(
         () -> {
           Links.serve(
               loop,
               local,
-              () -> new ChassisLink(loop, tiers, seats, commitPoints, () -> voters, this::heard));
+              () ->
+                  new ChassisLink(
+                      loop, tiers, seats, adoptions, commitPoints, () -> voters, this::heard));
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -155,6 +160,11 @@ public final class Installs {
         });
   }
 
+  /** Asks what adoptions would do. The answer is by switch, and lacks those that are away. */
+  public void preview(List<Adoption> asked, Consumer<Map<Integer, Adoption.Effect>> answer) {
+    loop.execute(() -> adoptions.ask(asked, answer));
+  }
+
   /** Reports that arrive together share one sweep. */
   private void heard() {
     tiers.follow(log.get());
@@ -183,6 +193,7 @@ public final class Installs {
     }
     young.removeIf(wait -> settle(wait, now) || (now - wait.since > YOUNG_NANOS && old.add(wait)));
     questions.removeIf(RulesQuestion::pursue);
+    adoptions.tick();
   }
 
   private void raiseFrontier() {

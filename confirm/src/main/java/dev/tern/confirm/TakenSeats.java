@@ -1,11 +1,9 @@
 package dev.tern.confirm;
 
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.IntConsumer;
 
 /**
  * What an input controller knows just now of the ports that are up: for each switch, the seats that
@@ -14,7 +12,6 @@ import java.util.function.IntConsumer;
  */
 public final class TakenSeats {
   private final Map<Integer, IntSet> bySwitch = new ConcurrentHashMap<>();
-  private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
 
   /** The set never changes. */
   public IntSet on(int switchKey) {
@@ -23,14 +20,11 @@ public final class TakenSeats {
 
   /** Replaces the word on a switch. The caller must leave the set alone from now on. */
   public void set(int switchKey, IntSet seats) {
-    if (!seats.equals(on(switchKey))) {
-      var _ = seats.isEmpty() ? bySwitch.remove(switchKey) : bySwitch.put(switchKey, seats);
-      listeners.forEach(listener -> listener.accept(switchKey));
-    }
+    var _ = seats.isEmpty() ? bySwitch.remove(switchKey) : bySwitch.put(switchKey, seats);
   }
 
-  /** The listener gets the key of each switch whose seats have changed, on the writer's loop. */
-  public void listen(IntConsumer listener) {
-    listeners.add(listener);
+  /** The switches with a seat that is taken. */
+  public Set<Integer> switches() {
+    return bySwitch.keySet();
   }
 }

@@ -94,6 +94,9 @@ class InstallsTest {
     }
 
     @Override
+    public void consider(Adoption question) {}
+
+    @Override
     public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
       answer.accept(Optional.empty());
     }

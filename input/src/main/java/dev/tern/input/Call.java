@@ -8,6 +8,8 @@ import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * An authenticated request that matched a route. A parameter that cannot be read ends the call with
@@ -76,6 +78,22 @@ record Call(Request request, Caller caller, Access access, Map<String, String> v
       throw invalid("wait", "\"installed\"", text);
     }
     return text != null;
+  }
+
+  /** Whether the caller asked for {@code wait=up}. Otherwise it may only ask for the other word. */
+  boolean waitsForUp(String... other) {
+    String text = request.parameter("wait");
+    if (text == null || Stream.of(other).anyMatch(text.strip()::equalsIgnoreCase)) {
+      return false;
+    }
+    if (!text.strip().equalsIgnoreCase("up")) {
+      throw invalid(
+          "wait",
+          Stream.of(other).map(word -> "\"" + word + "\" or ").collect(Collectors.joining())
+              + "\"up\"",
+          text);
+    }
+    return true;
   }
 
   /** When a wait for the install runs out, on {@link System#nanoTime}. */

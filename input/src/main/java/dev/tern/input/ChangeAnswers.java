@@ -16,7 +16,7 @@ import tools.jackson.core.JsonGenerator;
  * Prints the answers to saved changes. A short request can have a long answer, and may wait minutes
  * for the switches. So many resources are printed at once, and wait as bytes that are counted.
  */
-record ChangeAnswers(long cluster, Workers workers) {
+record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   private static final Response NO_RESOURCES = resources(List.of());
 
   /** The answer, once it is known how the change stands. */
@@ -26,20 +26,29 @@ record ChangeAnswers(long cluster, Workers workers) {
     List<View> views = accepted.resources();
     if (Workers.few(views)) {
       call.request().lease().hold(0);
+      boolean slow = ports.mustLookUp(views);
       return standing.thenApplyAsync(
-          stands ->
-              tagged(
-                  Responses.object(
-                      json -> {
-                        writeHead(json, call, group, stands);
-                        Responses.writeList(json, "resources", views);
-                      }),
-                  call,
-                  views),
-          call.request().thread());
+          stands -> {
+            List<View> shown = ports.show(views, slow);
+            return tagged(
+                Responses.object(
+                    json -> {
+                      writeHead(json, call, group, stands);
+                      Responses.writeList(json, "resources", shown);
+                    }),
+                call,
+                shown);
+          },
+          slow ? workers.bulk(call) : call.request().thread());
     }
     return CompletableFuture.supplyAsync(
-            () -> keep(call, tagged(resources(views), call, views)), workers.bulk(call))
+            () -> {
+              // After a wait, only the head can tell whether ports are up.
+              List<View> shown =
+                  call.request().parameter("wait") == null ? ports.show(views, true) : views;
+              return keep(call, tagged(resources(shown), call, shown));
+            },
+            workers.bulk(call))
         .thenCombineAsync(
             standing,
             (kept, stands) ->

@@ -7,9 +7,9 @@ import dev.tern.config.Operation;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.OperationParser;
 import dev.tern.config.Result;
-import dev.tern.config.Sandbox.DryRun;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
 import java.util.List;
@@ -26,6 +26,7 @@ import tools.jackson.databind.node.ObjectNode;
 record ChangeRoutes(
     Configuration configuration,
     InstallWaits waits,
+    PortStates ports,
     Admission admission,
     FanOutLimits fanOut,
     Settler settler,
@@ -87,7 +88,11 @@ record ChangeRoutes(
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
   private CompletableFuture<Response> save(Call call, List<Operation> ops) {
-    boolean wait = call.waitsForInstall();
+    boolean up = call.waitsForUp("installed");
+    boolean wait = up || call.waitsForInstall();
+    if (up) {
+      configuration.levels().require(FeatureLevel.IDENTITY);
+    }
     long deadline = call.installDeadline();
     var change = new Change(ops, idempotencyKey(call));
     long arrived = call.request().arrivedNanos();
@@ -104,7 +109,10 @@ record ChangeRoutes(
               wait
                   ? waits.until(reach, deadline, workers.bulk(call))
                   : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
-          return new ChangeAnswers(configuration.cluster(), workers)
+          if (up) {
+            standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));
+          }
+          return new ChangeAnswers(configuration.cluster(), ports, workers)
               .when(standing, call, accepted)
               .whenComplete(
                   (_, _) -> {
@@ -115,23 +123,7 @@ record ChangeRoutes(
   }
 
   private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
-    return configuration.read(
-        call, workers.compiler(call), _ -> answer(call, configuration.dryRun(call, ops)));
-  }
-
-  /** The counts follow from where ports are placed, so a tenant gets none. */
-  private static Response answer(Call call, DryRun run) {
-    return Responses.object(
-        json -> {
-          json.writeObjectPropertyStart("dry_run");
-          if (call.access().isOperator()) {
-            RuleImpact impact = RuleImpact.of(run);
-            json.writeNumberProperty("rules_added", impact.added())
-                .writeNumberProperty("rules_removed", impact.removed())
-                .writeNumberProperty("switches", impact.switches());
-          }
-          Responses.writeList(json.writeEndObject(), "resources", run.answer().resources());
-        });
+    return new DryRunAnswers(configuration, waits.installs(), workers).answer(call, ops);
   }
 
   private static @Nullable String idempotencyKey(Call call) {

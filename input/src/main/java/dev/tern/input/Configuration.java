@@ -10,6 +10,7 @@ import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox.DryRun;
+import dev.tern.config.UpPorts;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RefusedException;
 import dev.tern.consensus.ReplicatedLog;
@@ -51,6 +52,10 @@ final class Configuration {
   /** The feature level as far as this node has applied the log. It never falls. */
   Levels levels() {
     return machine.levels();
+  }
+
+  UpPorts upPorts() {
+    return machine.upPorts();
   }
 
   long cluster() {

@@ -5,9 +5,11 @@ import dev.tern.config.Operation;
 import dev.tern.config.ResourceName;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.EventFeed.Page;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
@@ -24,6 +26,12 @@ record EventRoutes(
     Workers workers) {
   private static final int LONGEST_PAGE = 1000;
   private static final int COST = 5;
+
+  private record News(Page changes, PortFeed ports) {
+    boolean any() {
+      return !changes.events().isEmpty() || !ports.events().isEmpty();
+    }
+  }
 
   void addTo(Routes routes) {
     routes.forTenants("GET /v1/events?cursor&from&limit&wait", COST, this::events);
@@ -44,21 +52,31 @@ record EventRoutes(
                     call,
                     wait,
                     workers.bulk(call),
-                    new Page(List.of(), start(call)),
-                    last -> feed.look(last.cursor(), limit, System.nanoTime()),
-                    page -> !page.events().isEmpty()),
+                    start(call),
+                    last -> {
+                      PortFeed ports = last.ports().look(configuration.upPorts(), reader, limit);
+                      return feed.look(last.changes().cursor(), limit, System.nanoTime())
+                          .thenApply(page -> new News(page, ports));
+                    },
+                    News::any),
             workers.bulk(call))
         .thenCompose(
-            page ->
+            news ->
                 Workers.ifWanted(
                     call,
                     workers.bulk(call),
-                    () -> print(page, Api.authenticate(configuration, call.caller()))));
+                    () -> print(news, Api.authenticate(configuration, call.caller()))));
   }
 
-  private EventCursor start(Call call) {
-    String text = call.request().parameter("cursor");
-    if (text == null || text.isEmpty()) {
+  private News start(Call call) {
+    String text = Objects.toString(call.request().parameter("cursor"), "");
+    int mark = text.indexOf(PortFeed.MARK);
+    EventCursor changes = start(call, mark <= 0 ? text : text.substring(0, mark));
+    return new News(new Page(List.of(), changes), PortFeed.at(text, configuration.upPorts()));
+  }
+
+  private EventCursor start(Call call, String text) {
+    if (text.isEmpty()) {
       long from = call.number("from", history.newest() + 1, 1, Long.MAX_VALUE);
       return new EventCursor(state.cluster(), new EventCursor.Place(from, 0), List.of());
     }
@@ -69,12 +87,17 @@ record EventRoutes(
     return cursor;
   }
 
-  private static Response print(Page page, Access reader) {
+  /** An older member could not read a cursor that has a place among the port events. */
+  private Response print(News news, Access reader) {
+    boolean ports = configuration.levels().current() >= FeatureLevel.IDENTITY;
+    String cursor =
+        news.changes().cursor() + (ports ? "" + PortFeed.MARK + news.ports().next() : "");
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("events");
-          page.events().forEach(event -> write(json, event, reader));
-          json.writeEndArray().writeStringProperty("cursor", page.cursor().toString());
+          news.changes().events().forEach(event -> write(json, event, reader));
+          news.ports().writeTo(json.writeEndArray());
+          json.writeStringProperty("cursor", cursor);
         });
   }
 

@@ -100,6 +100,9 @@ public final class InputController implements AutoCloseable {
       var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
+      var ports = new PortStates(installs.takenSeats(), configuration);
+      var upReporter =
+          new UpReporter(installs.takenSeats(), machine::upPorts, configuration::submit);
       var limits = new TenantLimits(tuning, System::nanoTime);
       var fanOut = new FanOutLimits(configuration, tuning, workers.bulk());
       var probes = new NodeProbes(cluster, host.tls());
@@ -117,6 +120,15 @@ public final class InputController implements AutoCloseable {
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(50),
                 () -> workers.housekeeping().execute(configuration::keepUp));
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(20), () -> ports.reviewOn(workers.housekeeping()));
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(100),
+                () -> {
+                  if (log.ready() && log.status().role().equals("leader")) {
+                    workers.housekeeping().execute(upReporter::report);
+                  }
+                });
             loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(LogQueue.TICK_NANOS, admission::update);
             loop.every(
@@ -134,9 +146,9 @@ public final class InputController implements AutoCloseable {
             loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);
           });
 
-      new ChangeRoutes(configuration, waits, admission, fanOut, settler, timeline, workers)
+      new ChangeRoutes(configuration, waits, ports, admission, fanOut, settler, timeline, workers)
           .addTo(routes);
-      new ResourceRoutes(configuration, installs, workers).addTo(routes);
+      new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);

@@ -24,13 +24,21 @@ record InstallWaits(Installs installs, Configuration configuration) {
    * How a change stands.
    *
    * @param pending the names of switches that have not confirmed it, or null if not asked for
+   * @param up whether every port that it wrote is up, or null if not asked for
    */
-  record Standing(boolean installed, @Nullable Collection<String> pending) {
+  record Standing(boolean installed, @Nullable Collection<String> pending, @Nullable Boolean up) {
     static final Standing INSTALLED = new Standing(true, null);
+
+    Standing(boolean installed, @Nullable Collection<String> pending) {
+      this(installed, pending, null);
+    }
 
     /** Writes the members of an answer. A tenant learns only how many switches are pending. */
     void writeTo(JsonGenerator json, Access reader) {
       json.writeBooleanProperty("installed", installed);
+      if (up != null) {
+        json.writeBooleanProperty("up", up);
+      }
       if (pending != null && reader.isOperator()) {
         json.writeArrayPropertyStart("pending_switches");
         pending.forEach(json::writeString);

@@ -7,6 +7,7 @@ import dev.tern.confirm.Installs;
 import dev.tern.confirm.SwitchRules;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -14,7 +15,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Every call that reads resources. Each sees all changes that were acknowledged before it. */
-record ResourceRoutes(Configuration configuration, Installs installs, Workers workers) {
+record ResourceRoutes(
+    Configuration configuration, Installs installs, PortStates ports, Workers workers) {
   private static final int LONGEST_PAGE = 1000;
 
   /** A page ends with the resource that brings it to this size. */
@@ -33,21 +35,38 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
   void addTo(Routes routes) {
     for (Kind kind : Kind.values()) {
       int cost = kind == Kind.SWITCH ? 0 : 1;
-      routes.forTenants("GET " + item(kind), cost, call -> get(call, kind));
+      String options = kind == Kind.PORT ? "?wait&timeout" : "";
+      routes.forTenants("GET " + item(kind) + options, cost, call -> get(call, kind));
       routes.forTenants(
           "GET " + collection(kind) + "?limit&after", cost * LIST_COST, call -> list(call, kind));
     }
-    routes.forOperators("GET " + item(Kind.SWITCH) + "/ports", this::ports);
+    routes.forOperators("GET " + item(Kind.SWITCH) + "/ports", this::portsOn);
     routes.forOperators("GET " + item(Kind.SWITCH) + "/rules", this::rules);
   }
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
+    if (!call.waitsForUp()) {
+      return get(call, name);
+    }
+    return configuration
+        .read(
+            call,
+            workers.bulk(call),
+            catalog -> {
+              configuration.levels().require(FeatureLevel.IDENTITY);
+              return ports.until(call, catalog.resource(call.access(), name).key());
+            })
+        .thenCompose(waiting -> waiting)
+        .thenCompose(_ -> get(call, name));
+  }
+
+  private CompletableFuture<Response> get(Call call, ResourceName name) {
     return configuration.read(
         call,
         workers.bulk(call),
         catalog -> {
-          View view = catalog.view(call.access(), catalog.resource(call.access(), name));
+          View view = ports.show(catalog, call.access(), catalog.resource(call.access(), name));
           byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
           return tagged(catalog, view.revision(), Response.of(Response.JSON, body));
         });
@@ -65,18 +84,18 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
         });
   }
 
-  private CompletableFuture<Response> ports(Call call) {
+  private CompletableFuture<Response> portsOn(Call call) {
     var name = ResourceName.ofSwitch(call.variable("name"));
     return configuration.read(
         call,
         workers.bulk(call),
         catalog -> {
-          var ports = catalog.portsOn(catalog.resource(call.access(), name).key()).iterator();
-          return page(call, catalog, ports, Integer.MAX_VALUE, Integer.MAX_VALUE);
+          var bound = catalog.portsOn(catalog.resource(call.access(), name).key()).iterator();
+          return page(call, catalog, bound, Integer.MAX_VALUE, Integer.MAX_VALUE);
         });
   }
 
-  private static Response page(
+  private Response page(
       Call call, Catalog catalog, Iterator<Resource> items, int limit, int enoughBytes) {
     Response page =
         Responses.object(
@@ -87,7 +106,7 @@ record ResourceRoutes(Configuration configuration, Installs installs, Workers wo
                   items.hasNext() && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
                 Resource item = items.next();
-                catalog.view(call.access(), item).writeTo(json);
+                ports.show(catalog, call.access(), item).writeTo(json);
                 last = item.name();
               }
               json.writeEndArray();

@@ -96,7 +96,7 @@ final class RuleImpact {
     }
   }
 
-  private void count(int switchKey, long adds, long removals) {
+  void count(int switchKey, long adds, long removals) {
     added += adds;
     removed += removals;
     if (adds + removals > 0) {

@@ -16,8 +16,12 @@ public final class Startup {
 
   private Startup() {}
 
-  /** Returns once every controller is ready and every switch holds its rules. */
-  public static void run(LocalCluster cluster, Consumer<String> progress) {
+  /**
+   * Returns once every controller is ready, and every switch holds its rules or another cluster's.
+   *
+   * @return the switches that wait to be adopted
+   */
+  public static List<String> run(LocalCluster cluster, Consumer<String> progress) {
     List<Node> starting = LocalCluster.stopped(cluster.nodes());
     try (var undo = new Cleanup(() -> cluster.abandon(starting));
         var client = new TernClient(cluster.access())) {
@@ -34,7 +38,9 @@ public final class Startup {
         cluster.update(Manifest::asFounded);
       }
       awaitInstalled(cluster, client, progress);
+      List<String> foreign = lagging(client.get("/v1/status"), true);
       undo.cancel();
+      return foreign;
     }
   }
 
@@ -58,7 +64,8 @@ public final class Startup {
 
   /**
    * Waits until the cluster's own switches have confirmed all that was committed when the wait
-   * began. Others that a user has registered may be away.
+   * began. Others that a user has registered may be away, and those of another cluster are left
+   * alone.
    */
   public static void awaitInstalled(
       LocalCluster cluster, TernClient client, Consumer<String> progress) {
@@ -81,10 +88,18 @@ public final class Startup {
     }
   }
 
+  private static List<String> lagging(JsonNode status, boolean foreign) {
+    return status
+        .path("lagging_switches")
+        .valueStream()
+        .filter(each -> each.hasNonNull("foreign_cluster") == foreign)
+        .map(each -> each.path("name").asString())
+        .toList();
+  }
+
   private static boolean onlyOthersLag(JsonNode status, Set<String> own, long group) {
-    List<String> lagging = status.path("lagging_switches").findValuesAsString("name");
-    return !lagging.isEmpty()
-        && lagging.stream().noneMatch(own::contains)
+    return !status.path("lagging_switches").isEmpty()
+        && lagging(status, false).stream().noneMatch(own::contains)
         && status
             .path("nodes")
             .valueStream()

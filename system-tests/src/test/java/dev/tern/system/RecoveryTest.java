@@ -152,6 +152,8 @@ class RecoveryTest {
     String oldId = cluster.cli("backup", backup, "-o", "json").json().path("cluster").asString();
     assertThat(cluster.cli("backup", backup).err()).contains("exists");
     client.changeAndWait(List.of(port("after-the-backup")));
+    var later = client.get("/v1/switches/hv-0/rules").path("rules");
+    var lost = client.get("/v1/tenants/shop/ports/after-the-backup");
     Path switchLog = cluster.local().switchLogs().get("hv-0");
     long applied = Files.size(switchLog);
 
@@ -167,7 +169,7 @@ class RecoveryTest {
     assertThat(Cli.run(restore).err()).contains("is not empty");
     cluster.local().nodes(Role.INPUT).forEach(node -> Folders.delete(Path.of(node.data())));
     Cli.run(restore).ok();
-    cluster.chaos().mend(cluster.local().controllers());
+    assertThat(cluster.cli("up").ok().out()).contains("tern adopt --all --wait");
 
     assertThat(client.get("/v1/tenants/shop/ports").path("items").findValuesAsString("name"))
         .containsExactly("kept");
@@ -178,10 +180,21 @@ class RecoveryTest {
                 () ->
                     client.get("/v1/status").findValuesAsString("foreign_cluster").contains(oldId)))
         .isTrue();
+    var preview = cluster.cli("adopt", "--all", "--dry-run", "-o", "json").json().path("dry_run");
+    assertThat(preview.path("rules_removed").asInt())
+        .isPositive()
+        .isEqualTo(later.size() - rules.size());
+    assertThat(preview.path("rules_added").asInt()).isZero();
+    assertThat(preview.path("switches").asInt()).isOne();
+    assertThat(preview.has("uncounted_switches")).isFalse();
     assertThat(switchLog).hasSize(applied);
 
     cluster.cli("adopt", "--all", "--wait").ok();
     assertThat(Files.size(switchLog)).isGreaterThan(applied);
     assertThat(client.get("/v1/switches/hv-0/rules").path("rules")).isEqualTo(rules);
+    var again = client.changeAndWait(List.of(port("after-the-backup"))).path("resources").get(0);
+    for (String field : List.of("mac", "iface_id")) {
+      assertThat(again.get(field)).isNotNull().isNotEqualTo(lost.get(field));
+    }
   }
 }

@@ -56,6 +56,12 @@ public sealed interface Job {
       implements Job {}
 
   /**
+   * Reads the whole table and writes nothing. The outcome's difference has all that the fill would
+   * add and remove, with a replaced rule on both sides.
+   */
+  record Preview(List<Edit> fill) implements Job {}
+
+  /**
    * How a job ended.
    *
    * @param held the switch's version after it, or null if it has none

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Read:     READING
+ * Preview:  DUMPING
  * Advance:             STAGING -> COMMITTING
  * Resync:   DUMPING -> STAGING -> COMMITTING
  * any error in a bundle:  -> DISCARDING -> READING
@@ -101,7 +102,7 @@ final class JobRun {
   void start() {
     switch (job) {
       case Job.Read _ -> dump(Phase.READING, Version.TABLE);
-      case Job.Resync _ -> dump(Phase.DUMPING, Messages.ALL_TABLES);
+      case Job.Resync _, Job.Preview _ -> dump(Phase.DUMPING, Messages.ALL_TABLES);
       case Job.Advance advance ->
           merge(
               advance.rules(),
@@ -184,9 +185,11 @@ final class JobRun {
       }
       dumped.addAll(flows.rules());
       if (!flows.more()) {
-        return phase == Phase.DUMPING && job instanceof Job.Resync resync
-            ? compare(resync)
-            : versionRead();
+        return switch (job) {
+          case Job.Resync resync when phase == Phase.DUMPING -> compare(resync);
+          case Job.Preview preview -> preview(preview.fill());
+          default -> versionRead();
+        };
       }
     }
     return null;
@@ -240,6 +243,18 @@ final class JobRun {
     (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
     return new Outcome(
         held, refused ? failure.toString() : null, refused ? difference : null, false);
+  }
+
+  private @Nullable Outcome preview(List<Edit> fill) {
+    Version version = Version.in(dumped);
+    List<EncodedRule> held = dumped.stream().filter(rule -> rule.table() != Version.TABLE).toList();
+    return merge(
+        held.size() + fill.stream().mapToInt(Edit::size).sum(),
+        () -> {
+          List<EncodedRule> wanted = Delta.of(fill, switchKey).adds();
+          return new Delta(Delta.between(wanted, held).adds(), Delta.between(held, wanted).adds());
+        },
+        delta -> new Outcome(version, null, delta, false));
   }
 
   private @Nullable Outcome compare(Job.Resync resync) {

@@ -1,0 +1,101 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.config.Catalog;
+import dev.tern.config.Operation;
+import dev.tern.config.Sandbox.DryRun;
+import dev.tern.confirm.Adoption;
+import dev.tern.confirm.Installs;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Switch;
+import dev.tern.node.http.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Answers dry runs. What a change does to rules is compiled here, except for an adoption: only the
+ * switch can tell what it holds of another cluster. The counts follow from where ports are placed,
+ * so a tenant gets none.
+ */
+record DryRunAnswers(Configuration configuration, Installs installs, Workers workers) {
+  CompletableFuture<Response> answer(Call call, List<Operation> ops) {
+    return configuration
+        .read(
+            call,
+            workers.compiler(call),
+            catalog -> {
+              DryRun run = configuration.dryRun(call, ops);
+              return call.access().isOperator()
+                  ? counted(run, catalog)
+                  : completedFuture(print(run, _ -> {}));
+            })
+        .thenCompose(answer -> answer);
+  }
+
+  private CompletableFuture<Response> counted(DryRun run, Catalog catalog) {
+    RuleImpact impact = RuleImpact.of(run);
+    List<Switch> adopted = adopted(run, catalog);
+    if (adopted.isEmpty()) {
+      return completedFuture(print(run, json -> write(json, impact, List.of())));
+    }
+    var effects = new CompletableFuture<Map<Integer, Adoption.Effect>>();
+    installs.preview(
+        adopted.stream()
+            .filter(node -> catalog.find(Kind.SWITCH, node.key()) != null)
+            .map(node -> new Adoption(node.key(), node.adoptFrom(), catalog.position().group()))
+            .toList(),
+        effects::complete);
+    return effects.thenApplyAsync(
+        found -> {
+          List<String> uncounted = new ArrayList<>();
+          for (Switch node : adopted) {
+            Adoption.Effect effect = found.get(node.key());
+            if (effect == null) {
+              uncounted.add(node.name());
+            } else {
+              impact.count(node.key(), effect.added(), effect.removed());
+            }
+          }
+          return print(run, json -> write(json, impact, uncounted));
+        },
+        workers.bulk());
+  }
+
+  private static List<Switch> adopted(DryRun run, Catalog catalog) {
+    List<Switch> adopted = new ArrayList<>();
+    for (ConfigRecord record : run.records()) {
+      if (record instanceof ConfigRecord.Put(Switch node)
+          && node.adoptFrom() != 0
+          && !(catalog.find(Kind.SWITCH, node.key()) instanceof Switch old
+              && old.adoptFrom() == node.adoptFrom())) {
+        adopted.add(node);
+      }
+    }
+    return adopted;
+  }
+
+  private static void write(JsonGenerator json, RuleImpact impact, List<String> uncounted) {
+    json.writeNumberProperty("rules_added", impact.added())
+        .writeNumberProperty("rules_removed", impact.removed())
+        .writeNumberProperty("switches", impact.switches());
+    if (!uncounted.isEmpty()) {
+      json.writeArrayPropertyStart("uncounted_switches");
+      uncounted.forEach(json::writeString);
+      json.writeEndArray();
+    }
+  }
+
+  private static Response print(DryRun run, Consumer<JsonGenerator> counts) {
+    return Responses.object(
+        json -> {
+          counts.accept(json.writeObjectPropertyStart("dry_run"));
+          Responses.writeList(json.writeEndObject(), "resources", run.answer().resources());
+        });
+  }
+}
