@@ -41,7 +41,9 @@ final class FairPool implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name(name + "-", 0).factory());
+            Thread.ofPlatform().daemon().name(name + "-", 0).factory(),
+            // Timers may still hand in jobs while the controller closes.
+            new ThreadPoolExecutor.DiscardPolicy());
   }
 
   /** Runs the job in its turn. The caller has at most {@code width} threads at once. */
