@@ -1,13 +1,13 @@
 package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.gate.Report;
 import dev.tern.consensus.gate.Report.Standing;
+import dev.tern.consensus.jraft.Forgeries;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
@@ -91,7 +91,6 @@ final class Doorkeeper implements Gate.Effects {
     return new Report(disk.cluster(), disk.term(), disk.log(), standing, members());
   }
 
-  /** JRaft has no call to set the term, so the member asks itself for its vote. */
   @Override
   public void spendVote(long term) {
     try {
@@ -100,17 +99,7 @@ final class Doorkeeper implements Gate.Effects {
       Fatal.stop(e);
     }
     if (term > 0) {
-      String self = node.getServerId().toString();
-      node.handleRequestVoteRequest(
-          RequestVoteRequest.newBuilder()
-              .setGroupId(node.getGroupId())
-              .setServerId(self)
-              .setPeerId(self)
-              .setPreVote(false)
-              .setTerm(term)
-              .setLastLogTerm(Long.MAX_VALUE)
-              .setLastLogIndex(Long.MAX_VALUE)
-              .build());
+      Forgeries.spendVote(node, term);
     }
   }
 

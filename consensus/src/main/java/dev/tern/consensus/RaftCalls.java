@@ -7,7 +7,6 @@ import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
-import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.PingRequest;
@@ -17,24 +16,23 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcResponseClosureAdapter;
-import com.alipay.sofa.jraft.storage.FileService;
 import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
 import dev.tern.consensus.disk.DataFolder;
-import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Ballot;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
+import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.jraft.PreVoteOrder;
+import dev.tern.consensus.jraft.Repeats;
+import dev.tern.consensus.jraft.Replies;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
-import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.ProtocolException;
 import io.netty.buffer.ByteBuf;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +48,7 @@ final class RaftCalls {
   private final DataFolder folder;
   private final Peers peers;
   private final Gate gate;
-  private final RightOfWay rightOfWay;
+  private final PreVoteOrder preVotes;
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
 
@@ -68,41 +66,14 @@ final class RaftCalls {
       DataFolder folder,
       Peers peers,
       Gate gate,
-      RightOfWay rightOfWay,
+      PreVoteOrder preVotes,
       Supplier<LogEnd> snapshotEnd) {
     this.snapshotEnd = snapshotEnd;
-    this.rightOfWay = rightOfWay;
+    this.preVotes = preVotes;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
     this.gate = gate;
-  }
-
-  /** Wraps a way to reply, for JRaft's handlers. */
-  static RpcRequestClosure closure(Consumer<Message> reply) {
-    return new RpcRequestClosure(null) {
-      @Override
-      public void sendResponse(Message response) {
-        reply.accept(response);
-      }
-
-      // JRaft would take the message for a format, and members' names can have percent signs.
-      @Override
-      public void run(Status status) {
-        sendResponse(error(status.getCode(), status.getErrorMsg()));
-      }
-    };
-  }
-
-  private static ErrorResponse error(int code, @Nullable String message) {
-    return ErrorResponse.newBuilder()
-        .setErrorCode(code)
-        .setErrorMsg(Objects.toString(message, ""))
-        .build();
-  }
-
-  static boolean failedWith(RaftError error, @Nullable Object reply) {
-    return reply instanceof ErrorResponse response && response.getErrorCode() == error.getNumber();
   }
 
   void send(String peer, Message request, long timeoutMillis, InvokeCallback callback) {
@@ -126,15 +97,15 @@ final class RaftCalls {
   }
 
   private void askPreVote(PeerLink to, RequestVoteRequest vote, long millis, InvokeCallback done) {
-    if (rightOfWay.yielding(vote.getTerm(), System.nanoTime())) {
+    if (preVotes.yielding(vote.getTerm(), System.nanoTime())) {
       return;
     }
-    rightOfWay.asked(vote.getTerm(), System.nanoTime());
+    preVotes.asked(vote.getTerm(), System.nanoTime());
     to.call(
         vote,
         millis,
         (reply, error) -> {
-          if (!rightOfWay.yielding(vote.getTerm(), System.nanoTime())) {
+          if (!preVotes.yielding(vote.getTerm(), System.nanoTime())) {
             done.complete(reply, error);
           }
         });
@@ -168,16 +139,9 @@ final class RaftCalls {
   }
 
   private Message preVote(PeerLink from, RequestVoteRequest vote) {
-    if (node.isLeader()) {
-      // JRaft would grant it whenever its slowest follower is late.
-      return RequestVoteResponse.newBuilder()
-          .setTerm(folder.promises().term())
-          .setGranted(false)
-          .build();
-    }
-    Message response = node.handlePreVoteRequest(vote);
+    Message response = Replies.toPreVote(node, vote, folder.promises().term());
     if (granted(response)) {
-      rightOfWay.granted(from.name(), vote.getTerm(), System.nanoTime());
+      preVotes.granted(from.name(), vote.getTerm(), System.nanoTime());
     }
     return response;
   }
@@ -191,7 +155,7 @@ final class RaftCalls {
     switch (request) {
       case AppendEntriesRequest append -> {
         lastLeader = new Leader(from.name(), append.getTerm());
-        rightOfWay.heardLeader(System.nanoTime());
+        preVotes.heardLeader(System.nanoTime());
         answer(
             done, node.handleAppendEntriesRequest(Repeats.after(snapshotEnd.get(), append), done));
         applyCommit();
@@ -203,24 +167,16 @@ final class RaftCalls {
       case ReadIndexRequest read -> readIndex(read, done);
       case InstallSnapshotRequest install ->
           install(Repeats.after(node.getLastAppliedLogIndex(), install), done);
-      case GetFileRequest get -> answerOffLoop(done, () -> readFile(get, done));
+      case GetFileRequest get -> answerOffLoop(done, () -> Replies.readFile(get, done));
       case PingRequest _ -> done.run(Status.OK());
       default -> throw new ProtocolException("not a request: " + request.getClass().getName());
     }
   }
 
-  /** A member that is told of an I/O error takes it for its own, and stops. */
-  private static Message readFile(GetFileRequest request, RpcRequestClosure done) {
-    Message reply = FileService.getInstance().handleGetFile(request, done);
-    return failedWith(RaftError.EIO, reply)
-        ? error(SnapshotFile.UNUSABLE.getNumber(), "the leader cannot read its snapshot")
-        : reply;
-  }
-
   private void install(InstallSnapshotRequest request, RpcRequestClosure reply) {
     installs.add(reply);
     RpcRequestClosure done =
-        closure(
+        Replies.closure(
             response -> {
               installs.remove(reply);
               reply.sendResponse(response);
@@ -237,7 +193,7 @@ final class RaftCalls {
     return switch (request) {
       case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
       case TimeoutNowRequest _ ->
-          gate.mayCampaign(folder.promises().log()) && !rightOfWay.othersFirst(System.nanoTime());
+          gate.mayCampaign(folder.promises().log()) && !preVotes.othersFirst(System.nanoTime());
       default -> gate.mayFollow();
     };
   }
@@ -270,7 +226,7 @@ final class RaftCalls {
           public void run(Status status) {
             if (getResponse() == null) {
               done.run(status);
-            } else if (!ReadBarriers.mayConfirm(node)) {
+            } else if (!Replies.mayConfirmRead(node)) {
               done.run(new Status(RaftError.EPERM, "the leader is being removed"));
             } else {
               done.sendResponse(getResponse());
@@ -279,19 +235,9 @@ final class RaftCalls {
         });
   }
 
-  /**
-   * As leader of this term, has a follower stand for the next at once. JRaft's own transfer would
-   * announce the same term's leadership a second time if it failed, and a term must have one
-   * sequencer.
-   */
+  /** As leader of this term, has a follower stand for the next at once. */
   void askToStand(String peer, long term) {
-    var request =
-        TimeoutNowRequest.newBuilder()
-            .setGroupId(node.getGroupId())
-            .setServerId(node.getServerId().toString())
-            .setPeerId(PeerNames.id(peer).toString())
-            .setTerm(term)
-            .build();
+    Message request = Forgeries.callToStand(node, peer, term);
     send(peer, request, node.getOptions().getElectionTimeoutMs(), (_, _) -> {});
   }
 
@@ -309,7 +255,7 @@ final class RaftCalls {
     long term = in.readLong();
     long index = in.readLong();
     if (gate.mayFollow() && term == folder.promises().term()) {
-      earlyCommit = heartbeat(new Leader(from.name(), term), term, index);
+      earlyCommit = Forgeries.heartbeat(node, from.name(), term, new LogEnd(term, index));
       applyCommit();
     }
     return index;
@@ -318,25 +264,14 @@ final class RaftCalls {
   /** A leader's heartbeats are queued behind its long entry, whose bytes must stand in for them. */
   void receiving(PeerLink from) {
     if (lastLeader != null && lastLeader.name().equals(from.name())) {
-      node.handleAppendEntriesRequest(heartbeat(lastLeader, 0, 0), closure(_ -> {}));
+      Forgeries.deliver(
+          node, Forgeries.heartbeat(node, from.name(), lastLeader.term(), LogEnd.EMPTY));
     }
-  }
-
-  private AppendEntriesRequest heartbeat(Leader from, long committedTerm, long committedIndex) {
-    return AppendEntriesRequest.newBuilder()
-        .setGroupId(node.getGroupId())
-        .setServerId(PeerNames.id(from.name()).toString())
-        .setPeerId(node.getServerId().toString())
-        .setTerm(from.term())
-        .setPrevLogTerm(committedTerm)
-        .setPrevLogIndex(committedIndex)
-        .setCommittedIndex(committedIndex)
-        .build();
   }
 
   private void applyCommit() {
     if (earlyCommit != null && earlyCommit.getPrevLogIndex() <= node.getLastLogIndex()) {
-      node.handleAppendEntriesRequest(earlyCommit, closure(_ -> {}));
+      Forgeries.deliver(node, earlyCommit);
       earlyCommit = null;
     }
   }

@@ -9,6 +9,10 @@ import com.google.protobuf.Message;
 import dev.tern.consensus.Refusal.Kind;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
+import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.jraft.PreVoteOrder;
+import dev.tern.consensus.jraft.RaftNodes;
+import dev.tern.consensus.jraft.Replies;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
@@ -39,7 +43,6 @@ import org.slf4j.LoggerFactory;
  * and for applying.
  */
 final class RaftMember<R> implements ReplicatedLog<R> {
-  static final int TICKS_PER_ELECTION_TIMEOUT = 6;
   private static final int TRANSFER_TIMEOUT_MILLIS = 2000;
 
   private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
@@ -67,7 +70,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final RaftCalls calls;
   private final CatchUp catchUp;
   private final Availability availability;
-  private final Patience patience;
+  private final ElectionTimeout electionTimeout;
   private final Handover handover;
 
   /** Holds the loop back until the constructor has made every part. */
@@ -94,7 +97,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     folder = new DataFolder(data, member, inputs.size() == 1, settings.segmentBytes());
     folder.checkSoleMember(inputs, found);
     long process = UniqueIds.next();
-    patience = new Patience(self, settings.electionTimeoutMillis());
+    electionTimeout = new ElectionTimeout(self, settings.electionTimeoutMillis());
     loop = host.newLoop("raft");
     loop.execute(built::join);
     pace = GroupPace.of(cluster, loop.nanoTime());
@@ -115,7 +118,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       barriers = new ReadBarriers(loop, node, applyThread);
       membership = new Membership(loop, self, node, peers, () -> leader);
       if (!RaftNodes.start(
-          node, settings, inputs, folder.storage(Fatal::stop), applier, this::send)) {
+          node,
+          settings.electionTimeoutMillis(),
+          inputs,
+          folder.storage(Fatal::stop),
+          applier,
+          this::send)) {
         node.shutdown();
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
@@ -124,8 +132,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
-      var rightOfWay = new RightOfWay(self, settings.tickNanos(), availability::joined);
-      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, rightOfWay, applier::snapshotEnd);
+      var preVotes = new PreVoteOrder(self, settings.tickNanos(), availability::joined);
+      calls = new RaftCalls(node, folder, peers, doorkeeper.gate, preVotes, applier::snapshotEnd);
       built.complete(true);
     } finally {
       built.complete(false);
@@ -153,13 +161,19 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     List<String> members = doorkeeper.members();
     peers.noteVoters(members);
-    int timeoutMillis = patience.timeoutMillis(leader, members);
+    int timeoutMillis = electionTimeout.timeoutMillis(leader, members);
     // JRaft gives up a snapshot's transfer, at either end, when a heartbeat is a timeout late.
     boolean transferring = calls.installing() || (sequencer != null && laggards.any());
     int leastMillis = transferring ? TRANSFER_TIMEOUT_MILLIS : 0;
-    RaftNodes.setTimeouts(node, settings, Math.max(leastMillis, timeoutMillis), peers.congested());
+    RaftNodes.setTimeouts(
+        node,
+        settings.electionTimeoutMillis(),
+        Math.max(leastMillis, timeoutMillis),
+        peers.congested());
     peers.tick(
-        (long) TICKS_PER_ELECTION_TIMEOUT * timeoutMillis / settings.electionTimeoutMillis());
+        (long) RaftNodes.TICKS_PER_ELECTION_TIMEOUT
+            * timeoutMillis
+            / settings.electionTimeoutMillis());
     doorkeeper.tick();
     catchUp.tick(applier.appliedIndex());
     if (calls.installing()) {
@@ -345,7 +359,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   /** Later snapshots would link a damaged part, and the member would never catch up. */
   private InvokeCallback replacingIfUnusable(InstallSnapshotRequest sent, InvokeCallback callback) {
     return (reply, error) -> {
-      if (RaftCalls.failedWith(SnapshotFile.UNUSABLE, reply)
+      if (Replies.failedWith(SnapshotFile.UNUSABLE, reply)
           && sequencer != null
           && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
         sequencer.appendEmpty();
@@ -361,9 +375,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         return;
       }
       if (request instanceof ChangePeersRequest change) {
-        membership.step(change, RaftCalls.closure(reply));
+        membership.step(change, Replies.closure(reply));
       } else {
-        calls.receive(from, request, RaftCalls.closure(reply));
+        calls.receive(from, request, Replies.closure(reply));
       }
     }
 
@@ -390,19 +404,19 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void pinged(String peer) {
-      patience.pinged(peer, loop.nanoTime() / 1_000_000);
+      electionTimeout.pinged(peer, loop.nanoTime() / 1_000_000);
       handover.pinged(peer);
     }
 
     @Override
     public void relinked(String peer) {
-      patience.forget(peer);
+      electionTimeout.forget(peer);
       Leader current = leader;
       if (current != null && current.name().equals(peer)) {
         proposer.follow(current);
         if (peers.link(peer) == null) {
           // A crash closes the links long before its silence would be noticed.
-          RaftNodes.forgetLeaderWasHeard(node);
+          Internals.forgetLeaderWasHeard(node);
         }
       }
     }

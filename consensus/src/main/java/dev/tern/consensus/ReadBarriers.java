@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.jraft.Replies;
 import dev.tern.node.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,14 +36,6 @@ final class ReadBarriers {
     this.loop = loop;
     this.node = node;
     this.applyThread = applyThread;
-  }
-
-  /**
-   * JRaft counts the leader towards a read's majority even while it is removing itself, when the
-   * others can elect another without it. Ask after JRaft has answered.
-   */
-  static boolean mayConfirm(NodeImpl node) {
-    return node.getCurrentConf().contains(node.getServerId());
   }
 
   /** May be called from any thread. */
@@ -103,7 +96,7 @@ final class ReadBarriers {
   /** After a failure, the next tick asks again. */
   private void answered(long question, long upTo, boolean applied) {
     asking &= question != lastQuestion;
-    if (!applied || !mayConfirm(node)) {
+    if (!applied || !Replies.mayConfirmRead(node)) {
       return;
     }
     List<Reader> passed = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Member;

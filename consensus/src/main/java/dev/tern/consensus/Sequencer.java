@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
+import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.node.Loop;
 import io.prometheus.metrics.core.metrics.Histogram;
 import java.util.ArrayDeque;
@@ -119,7 +120,7 @@ final class Sequencer {
    * followers' logs are then as good as level, so either can win a vote.
    */
   void restAndThen(Runnable task) {
-    rest(2 * settings.tickNanos() * RaftMember.TICKS_PER_ELECTION_TIMEOUT);
+    rest(2 * settings.tickNanos() * RaftNodes.TICKS_PER_ELECTION_TIMEOUT);
     whenIdle = task;
     advance();
   }

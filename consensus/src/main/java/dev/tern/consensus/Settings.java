@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 
@@ -26,6 +27,6 @@ record Settings(
 
   /** The period of heartbeats and of every check for lateness. */
   long tickNanos() {
-    return electionTimeoutMillis * 1_000_000L / RaftMember.TICKS_PER_ELECTION_TIMEOUT;
+    return electionTimeoutMillis * 1_000_000L / RaftNodes.TICKS_PER_ELECTION_TIMEOUT;
   }
 }

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
+import dev.tern.consensus.jraft.PreVoteOrder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -72,12 +73,12 @@ class CatchingUpTest {
 
   @Test
   void aMemberThatIsBehindStandsOnlyAfterTheOthersHadTheirChance() {
-    var behind = new RightOfWay("a", 25 * MILLI, () -> false);
+    var behind = new PreVoteOrder("a", 25 * MILLI, () -> false);
     assertThat(behind.yielding(5, 0)).as("when all have just started").isFalse();
     behind.heardLeader(0);
     assertThat(behind.yielding(5, 300 * MILLI)).isTrue();
     assertThat(behind.yielding(5, 700 * MILLI)).isFalse();
-    var level = new RightOfWay("a", 25 * MILLI, () -> true);
+    var level = new PreVoteOrder("a", 25 * MILLI, () -> true);
     level.heardLeader(0);
     assertThat(level.yielding(5, 150 * MILLI)).isFalse();
   }

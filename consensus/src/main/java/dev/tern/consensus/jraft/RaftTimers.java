@@ -1,4 +1,4 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import com.alipay.sofa.jraft.util.SPI;
 import com.alipay.sofa.jraft.util.timer.DefaultRaftTimerFactory;

@@ -1,4 +1,4 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,13 +10,13 @@ import dev.tern.consensus.net.PeerNames;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
-class RaftCallsTest {
+class RepliesTest {
   /** JRaft knows such a name in a form with percent signs, and takes its own errors for formats. */
   @Test
   void aRefusalThatNamesAMemberOutsideAsciiIsSent() {
     var replies = new ArrayList<Message>();
     String reason = "Peer " + PeerNames.id("zürich") + " is not in current configuration";
-    RaftCalls.closure(replies::add).run(new Status(RaftError.EPERM, "%s", reason));
+    Replies.closure(replies::add).run(new Status(RaftError.EPERM, "%s", reason));
     assertThat(((ErrorResponse) replies.getFirst()).getErrorMsg()).isEqualTo(reason);
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * doubles it, so that a single pause costs little, and it halves with each half second of steady
  * pings.
  */
-final class Patience {
+final class ElectionTimeout {
   private static final int MOST_TIMES_CONFIGURED = 16;
   private static final double HALF_LIFE_MILLIS = 500;
 
@@ -22,7 +22,7 @@ final class Patience {
   private final int configuredMillis;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  Patience(String self, int configuredMillis) {
+  ElectionTimeout(String self, int configuredMillis) {
     this.self = self;
     this.configuredMillis = configuredMillis;
   }

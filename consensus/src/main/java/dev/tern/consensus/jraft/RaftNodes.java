@@ -1,22 +1,22 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.RaftOptions;
-import dev.tern.consensus.net.LinkRpcFactory;
 import dev.tern.consensus.net.PeerNames;
-import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.util.List;
 
 /** How JRaft is set up. */
-final class RaftNodes {
+public final class RaftNodes {
+  /** A tick is the period of heartbeats, and of every check for lateness. */
+  public static final int TICKS_PER_ELECTION_TIMEOUT = 6;
+
   private static final int SNAPSHOT_PIECE_BYTES = 128 << 10;
 
   /** JRaft reads these once, so call this before anything uses it, the data folder included. */
-  static void setProperties() {
+  public static void setProperties() {
     // JRaft sizes its pools for hundreds of groups on the whole machine; Tern has one.
     System.setProperty("jraft.available_processors", "2");
     // It reads a piece of a snapshot into a buffer that grows by this much, copying it each time.
@@ -26,52 +26,17 @@ final class RaftNodes {
   private RaftNodes() {}
 
   /**
-   * Loading JRaft's node takes over SIGUSR2, with no way to opt out. The JVM samples threads with
-   * that signal, so a flight recording would miss samples, and JRaft would write files instead. By
-   * reflection, because naming {@code sun.misc} is a warning that cannot be suppressed.
-   */
-  private static void loadKeepingSignal() {
-    try {
-      Class<?> signal = Class.forName("sun.misc.Signal");
-      Class<?> handler = Class.forName("sun.misc.SignalHandler");
-      Method handle = signal.getMethod("handle", signal, handler);
-      Object usr2 = signal.getConstructor(String.class).newInstance("USR2");
-      Object original = handle.invoke(null, usr2, handler.getField("SIG_IGN").get(null));
-      Class.forName(NodeImpl.class.getName());
-      handle.invoke(null, usr2, original);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot load JRaft", e);
-    }
-  }
-
-  /**
    * Heartbeats keep their pace. A candidate's time for collecting votes can only be stretched
    * through its random part.
    */
-  static void setTimeouts(NodeImpl node, Settings settings, int millis, boolean congested) {
+  public static void setTimeouts(NodeImpl node, int configured, int millis, boolean congested) {
     ((LinkRpcFactory.Options) node.getOptions()).setCongested(congested);
-    int configured = settings.electionTimeoutMillis();
     node.getOptions().setElectionTimeoutMs(millis);
     node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
   }
 
-  /**
-   * Makes a follower act as if its leader had been silent for a whole timeout. It then asks for
-   * pre-votes, and grants them, so a leader that a majority still hears keeps its post. JRaft has
-   * no call for this, and a shorter timeout would also cut its votes short.
-   */
-  static void forgetLeaderWasHeard(NodeImpl node) {
-    try {
-      Field heardAtMillis = NodeImpl.class.getDeclaredField("lastLeaderTimestamp");
-      heardAtMillis.setAccessible(true);
-      heardAtMillis.setLong(node, Long.MIN_VALUE / 2);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("this version of JRaft keeps its leader's lease elsewhere", e);
-    }
-  }
-
-  static synchronized NodeImpl create(String name) {
-    loadKeepingSignal();
+  public static synchronized NodeImpl create(String name) {
+    Internals.loadKeepingSignal();
     return new NodeImpl("tern", PeerNames.id(name));
   }
 
@@ -80,9 +45,9 @@ final class RaftNodes {
    *
    * @param founders the voters for as long as the log is empty
    */
-  static synchronized boolean start(
+  public static synchronized boolean start(
       NodeImpl node,
-      Settings settings,
+      int electionTimeoutMillis,
       List<String> founders,
       JRaftServiceFactory storage,
       StateMachineAdapter applier,
@@ -93,7 +58,7 @@ final class RaftNodes {
     options.setSnapshotUri("given by the storage");
     options.setSnapshotIntervalSecs(0);
     options.setFsm(applier);
-    options.setElectionTimeoutMs(settings.electionTimeoutMillis());
+    options.setElectionTimeoutMs(electionTimeoutMillis);
 
     options.setCatchupMargin(50);
     options.setTimerPoolSize(1);
@@ -101,8 +66,8 @@ final class RaftNodes {
 
     RaftOptions raft = options.getRaftOptions();
     raft.setSyncMeta(true);
-    raft.setMaxElectionDelayMs(settings.electionTimeoutMillis() / 2);
-    raft.setElectionHeartbeatFactor(RaftMember.TICKS_PER_ELECTION_TIMEOUT);
+    raft.setMaxElectionDelayMs(electionTimeoutMillis / 2);
+    raft.setElectionHeartbeatFactor(TICKS_PER_ELECTION_TIMEOUT);
     raft.setMaxLogsInMemoryBytes(256L << 20);
     // A follower that catches up is fed from the loop, so keep each burst short.
     raft.setMaxEntriesSize(128);

@@ -1,4 +1,4 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import java.util.function.BooleanSupplier;
 
@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
  * <p>It also lets the others go first while this member is still catching up: its log may be whole,
  * but as leader it would save nothing until it had applied all of it. Safety depends on neither.
  */
-final class RightOfWay {
-  private static final int TICKS_FOR_OTHERS = 4 * RaftMember.TICKS_PER_ELECTION_TIMEOUT;
+public final class PreVoteOrder {
+  private static final int TICKS_FOR_OTHERS = 4 * RaftNodes.TICKS_PER_ELECTION_TIMEOUT;
 
   private final String self;
   private final long momentNanos;
@@ -24,33 +24,33 @@ final class RightOfWay {
   private long yieldedInTerm;
   private long yieldedAtNanos;
 
-  RightOfWay(String self, long tickNanos, BooleanSupplier caughtUp) {
+  public PreVoteOrder(String self, long tickNanos, BooleanSupplier caughtUp) {
     this.self = self;
     this.momentNanos = 2 * tickNanos;
     this.othersFirstNanos = TICKS_FOR_OTHERS * tickNanos;
     this.caughtUp = caughtUp;
   }
 
-  void heardLeader(long nowNanos) {
+  public void heardLeader(long nowNanos) {
     heardLeader = true;
     heardLeaderAtNanos = nowNanos;
   }
 
   /** Whether a member that has caught up may be about to stand. */
-  boolean othersFirst(long nowNanos) {
+  public boolean othersFirst(long nowNanos) {
     return !caughtUp.getAsBoolean()
         && heardLeader
         && nowNanos - heardLeaderAtNanos < othersFirstNanos;
   }
 
   /** This member has asked for pre-votes. */
-  void asked(long term, long nowNanos) {
+  public void asked(long term, long nowNanos) {
     askedInTerm = term;
     askedAtNanos = nowNanos;
   }
 
   /** This member has granted one. */
-  void granted(String peer, long term, long nowNanos) {
+  public void granted(String peer, long term, long nowNanos) {
     boolean crossed = askedInTerm == term && nowNanos - askedAtNanos < momentNanos / 4;
     if (term > yieldedInTerm && !(crossed && self.compareTo(peer) < 0)) {
       yieldedInTerm = term;
@@ -59,7 +59,7 @@ final class RightOfWay {
   }
 
   /** Whether to ask for no pre-votes just now, and to ignore those that arrive. */
-  boolean yielding(long term, long nowNanos) {
+  public boolean yielding(long term, long nowNanos) {
     return othersFirst(nowNanos)
         || (term == yieldedInTerm && nowNanos - yieldedAtNanos < momentNanos);
   }

@@ -1,4 +1,4 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tern.consensus;
+package dev.tern.consensus.jraft;
 
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
@@ -10,12 +10,13 @@ import java.util.List;
  * Takes out of a leader's requests what this member has already applied, which is committed and so
  * the same on both. A leader whose answers were lost sends that again. JRaft takes entries that it
  * has dropped for a conflict, and refuses a snapshot that is behind it for as long as it is sent.
- * What is left of a request still passes JRaft's checks of the leader and its term.
+ * What is left of a request still passes JRaft's checks of the leader and its term. See {@code
+ * SnapshotTransferTest}.
  */
-final class Repeats {
+public final class Repeats {
   private Repeats() {}
 
-  static AppendEntriesRequest after(LogEnd snapshot, AppendEntriesRequest request) {
+  public static AppendEntriesRequest after(LogEnd snapshot, AppendEntriesRequest request) {
     long covered = snapshot.index() - request.getPrevLogIndex();
     if (covered <= 0) {
       return request;
@@ -34,7 +35,7 @@ final class Repeats {
   }
 
   /** JRaft accepts a snapshot of nothing at once. */
-  static InstallSnapshotRequest after(long appliedIndex, InstallSnapshotRequest request) {
+  public static InstallSnapshotRequest after(long appliedIndex, InstallSnapshotRequest request) {
     return request.getMeta().getLastIncludedIndex() > appliedIndex
         ? request
         : request.toBuilder()

@@ -1,4 +1,4 @@
-package dev.tern.consensus.net;
+package dev.tern.consensus.jraft;
 
 import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.option.NodeOptions;
@@ -11,6 +11,9 @@ import com.alipay.sofa.jraft.rpc.RpcServer;
 import com.alipay.sofa.jraft.util.Endpoint;
 import com.alipay.sofa.jraft.util.SPI;
 import com.google.protobuf.Message;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
