@@ -25,7 +25,7 @@ public record HttpLimits(
         tuning.getInt(Tunable.HTTP_CONNECTIONS),
         16 << 10,
         8 << 20,
-        128 << 20,
+        Math.clamp(Runtime.getRuntime().maxMemory() / 4, 16 << 20, 128 << 20),
         Duration.ofSeconds(tuning.get(Tunable.HTTP_IDLE_SECONDS)));
   }
 }
