@@ -26,7 +26,7 @@ public final class ViewCost {
   static long now;
   static int keys;
 
-  public static void main(String[] args) {
+  static void fill() {
     machine.found(1);
     for (int i = 0; i < SWITCHES; i++) {
       apply("{'op':'put','kind':'switch','name':'hv-%d','address':'tcp:h:1','datapath_id':'%016x','tunnel_ip':'%s'}"
@@ -41,6 +41,10 @@ public final class ViewCost {
     for (int i = 0; i < PORTS; i++) {
       apply(putPort(i));
     }
+  }
+
+  public static void main(String[] args) {
+    fill();
     long heap = heap();
     long start = cpu();
     catalog = Catalog.of(machine.capture());
