@@ -1,5 +1,6 @@
 package dev.tern.chassis;
 
+import dev.tern.chassis.session.Driver;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
@@ -64,9 +65,14 @@ public final class ChassisController {
   /** Lets a test stand in for another release. */
   static ChassisController start(Host host, ClusterFile cluster, String name, int rulesVersion) {
     List<Replica> own = cluster.replicasOn(cluster.chassis(), name);
-    List<Loop> drivers =
+    List<Driver.Loops> drivers =
         IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
-            .mapToObj(index -> host.newLoop("driver-" + index))
+            .mapToObj(
+                index ->
+                    new Driver.Loops(
+                        host.newLoop("driver-" + index),
+                        host.newLoop("merger-" + index),
+                        host.newLoop("comparer-" + index)))
             .toList();
     Loop background = host.newLoop("background");
     var replicas = new ArrayList<ChassisReplica>();

@@ -50,7 +50,7 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
   private static final int TICKS_PER_STATUS = 5;
 
   /** The records of held parts that are applied between two looks at the sockets. */
-  private static final int SLICE_RECORDS = 1000;
+  private static final int SLICE_RECORDS = 500;
 
   private final Loop loop;
   private final Loop background;
@@ -74,7 +74,7 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
    */
   ChassisReplica(
       Loop loop,
-      List<Loop> driverLoops,
+      List<Driver.Loops> driverLoops,
       Loop background,
       ClusterFile cluster,
       Replica replica,
@@ -165,7 +165,7 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
   @Override
   public void loaded(Position position) {
     fleet = new Fleet(context, store, position);
-    twin.judge(position.cluster(), position.group());
+    twin.judge(position.cluster(), position.group(), position.group());
     LOG.info("shard {} is loaded at group {}", replica.shard(), position.group());
   }
 

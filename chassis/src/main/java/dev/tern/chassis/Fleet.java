@@ -148,9 +148,10 @@ final class Fleet implements RuleStore.Listener {
   void tick() {
     now = context.loop.nanoTime();
     allowance.tick();
-    context.twin.judge(cluster, head);
+    long whole = Math.min(head, store.waiting().firstGroup() - 1);
+    context.twin.judge(cluster, head, whole);
     context.twin.takeChanges(switches.keySet(), this::stir);
-    long servedThrough = Math.min(head, store.waiting().firstGroup() - 1);
+    long servedThrough = whole;
     var unwritten = new LongArrayList();
     for (SwitchControl control : restless.snapshot()) {
       control.tick();

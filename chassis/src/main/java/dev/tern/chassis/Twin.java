@@ -19,26 +19,50 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shard's other replica, as this one hears it. On each tick the two trade the report that input
  * controllers get, and say which switches they are serving. The twin is <em>fit</em> while it is
- * heard and keeps up with the groups; only then does its claim to a switch count. Time is counted
- * in ticks, so a replica that was itself paused does not blame its twin.
+ * heard and keeps up with the groups and their large parts; only then does its claim to a switch
+ * count. Time is counted in ticks, so a replica that was itself paused does not blame its twin.
  */
 final class Twin {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   // Frame types, beside those of a report.
   private static final int HELLO = 64;
   private static final int SERVING = 65;
   private static final int VERDICT = 66;
 
+  /** How far apart two healthy replicas may finish a large part. */
+  private static final int BULK_TICKS = 100;
+
+  /** A group that this replica had reached, at each of the last ticks. */
+  private static final class Past {
+    private final long[] groups;
+    private int oldest;
+
+    Past(int ticks) {
+      groups = new long[ticks];
+    }
+
+    /** Notes this tick's, and returns the oldest. */
+    long shift(long group) {
+      long before = Math.min(group, groups[oldest]);
+      groups[oldest] = group;
+      oldest = (oldest + 1) % groups.length;
+      return before;
+    }
+  }
+
   private final Shard shard;
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private final Runnable afterClose;
   private final IntSet served = new IntOpenHashSet();
 
-  /** This replica's head at each of the last ticks. */
-  private final long[] ownHeads;
+  private final int takeoverTicks;
+  private final Past ownHeads;
+  private final Past ownWholes = new Past(BULK_TICKS);
 
-  private int oldestHead;
+  /** The group through which this replica has applied every part. */
+  private long whole;
+
   private @Nullable Connection connection;
   private boolean fit;
 
@@ -50,7 +74,8 @@ final class Twin {
     this.shard = shard;
     this.lagging = lagging;
     this.afterClose = afterClose;
-    this.ownHeads = new long[pace.takeoverTicks()];
+    this.takeoverTicks = pace.takeoverTicks();
+    this.ownHeads = new Past(takeoverTicks);
   }
 
   LinkHandler newHandler() {
@@ -127,17 +152,22 @@ final class Twin {
     }
   }
 
-  /** Starts a tick. */
-  void judge(long cluster, long head) {
-    long headBefore = Math.min(head, ownHeads[oldestHead]);
-    ownHeads[oldestHead] = head;
-    oldestHead = (oldestHead + 1) % ownHeads.length;
+  /**
+   * Starts a tick.
+   *
+   * @param wholeThrough the group through which no part is held here
+   */
+  void judge(long cluster, long head, long wholeThrough) {
+    whole = wholeThrough;
+    long headBefore = ownHeads.shift(head);
+    long wholeBefore = ownWholes.shift(whole);
     boolean wasFit = fit;
     fit =
         connection != null
-            && ++connection.silentTicks <= ownHeads.length
+            && ++connection.silentTicks <= takeoverTicks
             && connection.view.cluster() == cluster
-            && connection.view.head() >= headBefore;
+            && connection.view.head() >= headBefore
+            && connection.whole >= wholeBefore;
     allChanged |= fit != wasFit;
   }
 
@@ -163,6 +193,7 @@ final class Twin {
 
     IntSet serving = IntSet.of();
     long servedThrough;
+    long whole;
 
     /** Takes effect with the verdict that follows it, which has the matching group. */
     private @Nullable IntSet nextServing;
@@ -191,7 +222,11 @@ final class Twin {
             body -> Wire.writeList(body, served, (to, key) -> Wire.writeVarLong(to, key)));
       }
       link.send(
-          Wire.frame(out, VERDICT, body -> body.writeBoolean(fit).writeLong(ownServedThrough)));
+          Wire.frame(
+              out,
+              VERDICT,
+              body ->
+                  body.writeBoolean(fit).writeLong(ownServedThrough).writeLong(Twin.this.whole)));
     }
 
     @Override
@@ -204,12 +239,13 @@ final class Twin {
       switch (type) {
         case HELLO -> hello(frame);
         case SERVING -> nextServing = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
-        case VERDICT -> verdict(frame.readBoolean(), frame.readLong());
+        case VERDICT -> verdict(frame.readBoolean(), frame.readLong(), frame.readLong());
         default -> view.read(type, frame);
       }
     }
 
-    private void verdict(boolean usFit, long through) {
+    private void verdict(boolean usFit, long through, long wholeThrough) {
+      whole = wholeThrough;
       allChanged |= usFit != findsUsFit;
       findsUsFit = usFit;
       servedThrough = through;

@@ -92,6 +92,16 @@ class LargeChangeTest {
   }
 
   @Test
+  void aTwinTakesOverFromAReplicaThatGetsSmallGroupsButNoLargeParts() {
+    world.limitFrames("chassis-0", 8 << 10);
+    AtomicBoolean moved = moveBig();
+    expectFarTenantsToBePrompt();
+
+    assertThat(world.runUntil(moved::get, ofSeconds(2))).isTrue();
+    expectFarTenantsToBePrompt();
+  }
+
+  @Test
   void aHeldSwitchThatRestartsIsFilledOnlyWithAWholePrefix() {
     cluster.builders.values().forEach(SimHost::pause);
     moveBig();

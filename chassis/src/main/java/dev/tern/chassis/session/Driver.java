@@ -17,6 +17,14 @@ import org.jspecify.annotations.Nullable;
  * one job, extended only while its switch is prompt, which bounds both batches.
  */
 public final class Driver {
+  /**
+   * The threads of a driver, which a node's replicas share.
+   *
+   * @param merger for large advances' deltas, which would hold up the main loop's other switches
+   * @param comparer likewise for resyncs, which take far longer and seldom hold up a change
+   */
+  public record Loops(Loop main, Loop merger, Loop comparer) {}
+
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
@@ -28,7 +36,7 @@ public final class Driver {
   private static final long BULKY_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final Loop loop;
-  private final Loop helper;
+  private final Loops loops;
   private final Loop compute;
   private final long gatherNanos;
   private final Runnable afterNews;
@@ -54,10 +62,10 @@ public final class Driver {
    *     the compute loop costs about as much as a bundle
    * @param afterNews run on the compute loop after each batch of calls to listeners
    */
-  public Driver(Loop loop, Loop compute, int places, long gatherNanos, Runnable afterNews) {
+  public Driver(Loops loops, Loop compute, int places, long gatherNanos, Runnable afterNews) {
     this.gatherNanos = gatherNanos;
-    this.loop = loop;
-    this.helper = loop;
+    this.loop = loops.main;
+    this.loops = loops;
     this.compute = compute;
     this.bulk = new BulkWork(loop);
     this.smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS);
@@ -111,13 +119,14 @@ public final class Driver {
     }
   }
 
-  /** Does the work on the helper, and takes its result as bulk work. */
-  <T> void aside(Supplier<T> slow, Consumer<T> then) {
-    helper.execute(
-        () -> {
-          T result = slow.get();
-          loop.execute(() -> bulk.addLast(() -> then.accept(result)));
-        });
+  /** Does a job's slow work on another loop, and takes its result as bulk work. */
+  <T> void aside(Job job, Supplier<T> slow, Consumer<T> then) {
+    (job instanceof Job.Resync ? loops.comparer : loops.merger)
+        .execute(
+            () -> {
+              T result = slow.get();
+              loop.execute(() -> bulk.addLast(() -> then.accept(result)));
+            });
   }
 
   void countJobs(int change) {

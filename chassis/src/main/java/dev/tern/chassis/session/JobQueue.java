@@ -133,15 +133,25 @@ final class JobQueue implements BundleWindow.Holder {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
     driver.countJobs(1);
-    run = new JobRun(driver.loop(), link, swap, usher, switchKey, job, nextXid, this::aside);
+    run =
+        new JobRun(
+            driver.loop(),
+            link,
+            swap,
+            usher,
+            switchKey,
+            job,
+            nextXid,
+            (work, then) -> aside(job, work, then));
     run.start();
     queueChunk();
   }
 
-  private void aside(Supplier<Delta> work, Function<Delta, Job.@Nullable Outcome> then) {
+  private void aside(Job job, Supplier<Delta> work, Function<Delta, Job.@Nullable Outcome> then) {
     JobRun asking = Objects.requireNonNull(run);
     toCompute.accept(() -> listener.waitingForDriver(true));
     driver.aside(
+        job,
         work,
         delta -> {
           if (asking.equals(run)) {

@@ -84,7 +84,8 @@ final class SimLink implements Link {
 
   private void arrive() {
     travelling = false;
-    if (world.isCut(loop.host.name(), peer.loop.host.name())) {
+    String to = peer.loop.host.name();
+    if (world.isCut(loop.host.name(), to) || !world.fits(to, outgoing.peek())) {
       return;
     }
     byte[] frame = outgoing.poll();

@@ -30,6 +30,7 @@ public final class SimWorld {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
   private final Set<Direction> cuts = new HashSet<>();
+  private final Map<String, Integer> largestFrames = new HashMap<>();
   final Map<String, SimLoop.Listener> listeners = new HashMap<>();
   final Set<SimLink> links = new LinkedHashSet<>();
   private Predicate<Endpoint> scrambled = _ -> false;
@@ -78,6 +79,17 @@ public final class SimWorld {
     scrambleChance = chance;
   }
 
+  /**
+   * Stalls each link to the machine at its first larger frame, as a wrong MTU would, until healed.
+   */
+  public void limitFrames(String to, int bytes) {
+    largestFrames.put(to, bytes);
+  }
+
+  boolean fits(String to, byte[] frame) {
+    return frame == null || frame.length <= largestFrames.getOrDefault(to, Integer.MAX_VALUE);
+  }
+
   /** Holds back what one machine sends to another, until {@link #heal}. */
   public void cutOneWay(String from, String to) {
     cuts.add(new Direction(from, to));
@@ -89,6 +101,7 @@ public final class SimWorld {
   }
 
   public void heal() {
+    largestFrames.clear();
     cuts.clear();
     List.copyOf(links).forEach(SimLink::resume);
   }
