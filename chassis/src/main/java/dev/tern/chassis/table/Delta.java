@@ -2,11 +2,13 @@ package dev.tern.chassis.table;
 
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.UniversalRule;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The flow-mods that take one switch from one table to another. No key is in both lists. */
 public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
@@ -48,25 +50,60 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
     if (before.isEmpty() || after.isEmpty()) {
       return new Delta(before, after);
     }
-    var surplus = new Object2IntOpenHashMap<EncodedRule>(before.size());
-    before.forEach(rule -> surplus.addTo(rule, 1));
+    var unmatched = new Unmatched(before);
     var adds = new ArrayList<EncodedRule>();
-    var replaced = new ObjectOpenHashSet<EncodedRule.Key>();
     for (EncodedRule rule : after) {
-      if (surplus.addTo(rule, -1) <= 0) {
+      if (!unmatched.take(rule)) {
         adds.add(rule);
-        replaced.add(rule.key());
       }
     }
-    var deletes = new ArrayList<EncodedRule>();
-    if (before.size() > after.size() - adds.size()) {
-      for (EncodedRule rule : before) {
-        if (surplus.addTo(rule, -1) > 0 && !replaced.contains(rule.key())) {
-          deletes.add(rule);
-        }
-      }
+    List<EncodedRule> deletes = unmatched.rest();
+    if (!deletes.isEmpty() && !adds.isEmpty()) {
+      Set<EncodedRule.Key> replaced = HashSet.newHashSet(adds.size());
+      adds.forEach(rule -> replaced.add(rule.key()));
+      deletes.removeIf(rule -> replaced.contains(rule.key()));
     }
     return new Delta(deletes, adds);
+  }
+
+  /**
+   * Rules, any of which may stand twice, by their digests. A set of the rules themselves would
+   * fetch one from memory at every probe, which is most of the time for a large table.
+   */
+  private static final class Unmatched {
+    private final @Nullable EncodedRule[] rules;
+    private final Long2IntOpenHashMap lastWithDigest;
+    private final int[] previous;
+
+    Unmatched(List<EncodedRule> all) {
+      rules = all.toArray(new EncodedRule[0]);
+      previous = new int[rules.length];
+      lastWithDigest = new Long2IntOpenHashMap(rules.length);
+      lastWithDigest.defaultReturnValue(-1);
+      for (int i = 0; i < rules.length; i++) {
+        previous[i] = lastWithDigest.put(DesiredTable.digestOf(all.get(i)), i);
+      }
+    }
+
+    boolean take(EncodedRule rule) {
+      for (int i = lastWithDigest.get(DesiredTable.digestOf(rule)); i >= 0; i = previous[i]) {
+        if (rule.equals(rules[i])) {
+          rules[i] = null;
+          return true;
+        }
+      }
+      return false;
+    }
+
+    List<EncodedRule> rest() {
+      var rest = new ArrayList<EncodedRule>();
+      for (EncodedRule rule : rules) {
+        if (rule != null) {
+          rest.add(rule);
+        }
+      }
+      return rest;
+    }
   }
 
   /** The counts and one of the rules, for a log. The delta must not be empty. */
