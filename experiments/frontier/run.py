@@ -8,7 +8,8 @@ Usage: run.py TERN [--switches N] [--ports N] CASE...
   toggle     the only member of a group of 1,000 port ranges leaves and joins, as fast as allowed
   edit       a group of 1,000 rules, with a member on 30 switches, is replaced again and again
 
-"near" shares the heavy tenants' switches, and "far" has the last ten to itself.
+"near" shares the heavy tenants' switches, and "far" has the last ten to itself. Beside a move,
+their times count from when the last move was saved, which leaves out the input layer's pause.
 """
 
 import argparse
@@ -30,10 +31,12 @@ parser.add_argument("tern")
 parser.add_argument("--switches", type=int, default=70)
 parser.add_argument("--ports", type=int, default=19_900)
 parser.add_argument("--jvm", default="-Xmx6g")
+parser.add_argument("--up", action="append", default=[], help="an option for tern up")
 parser.add_argument("cases", nargs="+")
 args = parser.parse_args()
 local = threading.local()
 turns = collections.Counter()
+saved = [0]
 started = time.monotonic()
 
 
@@ -71,7 +74,10 @@ def turn(name):
 
 
 def move(tenant):
-    return send([op("patch", "subnet", tenant, "s", network=f"n{turn(tenant) % 2}")])
+    n = turn(tenant)
+    saving = send([op("patch", "subnet", tenant, "s", network=f"n{n % 2}")], False)
+    saved.append(time.monotonic())
+    return saving + send([op("patch", "port", tenant, "p0", enabled=n % 2 == 0)])
 
 
 def group(tenant, first, last):
@@ -118,17 +124,20 @@ def counters():
 
 
 def measure(case):
+    began = time.monotonic()
     before, small = counters(), {"near": [], "far": []}
     with ThreadPoolExecutor(400) as pool:
         work = pool.submit(heavy, case)
         while not work.done():
             for name, jobs in small.items():
                 n = turn(name)
-                jobs.append(pool.submit(send, [op("patch", "port", name, f"p{n % 40}", enabled=n // 40 % 2 == 1)]))
+                change = [op("patch", "port", name, f"p{n % 40}", enabled=n // 40 % 2 == 1)]
+                jobs.append((time.monotonic(), pool.submit(send, change)))
             time.sleep(0.025)
-    print(f"{case}: {len(work.result())} heavy changes, the slowest {max(work.result()):.2f} s")
+    print(f"{case}: {len(work.result())} heavy changes, the slowest {max(work.result()):.2f} s,"
+          f" saved after {max(0, max(saved) - began):.2f} s")
     for name, jobs in small.items():
-        ms = sorted(1000 * job.result() for job in jobs)
+        ms = sorted(1000 * job.result() for sent, job in jobs if sent > max(saved))
         print(f"  {name}: median {ms[len(ms) // 2]:.0f}, p90 {ms[len(ms) * 9 // 10]:.0f}, worst {ms[-1]:.0f} ms")
     print("  ", {name: round(value) for name, value in (counters() - before).items()}, flush=True)
     for log in pathlib.Path(logs).glob("*.jsonl"):
@@ -138,7 +147,7 @@ def measure(case):
 with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryDirectory(dir="/dev/shm") as logs:
     try:
         subprocess.run([args.tern, "up", "--dir", folder, "--base-port", "0", "--switches", str(args.switches),
-                        "--switch-logs", logs, "--jvm=" + args.jvm], check=True, stdout=subprocess.DEVNULL)
+                        "--switch-logs", logs, "--jvm=" + args.jvm, *args.up], check=True, stdout=subprocess.DEVNULL)
         cluster = json.loads(pathlib.Path(folder, "cluster.json").read_text())
         create("near", 40, range(10))
         create("far", 40, range(args.switches - 10, args.switches))

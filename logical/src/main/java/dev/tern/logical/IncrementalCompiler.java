@@ -24,7 +24,8 @@ final class IncrementalCompiler {
   /** A group's records for the prompt lane, and the parts that those only announce. */
   record Compiled(GroupOutput prompt, @Nullable HeldParts held) {}
 
-  private static final int TINY_PARTS = 8;
+  /** A tiny part is this fraction of the allowance. Tiny parts may overdraw it as many times. */
+  private static final int TINY = 8;
 
   private final Shard self;
   private final int chassisShards;
@@ -73,14 +74,15 @@ final class IncrementalCompiler {
     return new Compiled(out, held);
   }
 
-  /** Builds the cheapest parts now, as far as the group's allowance goes, and every tiny one. */
+  /** Builds the cheapest parts now, as far as the group's allowance goes. */
   private @Nullable HeldParts writeOrHold(List<Part> parts, ShardedOutput out) {
     parts.sort(Comparator.comparingLong(Part::cost));
     HeldParts held = null;
     long cost = 0;
     for (Part part : parts) {
       cost += part.cost();
-      if (cost <= promptRules || part.cost() <= promptRules / TINY_PARTS) {
+      boolean tiny = part.cost() <= promptRules / TINY;
+      if (cost <= (long) promptRules * (tiny ? TINY : 1)) {
         part.write(out, groups);
       } else {
         held = held == null ? new HeldParts(chassisShards, groups) : held;

@@ -4,7 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The values last used, up to a size, and always the newest. Any thread may use it. */
+/** The values last used, up to a size, and always the newest two. Any thread may use it. */
 final class Recent<K, V> {
   private final LinkedHashMap<K, V> values = new LinkedHashMap<>(16, 0.75f, true);
   private final long mostBytes;
@@ -27,7 +27,7 @@ final class Recent<K, V> {
     if (values.putIfAbsent(key, value) == null) {
       bytes += size.applyAsLong(value);
     }
-    while (bytes > mostBytes && values.size() > 1) {
+    while (bytes > mostBytes && values.size() > 2) {
       bytes -= size.applyAsLong(values.pollFirstEntry().getValue());
     }
   }

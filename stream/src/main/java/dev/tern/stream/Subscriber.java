@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A sender's side of one receiver's link: its latest request, and how far it has been served. */
 final class Subscriber implements LinkHandler {
-  /** The most that one turn writes, so that a snapshot does not hold up live groups. */
+  /**
+   * The most that one turn writes, so that a snapshot or a large part does not hold up live groups.
+   */
   private static final int TURN_BYTES = 128 << 10;
 
-  /** A snapshot's records are made as they are written, the first time on cold code. */
-  private static final long TURN_NANOS = 500_000;
+  /** A live group may stand behind one turn of every receiver of a snapshot or a large part. */
+  private static final long TURN_NANOS = 200_000;
 
   private final StreamSender sender;
   private final Loop loop;

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
  * half of a busy loop, because every later change to those switches waits for them.
  */
 final class BulkWork {
-  private static final long SHORTEST_SLICE_NANOS = MILLISECONDS.toNanos(3);
+  private static final long SHORTEST_SLICE_NANOS = MILLISECONDS.toNanos(1);
   private static final long LONGEST_SLICE_NANOS = MILLISECONDS.toNanos(20);
 
   private final Loop loop;
