@@ -5,7 +5,9 @@ import dev.tern.node.ProtocolException;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.async.ByteArrayFeeder;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.util.TokenBuffer;
 
@@ -13,7 +15,12 @@ import tools.jackson.databind.util.TokenBuffer;
 final class JsonStream {
   static final int MAX_MESSAGE_BYTES = 8 << 20;
 
-  private final JsonParser parser = Json.MAPPER.createNonBlockingByteArrayParser();
+  /** Rows' ids come as property names, which a parser would otherwise remember for its life. */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_PROPERTY_NAMES).build();
+
+  private final JsonParser parser =
+      PARSERS.createNonBlockingByteArrayParser(ObjectReadContext.empty());
   private TokenBuffer message = TokenBuffer.forGeneration();
   private int messageBytes;
 

@@ -116,12 +116,19 @@ final class Moves {
   }
 
   private void keepAway(Interface which) {
-    boolean leaving = which.request() != 0 && which.request() < Seat.FIRST;
-    if (which.ofport() >= Seat.FIRST && !leaving) {
+    if (which.ofport() >= Seat.FIRST && !leaving(which)) {
       transaction.move(which, parkingNumber());
     } else if (which.request() >= Seat.FIRST) {
       transaction.withdrawRequest(which);
     }
+  }
+
+  /** A request for a number that another interface asks for too may never be granted. */
+  private boolean leaving(Interface which) {
+    return which.request() != 0
+        && which.request() < Seat.FIRST
+        && bridge.interfaces().stream().filter(each -> each.request() == which.request()).count()
+            == 1;
   }
 
   /** Open vSwitch counts up from 1, so these count down. */

@@ -8,11 +8,13 @@ import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import dev.tern.universal.Seat;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class Usher {
   private final @Nullable DatabaseLink database;
 
   private boolean closed;
+  private boolean standalone;
   private @Nullable Chart chart;
   private @Nullable Sighting reported;
   private @Nullable Fence askedPast;
@@ -124,6 +127,19 @@ public final class Usher {
         && chart != null
         && chart.firstHand()
         && chart.seats().stream().anyMatch(seat -> seat.number() == arrival.number());
+  }
+
+  /**
+   * The table was found with no version, and with these rules. A bridge that is not {@code secure}
+   * puts one rule in an emptied table, and OpenFlow shows nothing else of its mode.
+   */
+  public void foundEmptied(List<EncodedRule> rules) {
+    standalone =
+        rules.size() == 1
+            && rules.getFirst().table() == 0
+            && rules.getFirst().priority() == 0
+            && rules.getFirst().decode().isEmpty();
+    act();
   }
 
   /** A bundle with this effect, which ends at this group, is being sent. */
@@ -275,6 +291,8 @@ public final class Usher {
   private @Nullable String trouble() {
     if (database != null && database.trouble() != null) {
       return database.trouble();
+    } else if (database == null && standalone) {
+      return "its fail_mode is not secure";
     } else if (!deaf(occupants.at(Seat.TUNNEL))) {
       return null;
     }

@@ -283,6 +283,9 @@ final class JobRun {
       return new Outcome(held, null, null, true);
     }
     difference = resync.audit() ? delta : null;
+    if (usher != null && held == null) {
+      usher.foundEmptied(rules);
+    }
     handOver(resync.fill(), rules, resync.to());
     stage(held, resync.to(), delta);
     return null;
