@@ -30,11 +30,8 @@ final class SwitchAudit {
   /** From the hash of table, priority and match to the hash of the whole rule. */
   private final Long2LongOpenHashMap table = new Long2LongOpenHashMap();
 
-  /** Whether another release writes the table. This one takes over with an empty bundle. */
+  /** Whether the table may be another release's, as it has not yet been one of this release. */
   private boolean olderRules;
-
-  /** Whether the last bundle's rules were compared. */
-  private boolean compared = true;
 
   private long digest;
   private long version;
@@ -85,7 +82,7 @@ final class SwitchAudit {
           name + " ends at group " + version + " without group " + due.element().effect().group);
     } else if (table.isEmpty() && expectedSize > 0) {
       findings.add(Promise.DELIVERED, name + " restarted and was never filled again");
-    } else if (digest != expectedDigest && !compared) {
+    } else if (olderRules && bundles > 0) {
       findings.add(Promise.DELIVERED, name + " ends with the rules of another release" + sizes());
     }
     return new CheckReport.Totals(1, bundles, rulesWritten, table.size(), Math.max(0, boots - 1));
@@ -113,8 +110,6 @@ final class SwitchAudit {
 
   private void bundle(LogEntry entry) {
     int sizeBefore = table.size();
-    compared = !olderRules;
-    olderRules &= entry.from != entry.to || !entry.added.isEmpty() || !entry.deleted.isEmpty();
     apply(entry);
     while (!due.isEmpty() && due.element().effect().group <= entry.to) {
       Step step = due.remove();
@@ -123,6 +118,7 @@ final class SwitchAudit {
       bullied |= step.effect().bullying;
       step.effect().installedAt(entry.timeUs, bullied);
     }
+    olderRules &= digest != expectedDigest;
     if (entry.to < highestVersion) {
       report(Promise.FORWARD_ONLY, "goes back from group " + highestVersion + " to " + entry.to);
     } else if (entry.from < version) {
@@ -130,10 +126,12 @@ final class SwitchAudit {
     } else if (entry.from > version) {
       report(
           Promise.PREFIX, "starts from group " + entry.from + ", but the switch held " + version);
-    } else if (compared && digest != expectedDigest) {
+    } else if (!olderRules && digest != expectedDigest) {
       report(Promise.PREFIX, "does not hold the rules of group " + entry.to + sizes());
     }
-    if (2 * table.size() < Math.min(sizeBefore, expectedSize)) {
+    if (olderRules
+        ? table.isEmpty() && expectedSize > 0
+        : 2 * table.size() < Math.min(sizeBefore, expectedSize)) {
       report(Promise.NEVER_FLUSHED, "strips the table at group " + entry.to + sizes());
     }
     version = entry.to;

@@ -2,10 +2,12 @@ package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /**
  * Moves a running cluster to this installation's release, while changes flow. The input controllers
@@ -13,7 +15,7 @@ import java.util.function.Consumer;
  * Resize}. If that fails both tiers stay, since each may hold some switches; run it again.
  */
 public final class Upgrade {
-  private static final Duration TAKEOVER_LIMIT = Duration.ofMinutes(5);
+  private static final Duration TAKEOVER_LIMIT = Duration.ofMinutes(2);
 
   private Upgrade() {}
 
@@ -28,16 +30,39 @@ public final class Upgrade {
     chaos.roll(cluster.nodes(Role.INPUT));
 
     try (var client = new TernClient(cluster.access())) {
+      renewSimulatedSwitches(cluster, chaos, client, progress);
       Set<String> laggingBefore = lagging(client);
       List<Node> oldTier = Resize.lowerLayers(cluster);
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
-      awaitTakeover(client, laggingBefore, new Progress(progress));
+      awaitWritten(client, laggingBefore, new Progress(progress));
       Resize.finish(cluster, chaos, oldTier);
     }
   }
 
+  /** A simulated switch knows only what its own release uses. It starts again empty. */
+  private static void renewSimulatedSwitches(
+      LocalCluster cluster, Chaos chaos, TernClient client, Consumer<String> progress) {
+    var current = new HashMap<String, List<String>>();
+    cluster.layout().switches().nodes().forEach(node -> current.put(node.name(), node.command()));
+    UnaryOperator<Node> renewed =
+        node -> node.withCommand(current.getOrDefault(node.name(), node.command()));
+    List<Node> outdated =
+        Processes.running(cluster.nodes(Role.SWITCH)).stream()
+            .filter(node -> !renewed.apply(node).equals(node))
+            .toList();
+    Processes.stop(outdated);
+    cluster.update(manifest -> manifest.withNodes(manifest.nodes().stream().map(renewed).toList()));
+    if (!outdated.isEmpty()) {
+      Set<String> laggingBefore = lagging(client);
+      outdated.forEach(node -> laggingBefore.remove(node.name()));
+      chaos.note("restart", outdated);
+      cluster.start(outdated.stream().map(renewed).toList());
+      awaitWritten(client, laggingBefore, new Progress(progress));
+    }
+  }
+
   /** A tier that has just loaded lists each switch as lagging until it has written it. */
-  private static void awaitTakeover(TernClient client, Set<String> excused, Progress progress) {
+  private static void awaitWritten(TernClient client, Set<String> excused, Progress progress) {
     Set<String> left = lagging(client);
     left.removeAll(excused);
     boolean done =
@@ -45,13 +70,13 @@ public final class Upgrade {
             TAKEOVER_LIMIT,
             () -> {
               left.retainAll(lagging(client));
-              progress.sometimes(left.size() + " switches have yet to be taken over");
+              progress.sometimes(left.size() + " switches have yet to be written");
               return left.isEmpty();
             });
     if (!done) {
       throw new IllegalStateException(
           left.size()
-              + " switches were not taken over; 'tern status' says why. Both tiers still run");
+              + " switches were not written; 'tern status' says why. Mend that, and upgrade again");
     }
   }
 
