@@ -48,7 +48,7 @@ groups:
         annotations: {summary: One group in a hundred takes over 250 ms from saved to installed.}
 
       - alert: TernOverloaded
-        expr: sum(rate(tern_http_responses_total{code="429"}[2m])) - sum(rate(tern_input_throttled_total{cause="tenant_rate"}[2m])) > 1
+        expr: sum(rate(tern_http_responses_total{code="429"}[2m])) - sum(rate(tern_input_throttled_total{cause=~"tenant_rate|turn"}[2m])) > 1
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: Changes are being refused for overload.}

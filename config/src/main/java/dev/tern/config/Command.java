@@ -93,6 +93,14 @@ public sealed interface Command {
     }
   }
 
+  /** Passes on what an input controller has admitted. It changes no state. */
+  record ReportUsage(Usage usage) implements Command {
+    @Override
+    public int level() {
+      return FeatureLevel.IDENTITY;
+    }
+  }
+
   default byte[] encode() {
     return Wire.toBytes(
         out -> {
@@ -124,6 +132,7 @@ public sealed interface Command {
               Wire.writeString(out, id);
             }
             case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
+            case ReportUsage(Usage usage) -> usage.write(out.writeByte(Usage.TYPE));
             case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
             case ReportUp(var seats) -> UpPorts.writeSeats(out.writeByte(8), seats);
           }
@@ -151,6 +160,7 @@ public sealed interface Command {
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
       case 6 -> new LimitRules(in.readLong());
+      case Usage.TYPE -> new ReportUsage(Usage.read(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));
       case Conditional.TYPE ->

@@ -157,11 +157,6 @@ public final class ConfigMachine {
     return state.rulesPerChange;
   }
 
-  /** The {@link FanOut} of a tenant's change. */
-  public int fanOut(Access caller, List<Operation> ops) {
-    return FanOut.estimate(state.store, caller, ops);
-  }
-
   /** Who the caller is, or null if its token is not known here yet or any more. Thread-safe. */
   public @Nullable Access accessOf(Caller caller) {
     return state.tokens.find(caller);
@@ -243,7 +238,7 @@ public final class ConfigMachine {
           state.tokens.issue(new Access(tenant(name).key(), name), token);
       case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
-      case Command.RaiseLevel _ -> {}
+      case Command.RaiseLevel _, Command.ReportUsage _ -> {}
       case Command.ReportUp(var seats) ->
           seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken));
     }

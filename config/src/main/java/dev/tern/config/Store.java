@@ -182,11 +182,6 @@ final class Store implements Resources {
     return owner < 0 ? id(Kind.SECURITY_GROUP, -owner) : id(Kind.PORT, owner);
   }
 
-  /** For a resource that is in the store, and not a tenant. */
-  int countReferrers(Resource resource) {
-    return referring(resource).count(resource.key()) - (resource instanceof Subnet ? 1 : 0);
-  }
-
   private Claims referring(Resource resource) {
     return switch (resource.kind()) {
       case SWITCH -> ofports;

@@ -1,84 +1,207 @@
 package dev.tern.input;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.config.Access;
+import dev.tern.config.Result;
+import dev.tern.config.Usage;
+import dev.tern.config.Work;
 import dev.tern.consensus.Refusal;
 import dev.tern.consensus.RefusedException;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
 /**
- * Decides whether the cluster has room for a change, before its body is parsed. A refusal is a
- * constant, so it costs little more than reading the request. Modest callers may fill each queue to
- * twice its limit, so a flood is refused and they are not. One thread calls {@link #update}, and
- * any calls the rest.
+ * Decides whether there is room for a request's {@link Work}, before the log has it: in its
+ * tenant's budget, and in the cluster's. Where there is none, it throws an {@link ApiException}
+ * with a 429. One thread calls {@link #update}, and any calls the rest.
  */
 final class Admission {
-  private static final Response LOG_FULL =
-      Response.problem(429, "too many changes are waiting to be saved; retry shortly");
-  private static final Response BACKLOGGED =
-      Response.problem(429, "too many saved changes have yet to reach the switches; retry shortly");
-  private static final Response STALE =
-      Response.problem(429, "this input controller reads requests too late; retry shortly");
+  /** How often to call {@link #update}. */
+  static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
   /** A change that lay unread for this long may not be installed within the promised time. */
-  private static final long STALE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long STALE_NANOS = SECONDS.toNanos(2);
 
-  private final LogQueue log;
-  private final Backlog backlog;
-  private final FairShare shares;
-  private final AtomicBoolean flooded = new AtomicBoolean();
+  /** The end of a turn takes a tick and a commit to be heard, so the next change waits a little. */
+  private static final int TICKS_FOR_TURN = 5;
+
+  /** From about here a change holds up only its own switches, so the median one tells nothing. */
+  private static final long BULKY = 16 * Work.UNIT;
+
+  /** Past this, such a change is taken to be waiting for a few slow or dead switches. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
+
+  /** Runs the action once: when the change is installed, or the time has run out. */
+  interface Installing {
+    void await(Reach change, long timeoutNanos, Runnable action);
+  }
+
+  private final String self;
+  private final TenantBudgets tenants;
+  private final ClusterBudget cluster;
+  private final Turns turns;
+  private final Function<Usage, CompletableFuture<?>> log;
   private final LongSupplier nanoTime;
+  private final Installing installs;
+  private volatile boolean nobodyWrites = true;
+  private CompletableFuture<?> reporting = completedFuture(true);
 
-  Admission(Tuning tuning, Backlog backlog, LongSupplier nanoTime) {
-    this.log = new LogQueue(tuning, nanoTime.getAsLong());
-    this.backlog = backlog;
-    this.shares = new FairShare(nanoTime.getAsLong());
+  /**
+   * {@code log} has every controller {@link #heard hear} a report, this one before it completes.
+   */
+  Admission(
+      String self,
+      Tuning tuning,
+      Function<Usage, CompletableFuture<?>> log,
+      Installing installs,
+      LongSupplier nanoTime) {
+    this.self = self;
+    this.tenants = new TenantBudgets(tuning, nanoTime);
+    this.cluster = new ClusterBudget(tuning, nanoTime);
+    this.turns = new Turns(self, nanoTime);
+    this.log = log;
+    this.installs = installs;
     this.nanoTime = nanoTime;
   }
 
-  /** The answer for a change from this tenant, or null if it may go ahead. */
-  @Nullable Response refusal(int caller, long unreadNanos) {
-    int times = shares.ask(caller) ? 2 : 1;
+  /** Runs a tenant's request, and charges it the call's units, its body and its answer. */
+  CompletableFuture<Response> serve(
+      Access tenant, int units, int bodyBytes, Supplier<CompletableFuture<Response>> request) {
+    refuseTenant(tenant, tenants.enter(tenant.tenant()));
+    return completedFuture(request)
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (answer, _) ->
+                tenants.leave(
+                    tenant.tenant(),
+                    (units - 1) * Work.UNIT
+                        + beyondAUnit(Work.ofBody(bodyBytes))
+                        + beyondAUnit(answer == null ? 0 : Work.ofAnswer(answer.body().length))));
+  }
+
+  private static long beyondAUnit(long work) {
+    return work - work % Work.UNIT;
+  }
+
+  /** Charges for work that saves nothing. */
+  void spend(Access caller, long work) {
+    if (!caller.isOperator()) {
+      refuseTenant(caller, tenants.spend(caller.tenant(), work));
+    }
+  }
+
+  /** Refuses a change before its body is parsed, if no price could get it in. */
+  void screen(Access caller, long unreadNanos) {
     if (unreadNanos > STALE_NANOS) {
-      InputMetrics.STALE.inc();
-      return refuse(STALE);
+      cluster.strain();
+      throw refusal(InputMetrics.STALE, "this input controller reads requests too late", 1);
     }
-    if (backlog.holds(times)) {
-      InputMetrics.BACKLOGGED.inc();
-      return refuse(BACKLOGGED);
-    }
-    if (log.holds(times)) {
-      InputMetrics.LOG_FULL.inc();
-      return refuse(LOG_FULL);
-    }
-    shares.admitted();
-    return null;
+    refuseLoad(cluster.waitFor(caller.isOperator() ? null : caller.tenant(), caller.isOperator()));
   }
 
-  private Response refuse(Response refusal) {
-    flooded.setRelease(true);
-    return refusal;
-  }
-
-  /** Counts a change as waiting for the log until it has an outcome. */
-  <T> CompletableFuture<T> saving(CompletableFuture<T> outcome) {
+  /**
+   * Saves a change if there is room for it.
+   *
+   * @param later where to go on if it has to wait for a turn
+   */
+  CompletableFuture<Result> admit(
+      Access caller, Work work, Executor later, Supplier<CompletableFuture<Result>> save) {
+    refuseLoad(cluster.waitFor(work.tenant(), caller.isOperator()));
+    if (tenants.isLarge(work.total())) {
+      if (!caller.isOperator()) {
+        refuseTenant(caller, tenants.waitFor(caller.tenant(), work.total()));
+      }
+      return turn(work.tenant(), TICKS_FOR_TURN, later)
+          .thenComposeAsync(_ -> saveLarge(caller, work, save), later);
+    }
+    spend(caller, work.total());
     long sinceNanos = nanoTime.getAsLong();
-    log.enter();
-    return outcome.whenComplete(
-        (_, failure) -> {
-          log.leave(failure == null);
-          if (failure != null && refusedByLog(failure)) {
-            InputMetrics.LOG_FULL.inc();
-            flooded.setRelease(true);
-          } else if (log.slow(nanoTime.getAsLong() - sinceNanos)) {
-            flooded.setRelease(true);
+    cluster.enter(work);
+    return completedFuture(save)
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (result, failure) -> {
+              if (result instanceof Result.Accepted accepted) {
+                cluster.saved(work, nanoTime.getAsLong() - sinceNanos);
+                if (work.total() > BULKY) {
+                  whenInstalled(accepted, () -> cluster.done(work));
+                } else {
+                  cluster.whenWritten(work, accepted.group());
+                }
+              } else {
+                cluster.dropped(work, failure == null);
+              }
+              if (failure != null && refusedByLog(failure)) {
+                InputMetrics.LOG_FULL.inc();
+                cluster.strain();
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> turn(String tenant, int ticksLeft, Executor later) {
+    CompletableFuture<Boolean> won =
+        turns.claim(tenant)
+            ? log.apply(new Usage(self, cluster.report(), true, List.of()))
+                .whenComplete(
+                    (_, failure) -> {
+                      if (failure != null) {
+                        turns.end();
+                      }
+                    })
+                .thenApply(_ -> turns.won())
+            : completedFuture(false);
+    return won.thenCompose(
+        yes -> {
+          if (yes) {
+            return completedFuture(true);
           }
+          if (ticksLeft == 0 || turns.resting(tenant) > 0) {
+            throw refusal(
+                InputMetrics.TURN,
+                "this change is large, and must wait its turn",
+                turns.refuse(tenant));
+          }
+          return completedFuture(tenant)
+              .thenComposeAsync(
+                  _ -> turn(tenant, ticksLeft - 1, later),
+                  delayedExecutor(TICK_NANOS, NANOSECONDS, later));
         });
+  }
+
+  private CompletableFuture<Result> saveLarge(
+      Access caller, Work work, Supplier<CompletableFuture<Result>> save) {
+    return completedFuture(work.total())
+        .thenAccept(total -> spend(caller, total))
+        .thenCompose(_ -> save.get())
+        .whenComplete(
+            (result, _) -> {
+              if (result instanceof Result.Accepted accepted) {
+                whenInstalled(accepted, turns::end);
+              } else {
+                turns.end();
+              }
+            });
+  }
+
+  private void whenInstalled(Result.Accepted change, Runnable action) {
+    if (nobodyWrites) {
+      action.run();
+    } else {
+      installs.await(Reach.of(change), PATIENCE_NANOS, action);
+    }
   }
 
   /** The log has bounds of its own, which a sudden flood meets first. */
@@ -88,9 +211,58 @@ final class Admission {
         && refused.refusal().kind() == Refusal.Kind.OVERLOADED;
   }
 
-  void update() {
-    long nowNanos = nanoTime.getAsLong();
-    log.update(nowNanos, flooded.getAndSet(false));
-    shares.update(nowNanos);
+  /** Takes a report from the log, which stands at this group. */
+  void heard(Usage usage, long group) {
+    turns.heard(usage.node(), usage.turn(), group);
+    if (!usage.node().equals(self)) {
+      cluster.heard(usage.node(), group, usage.unwritten());
+      usage.spent().forEach(tenants::heard);
+    }
+  }
+
+  /**
+   * Takes the switches' progress, and tells the other controllers if there is anything to tell.
+   * Returns the units of work that are saved but not written.
+   */
+  long update(long written) {
+    nobodyWrites = written == ChassisProgress.NOBODY;
+    cluster.update(written, turns.busy());
+    if (reporting.isDone()) {
+      // Under the lock, so that a claim's own report cannot pass this one on the way to the log.
+      synchronized (turns) {
+        var usage = new Usage(self, cluster.report(), turns.wanted(), tenants.report());
+        if (usage.unwritten() > 0 || turns.needsReport() || !usage.spent().isEmpty()) {
+          reporting = log.apply(usage);
+        }
+      }
+    }
+    return cluster.backlog() / Work.UNIT;
+  }
+
+  private static void refuseTenant(Access tenant, long waitNanos) {
+    if (waitNanos > 0) {
+      throw refusal(
+          InputMetrics.RATE_LIMITED,
+          "tenant " + tenant.tenant() + " is over its budget",
+          waitNanos);
+    }
+  }
+
+  private void refuseLoad(long waitNanos) {
+    if (waitNanos > 0) {
+      throw cluster.waitsForLog()
+          ? refusal(InputMetrics.LOG_FULL, "too many changes are waiting to be saved", waitNanos)
+          : refusal(
+              InputMetrics.BACKLOGGED,
+              "too many saved changes have yet to reach the switches",
+              waitNanos);
+    }
+  }
+
+  private static ApiException refusal(CounterDataPoint cause, String reason, long waitNanos) {
+    cause.inc();
+    long seconds = Math.ceilDiv(waitNanos, SECONDS.toNanos(1));
+    return new ApiException(
+        Response.problem(429, reason).withHeader("Retry-After", Long.toString(seconds)));
   }
 }

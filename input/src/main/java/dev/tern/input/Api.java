@@ -19,18 +19,17 @@ import java.util.function.Consumer;
 
 /**
  * The front door. Everything under {@code /v1/} but the OpenAPI document needs a token, which is
- * checked before the path is; a tenant's call is then charged to its limits.
+ * checked before the path is; a tenant's call is then charged to its budget.
  */
 final class Api implements RequestHandler {
   private static final String BEARER = "Bearer ";
-  private static final int BYTES_PER_UNIT = 1024;
 
   private record Identity(Caller caller, Access access) {}
 
   private final Caller.Token operatorToken;
   private final Configuration configuration;
   private final Routes routes;
-  private final TenantLimits limits;
+  private final Admission admission;
   private final RefusalPace pace;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
@@ -39,7 +38,7 @@ final class Api implements RequestHandler {
       String operatorTokenSha256,
       Configuration configuration,
       Routes routes,
-      TenantLimits limits,
+      Admission admission,
       RefusalPace pace,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
@@ -51,7 +50,7 @@ final class Api implements RequestHandler {
             HexFormat.fromHexDigitsToLong(operatorTokenSha256, 16, 32));
     this.configuration = configuration;
     this.routes = routes;
-    this.limits = limits;
+    this.admission = admission;
     this.pace = pace;
     this.admin = admin;
   }
@@ -61,12 +60,6 @@ final class Api implements RequestHandler {
     return identify(head)
         .thenApply(_ -> Optional.<Response>empty())
         .exceptionally(cause -> Optional.of(Responses.failure(cause)));
-  }
-
-  static Response overLimit(Access tenant, long retrySeconds) {
-    InputMetrics.RATE_LIMITED.inc();
-    return Response.problem(429, "tenant " + tenant.tenant() + " is over its request limit")
-        .withHeader("Retry-After", Long.toString(retrySeconds));
   }
 
   @Override
@@ -134,14 +127,7 @@ final class Api implements RequestHandler {
     if (request.lease().crowded()) {
       return completedFuture(Room.FULL);
     }
-    int tenant = who.access.key();
-    int cost = call.flag("dry_run") ? TenantLimits.COMPILING_COST : route.cost();
-    long retrySeconds = limits.enter(tenant, cost + request.body().length / BYTES_PER_UNIT);
-    if (retrySeconds > 0) {
-      return completedFuture(overLimit(who.access, retrySeconds));
-    }
-    return completedFuture(call)
-        .thenCompose(route.handler()::answer)
-        .whenComplete((_, _) -> limits.leave(tenant));
+    return admission.serve(
+        who.access, route.cost(), request.body().length, () -> route.handler().answer(call));
   }
 }

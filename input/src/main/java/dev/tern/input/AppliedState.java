@@ -4,6 +4,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox;
+import dev.tern.config.Usage;
 import dev.tern.consensus.StateMachine;
 import dev.tern.model.Kind;
 import dev.tern.stream.Position;
@@ -25,6 +26,7 @@ final class AppliedState implements StateMachine<Result> {
   private final Catalogs catalogs;
   private final DryRuns dryRuns;
   private final Consumer<Group> observer;
+  private final Consumer<Usage> usages;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -35,13 +37,15 @@ final class AppliedState implements StateMachine<Result> {
       GroupHistory history,
       Catalogs catalogs,
       DryRuns dryRuns,
-      Consumer<Group> observer) {
+      Consumer<Group> observer,
+      Consumer<Usage> usages) {
     this.machine = machine;
     this.publisher = publisher;
     this.history = history;
     this.catalogs = catalogs;
     this.dryRuns = dryRuns;
     this.observer = observer;
+    this.usages = usages;
   }
 
   @Override
@@ -79,6 +83,12 @@ final class AppliedState implements StateMachine<Result> {
     long start = System.nanoTime();
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands);
     pass(applied.group());
+    for (byte[] command : commands) {
+      Usage usage = Usage.in(command);
+      if (usage != null) {
+        usages.accept(usage);
+      }
+    }
     dryRuns.add(() -> Sandbox.Step.of(timeMillis, commands, applied, machine.position()));
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
@@ -122,6 +132,10 @@ final class AppliedState implements StateMachine<Result> {
   /** The cluster's id, or 0 before it is known. */
   long cluster() {
     return cluster;
+  }
+
+  GroupHistory history() {
+    return history;
   }
 
   long group() {

@@ -7,6 +7,7 @@ import dev.tern.config.Operation;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.OperationParser;
 import dev.tern.config.Result;
+import dev.tern.config.Work;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
@@ -15,6 +16,7 @@ import dev.tern.node.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,7 +30,6 @@ record ChangeRoutes(
     InstallWaits waits,
     PortStates ports,
     Admission admission,
-    FanOutLimits fanOut,
     Settler settler,
     Timeline timeline,
     Workers workers) {
@@ -68,18 +69,15 @@ record ChangeRoutes(
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
     // A node that is not ready lets the log say so: a 503 sends the client to another.
-    Response refusal =
-        dryRun || !configuration.ready()
-            ? null
-            : admission.refusal(call.access().key(), call.request().unreadNanos());
-    if (refusal != null) {
-      return completedFuture(refusal);
+    if (!dryRun && configuration.ready()) {
+      admission.screen(call.access(), call.request().unreadNanos());
     }
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
           List<Operation> ops = parser.apply(bytes);
-          return fanOut.admit(call, ops, () -> dryRun ? dryRun(call, ops) : save(call, ops));
+          Work work = configuration.price(call.access(), ops);
+          return dryRun ? dryRun(call, ops, work) : save(call, ops, work);
         };
     return body.length <= SHORT_BODY_BYTES
         ? rest.apply(body)
@@ -87,7 +85,7 @@ record ChangeRoutes(
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
-  private CompletableFuture<Response> save(Call call, List<Operation> ops) {
+  private CompletableFuture<Response> save(Call call, List<Operation> ops, Work work) {
     boolean up = call.waitsForUp("installed");
     boolean wait = up || call.waitsForInstall();
     if (up) {
@@ -97,8 +95,12 @@ record ChangeRoutes(
     var change = new Change(ops, idempotencyKey(call));
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
+    Supplier<CompletableFuture<Result>> save =
+        () -> new Submitter(configuration, settler, workers).submit(call, change);
     CompletableFuture<Result> result =
-        admission.saving(new Submitter(configuration, settler, workers).submit(call, change));
+        configuration.ready()
+            ? admission.admit(call.access(), work, workers.bulk(call), save)
+            : save.get();
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {
@@ -122,7 +124,8 @@ record ChangeRoutes(
         });
   }
 
-  private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
+  private CompletableFuture<Response> dryRun(Call call, List<Operation> ops, Work work) {
+    admission.spend(call.access(), work.toTry() + configuration.priceOfCompiling(call.access()));
     return new DryRunAnswers(configuration, waits.installs(), workers).answer(call, ops);
   }
 

@@ -7,14 +7,17 @@ import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
+import dev.tern.config.Prices;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox.DryRun;
 import dev.tern.config.UpPorts;
+import dev.tern.config.Work;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RefusedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.http.Conditions;
+import dev.tern.pipeline.RuleCensus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +33,7 @@ final class Configuration {
   private final ReplicatedLog<Result> log;
   private final Catalogs catalogs;
   private final DryRuns dryRuns;
+  private final Prices prices = new Prices(RuleCensus.take(), System::nanoTime);
 
   Configuration(
       ConfigMachine machine, ReplicatedLog<Result> log, Catalogs catalogs, DryRuns dryRuns) {
@@ -97,6 +101,16 @@ final class Configuration {
     return catalogs.latest();
   }
 
+  /** What a change would cost, going by {@link #catalog}. */
+  Work price(Access caller, List<Operation> ops) {
+    return prices.ofChange(catalog(), caller, ops);
+  }
+
+  /** What it costs to compile the caller's tenant. Operators have no budget, and get 0. */
+  long priceOfCompiling(Access caller) {
+    return caller.isOperator() ? 0 : prices.ofCompiling(catalog(), caller.key());
+  }
+
   /** Tries a change after all that this node has applied. Call it on a worker. */
   DryRun dryRun(Call call, List<Operation> ops) {
     Conditions conditions = call.request().conditions();
@@ -112,6 +126,7 @@ final class Configuration {
   void keepUp() {
     var _ = catalogs.current();
     dryRuns.keepUp();
+    prices.sweep();
   }
 
   /** The ids of a tenant's tokens, oldest first. */

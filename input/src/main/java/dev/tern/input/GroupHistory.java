@@ -21,15 +21,8 @@ final class GroupHistory {
 
   private static final int OVERHEAD_BYTES = 72;
 
-  /** A change costs the lower layers about as much as this many further records. */
-  private static final long RECORDS_PER_UNIT = 8;
-
-  /**
-   * One group.
-   *
-   * @param work a running total of what the groups through this one cost the lower layers
-   */
-  record Entry(long group, long appliedNanos, long work, byte[] encoded) {
+  /** One group. */
+  record Entry(long group, long appliedNanos, byte[] encoded) {
     List<SavedChange> changes() {
       List<SavedChange> changes = new ArrayList<>();
       for (ByteBuf in = Unpooled.wrappedBuffer(encoded); in.isReadable(); ) {
@@ -44,9 +37,7 @@ final class GroupHistory {
   private @Nullable Entry[] ring = new Entry[1024];
   private long oldest = 1;
   private long bytes;
-  private long workBeforeOldest;
   private volatile long newest;
-  private volatile long work;
 
   GroupHistory(long maxBytes, LongSupplier nanoTime) {
     this.maxBytes = maxBytes;
@@ -59,13 +50,11 @@ final class GroupHistory {
     oldest = group + 1;
     newest = group;
     bytes = 0;
-    workBeforeOldest = work;
   }
 
   void add(Group group) {
-    long cost = group.changes().size() + group.records().size() / RECORDS_PER_UNIT;
     byte[] encoded = Wire.toBytes(out -> write(out, group));
-    add(new Entry(group.position().group(), nanoTime.getAsLong(), work + cost, encoded));
+    add(new Entry(group.position().group(), nanoTime.getAsLong(), encoded));
   }
 
   private static void write(ByteBuf out, Group group) {
@@ -87,13 +76,11 @@ final class GroupHistory {
     }
     ring[(int) (entry.group % ring.length)] = entry;
     newest = entry.group;
-    work = entry.work;
     bytes += OVERHEAD_BYTES + entry.encoded.length;
     while (bytes > maxBytes && oldest < entry.group) {
       Entry dropped = at(oldest);
       ring[(int) (oldest++ % ring.length)] = null;
       bytes -= OVERHEAD_BYTES + dropped.encoded.length;
-      workBeforeOldest = dropped.work;
     }
   }
 
@@ -103,15 +90,6 @@ final class GroupHistory {
 
   synchronized long oldest() {
     return oldest;
-  }
-
-  long work() {
-    return work;
-  }
-
-  /** The running total of work at a group, or at the nearer end of the history. */
-  synchronized long workThrough(long group) {
-    return group >= newest ? work : group < oldest ? workBeforeOldest : at(group).work;
   }
 
   synchronized @Nullable Entry find(long group) {

@@ -1,7 +1,9 @@
 package dev.tern.input;
 
+import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
+import dev.tern.config.Usage;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.ReplicatedLog;
@@ -43,6 +45,7 @@ public final class InputController implements AutoCloseable {
   /** The log calls its state machine, and chassis controllers dial, while it is still starting. */
   private final CompletableFuture<ReplicatedLog<Result>> startedLog = new CompletableFuture<>();
 
+  private final Admission admission;
   private final AppliedState state;
   private final Configuration configuration;
   private final Monitor monitor;
@@ -88,23 +91,26 @@ public final class InputController implements AutoCloseable {
               machine::appliedLog,
               this::fetchCommitPoint);
       var sampler = new InstallSampler(installs, timeline, this::logReady);
-      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler);
+      admission =
+          new Admission(
+              name,
+              tuning,
+              this::report,
+              (change, nanos, action) -> installs.await(change.awaited(), nanos, _ -> action.run()),
+              System::nanoTime);
+      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler, this::hear);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
       startedLog.complete(log);
 
       configuration = new Configuration(machine, log, catalogs, dryRuns);
-      var backlog = new Backlog(history, tuning.get(Tunable.BACKLOG_FLOOR));
-      var admission = new Admission(tuning, backlog, System::nanoTime);
       var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(installs.takenSeats(), configuration);
       var upReporter =
           new UpReporter(installs.takenSeats(), machine::upPorts, configuration::submit);
-      var limits = new TenantLimits(tuning, System::nanoTime);
-      var fanOut = new FanOutLimits(configuration, tuning, workers.bulk());
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
       var rollout =
@@ -113,7 +119,8 @@ public final class InputController implements AutoCloseable {
               Stream.concat(cluster.logical().stream(), cluster.chassis().stream()).toList(),
               probes::ask,
               configuration::submit);
-      monitor = new Monitor(log, configuration, state, backlog, settler, cluster.chassis().size());
+      monitor =
+          new Monitor(log, configuration, state, admission, settler, cluster.chassis().size());
       loop.execute(
           () -> {
             monitor.start(loop, installs);
@@ -129,8 +136,7 @@ public final class InputController implements AutoCloseable {
                     workers.housekeeping().execute(upReporter::report);
                   }
                 });
-            loop.every(LogQueue.TICK_NANOS, () -> pace.update(loop.nanoTime()));
-            loop.every(LogQueue.TICK_NANOS, admission::update);
+            loop.every(Admission.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> rollout.advance(monitor.own(), monitor.members()));
@@ -142,17 +148,15 @@ public final class InputController implements AutoCloseable {
                             .map(voter -> cluster.endpoint(voter, Service.CONFIRMATIONS))
                             .toList()));
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
-            loop.every(TimeUnit.SECONDS.toNanos(30), limits::forgetIdle);
-            loop.every(TimeUnit.SECONDS.toNanos(30), fanOut::forgetIdle);
           });
 
-      new ChangeRoutes(configuration, waits, ports, admission, fanOut, settler, timeline, workers)
+      new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
-      new TraceRoutes(configuration, waits, workers).addTo(routes);
+      new TraceRoutes(configuration, admission, waits, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);
       new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
           .addTo(routes);
@@ -164,11 +168,29 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.HTTP),
               tls == null ? null : tls.server(ClientAuth.NONE),
               HttpLimits.api(tuning),
-              new Api(cluster.operatorTokenSha256(), configuration, routes, limits, pace, admin));
+              new Api(
+                  cluster.operatorTokenSha256(), configuration, routes, admission, pace, admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  /** Until every member can read a report, each counts only what it admits itself. */
+  private CompletableFuture<?> report(Usage usage) {
+    var command = new Command.ReportUsage(usage);
+    if (configuration.levels().current() >= command.level()) {
+      return configuration.submit(command);
+    }
+    admission.heard(usage, state.group());
+    return CompletableFuture.completedFuture(true);
+  }
+
+  /** Reports that are replayed at a start are long out of date. */
+  private void hear(Usage usage) {
+    if (logReady()) {
+      admission.heard(usage, state.group());
     }
   }
 

@@ -35,7 +35,7 @@ final class Monitor {
   private final ReplicatedLog<Result> log;
   private final Configuration configuration;
   private final AppliedState state;
-  private final Backlog backlog;
+  private final Admission admission;
   private final Settler settler;
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
@@ -45,20 +45,20 @@ final class Monitor {
       ReplicatedLog<Result> log,
       Configuration configuration,
       AppliedState state,
-      Backlog backlog,
+      Admission admission,
       Settler settler,
       int chassisShards) {
     this.log = log;
     this.configuration = configuration;
     this.state = state;
-    this.backlog = backlog;
+    this.admission = admission;
     this.settler = settler;
     this.chassisShards = chassisShards;
   }
 
   /** Call on the loop. */
   void start(Loop loop, Installs installs) {
-    loop.every(MILLISECONDS.toNanos(50), () -> installs.status(this::measure));
+    loop.every(Admission.TICK_NANOS, () -> installs.status(this::measure));
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
   }
 
@@ -88,9 +88,10 @@ final class Monitor {
   }
 
   private void measure(InstallStatus status) {
-    InputMetrics.BACKLOG.set((double) backlog.update(status.reporters(), System.nanoTime()));
-    InputMetrics.BACKLOG_AGE.set(backlog.ageNanos(status.reporters(), System.nanoTime()) / 1e9);
-    InputMetrics.UNSERVED.set(Backlog.unservedShards(status.reporters(), chassisShards));
+    var progress = new ChassisProgress(status.reporters());
+    InputMetrics.BACKLOG.set((double) admission.update(progress.written()));
+    InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
+    InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) status.installed());
     InputMetrics.LAGGING.set(status.lagging().size());

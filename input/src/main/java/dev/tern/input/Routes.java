@@ -23,7 +23,8 @@ final class Routes {
   /**
    * One call of the API.
    *
-   * @param cost what it takes from a tenant's rate limit, or 0 if it is for operators only
+   * @param cost the least units that it takes from a tenant's budget, or 0 if it is for operators
+   *     only
    */
   record Route(
       String method, List<String> segments, List<String> parameters, int cost, Handler handler) {

@@ -1,7 +1,11 @@
 package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.tern.config.Access;
+import dev.tern.config.Result;
+import dev.tern.config.Work;
 import dev.tern.consensus.Refusal;
 import dev.tern.consensus.RefusedException;
 import dev.tern.node.Tuning;
@@ -32,11 +36,15 @@ class AdmissionTest {
     }
   }
 
-  private record Waiting(Caller caller, long sinceMillis, CompletableFuture<Boolean> outcome) {}
+  private record Waiting(Caller caller, long sinceMillis, CompletableFuture<Result> outcome) {}
 
-  private final Backlog backlog = new Backlog(new Groups(1 << 20).history, 100);
   private final Admission admission =
-      new Admission(Tuning.DEFAULTS, backlog, () -> this.millis * MILLI);
+      new Admission(
+          "input",
+          Tuning.DEFAULTS,
+          CompletableFuture::completedFuture,
+          (_, _, installed) -> installed.run(),
+          () -> this.millis * MILLI);
   private final ArrayDeque<Waiting> log = new ArrayDeque<>();
   private long millis;
   private int groupMillis = 1;
@@ -100,8 +108,11 @@ class AdmissionTest {
 
   @Test
   void aChangeThatLayUnreadIsRefusedAndLimitsTheQueueAtOnce() {
-    assertThat(admission.refusal(1, 1900 * MILLI)).isNull();
-    assertThat(admission.refusal(1, 2100 * MILLI).status()).isEqualTo(429);
+    var caller = new Access(1, "t1");
+    admission.screen(caller, 1900 * MILLI);
+    assertThatExceptionOfType(ApiException.class)
+        .isThrownBy(() -> admission.screen(caller, 2100 * MILLI))
+        .matches(refusal -> refusal.response().status() == 429);
     var flood = new Caller(1, 10_000);
     run(1000, 0, flood);
     assertThat(log).hasSizeLessThan(1000);
@@ -119,30 +130,38 @@ class AdmissionTest {
       long group = millis % groupMillis == 0 ? dueNow(speed * groupMillis) : 0;
       for (long i = group; i > 0 && !log.isEmpty(); i--) {
         Waiting next = log.remove();
-        next.outcome.complete(true);
+        next.outcome.complete(new Result.Accepted(1, List.of(), List.of(), List.of()));
         next.caller.saved++;
         next.caller.longestWaitMillis =
             Math.max(next.caller.longestWaitMillis, millis - next.sinceMillis);
       }
-      if (millis * MILLI % LogQueue.TICK_NANOS == 0) {
-        admission.update();
+      if (millis * MILLI % Admission.TICK_NANOS == 0) {
+        admission.update(1);
       }
     }
   }
 
   private void send(Caller caller) {
+    var access = new Access(caller.key, "t" + caller.key);
     for (long i = dueNow(caller.perSecond); i > 0; i--) {
-      if (admission.refusal(caller.key, 0) != null) {
+      try {
+        admission.screen(access, 0);
+        admission.admit(
+            access, new Work(access.tenant(), Work.UNIT, 0), Runnable::run, () -> propose(caller));
+      } catch (ApiException _) {
         caller.refused++;
-      } else if (log.size() > 256 && millis - log.getFirst().sinceMillis > 2000) {
-        var refusal = new Refusal(Refusal.Kind.OVERLOADED, "the log's own bound");
-        admission.saving(CompletableFuture.failedFuture(new RefusedException(refusal)));
-        caller.refused++;
-      } else {
-        log.add(new Waiting(caller, millis, new CompletableFuture<>()));
-        admission.saving(log.getLast().outcome);
       }
     }
+  }
+
+  private CompletableFuture<Result> propose(Caller caller) {
+    if (log.size() > 256 && millis - log.getFirst().sinceMillis > 2000) {
+      caller.refused++;
+      var refusal = new Refusal(Refusal.Kind.OVERLOADED, "the log's own bound");
+      return CompletableFuture.failedFuture(new RefusedException(refusal));
+    }
+    log.add(new Waiting(caller, millis, new CompletableFuture<>()));
+    return log.getLast().outcome;
   }
 
   private long dueNow(int perSecond) {

@@ -40,6 +40,7 @@ public final class Bullies implements AutoCloseable {
   public static final String PREFIX = "bully-";
 
   private static final int OPERATIONS_PER_CHANGE = 2000;
+  private static final int PORTS_PER_SWITCH = 2000;
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final Duration LEFT_UNREAD = Duration.ofSeconds(5);
 
@@ -50,12 +51,12 @@ public final class Bullies implements AutoCloseable {
   private final Recorder recorder;
   private final HttpClient http;
 
-  /** Creates the bullies, on one in 200 of the switches. They are largest from scale 0.25 up. */
+  /** Creates the bullies. From scale 0.25 up they have their full size, on ten switches. */
   public Bullies(ApiAccess access, LoadOptions options, List<String> switches, Path record)
       throws IOException {
     this.access = access;
-    int crowded = Math.min(switches.size(), Math.clamp(switches.size() / 200, 1, 20));
     int ports = Math.clamp(Math.round(80_000 * options.scale), 100, 19_900);
+    int crowded = Math.min(switches.size(), Math.ceilDiv(ports, PORTS_PER_SWITCH));
     scripts = BullyScripts.all(switches.subList(0, crowded), ports);
     try (var operator = new TernClient(access, PATIENCE)) {
       for (Script script : scripts) {

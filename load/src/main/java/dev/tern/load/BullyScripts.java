@@ -32,6 +32,7 @@ final class BullyScripts {
       String tenant, List<ObjectNode> owns, int perSecond, int atOnce, IntFunction<Act> acts) {}
 
   private static final int MOVERS = 8;
+  private static final int NETWORKS = 50;
   private static final int MOST_ENTRIES = 1000;
   private static final int LISTED_GROUPS = 30;
 
@@ -43,7 +44,7 @@ final class BullyScripts {
     this.tenant = Bullies.PREFIX + name;
     this.switches = switches;
     owns.add(object().put("op", "put").put("kind", "tenant").put("name", tenant));
-    IntStream.range(0, 3).forEach(i -> owns.add(op("put", "network", "net-" + i)));
+    IntStream.range(0, NETWORKS).forEach(i -> owns.add(op("put", "network", "net-" + i)));
     owns.add(op("put", "subnet", "all").put("network", "net-0").put("cidr", "10.0.0.0/16"));
     for (int i = 0; i < ports; i++) {
       owns.add(
@@ -136,8 +137,10 @@ final class BullyScripts {
     return "/v1/tenants/" + tenant + rest;
   }
 
+  /** Most turns are refused, so only many networks make it likely that this is another. */
   private List<ObjectNode> move(int turn) {
-    return List.of(op("patch", "subnet", "all").put("network", "net-" + (turn + 1) % 3));
+    String network = "net-" + (turn + 1) % NETWORKS;
+    return List.of(op("patch", "subnet", "all").put("network", network));
   }
 
   /** Puts a port in one group, or in none if the name is empty. */

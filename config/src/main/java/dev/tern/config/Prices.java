@@ -1,0 +1,116 @@
+package dev.tern.config;
+
+import dev.tern.config.Operation.Verb;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.RuleCounts;
+import dev.tern.model.Switch;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Says what {@link Work} a request is, before anything is saved. It goes by a recent {@link
+ * Catalog}, and assumes that the change is valid, so one that fails late has paid for failing.
+ * Thread-safe.
+ */
+public final class Prices {
+  /** Measuring a tenant takes time in proportion to its size, so it is repeated in proportion. */
+  private static final long FRESH_NANOS = 100_000_000;
+
+  private static final long FRESH_NANOS_PER_RESOURCE = 20_000;
+
+  private record Measured(Footprint footprint, int ports, long untilNanos) {}
+
+  private final Map<Integer, Measured> measured = new ConcurrentHashMap<>();
+  private final RuleCounts counts;
+  private final Footprint nothing;
+  private final LongSupplier nanoTime;
+
+  public Prices(RuleCounts counts, LongSupplier nanoTime) {
+    this.counts = counts;
+    this.nothing = new Footprint(counts, List.of());
+    this.nanoTime = nanoTime;
+  }
+
+  /** Another tenant's resources count for nothing, so that a price does not show their size. */
+  public Work ofChange(Catalog catalog, Access caller, List<Operation> ops) {
+    Map<String, Bill> bills = new HashMap<>(2);
+    for (Operation op : ops) {
+      if (!caller.isOperator() && !op.target().owner().equals(caller.tenant())) {
+        bill(catalog, bills, caller.tenant()).touch();
+      } else if (op.target().kind() == Kind.SWITCH) {
+        bill(catalog, bills, "").writeSwitch();
+        portsRewritten(catalog, op)
+            .forEach(port -> bill(catalog, bills, owner(catalog, port)).unseat(port));
+      } else {
+        bill(catalog, bills, op.target().owner()).add(op);
+      }
+    }
+    String heaviest = caller.tenant();
+    long most = 0;
+    long total = 0;
+    long toTry = 0;
+    for (Map.Entry<String, Bill> each : bills.entrySet()) {
+      long work = each.getValue().total();
+      heaviest = work > most ? each.getKey() : heaviest;
+      most = Math.max(most, work);
+      total += work;
+      toTry += each.getValue().toApply();
+    }
+    return new Work(heaviest, Math.max(Work.UNIT, total), toTry);
+  }
+
+  /** The work of compiling all that a tenant has, as a trace does. */
+  public long ofCompiling(Catalog catalog, int tenant) {
+    Footprint footprint = footprint(catalog, tenant);
+    return footprint.resources * Work.ENTRY + footprint.toCompile();
+  }
+
+  /** Forgets what is too old to use. */
+  public void sweep() {
+    long now = nanoTime.getAsLong();
+    measured.values().removeIf(old -> now - old.untilNanos > 0);
+  }
+
+  private Bill bill(Catalog catalog, Map<String, Bill> bills, String tenant) {
+    return bills.computeIfAbsent(
+        tenant,
+        _ -> {
+          Resource saved = catalog.find(ResourceName.ofTenant(tenant));
+          return new Bill(
+              counts, catalog, saved == null ? nothing : footprint(catalog, saved.key()));
+        });
+  }
+
+  private Footprint footprint(Catalog catalog, int tenant) {
+    long now = nanoTime.getAsLong();
+    int ports = catalog.count(tenant, Kind.PORT);
+    Measured known = measured.get(tenant);
+    if (known == null || now - known.untilNanos > 0 || ports > known.ports + known.ports / 8 + 8) {
+      var footprint = new Footprint(counts, catalog.resourcesOf(tenant));
+      long fresh = FRESH_NANOS + footprint.resources * FRESH_NANOS_PER_RESOURCE;
+      known = new Measured(footprint, ports, now + fresh);
+      measured.put(tenant, known);
+    }
+    return known.footprint;
+  }
+
+  private static List<Port> portsRewritten(Catalog catalog, Operation op) {
+    if (catalog.find(op.target()) instanceof Switch old
+        && (op.verb() == Verb.DELETE
+            || op.fields().getOr(Field.TUNNEL_IP, old.tunnelIp()) != old.tunnelIp()
+            || op.fields().getOr(Field.DATAPATH_ID, old.datapathId()) != old.datapathId())) {
+      return catalog.portsOn(old.key()).map(Port.class::cast).toList();
+    }
+    return List.of();
+  }
+
+  private static String owner(Catalog catalog, Port port) {
+    return Objects.requireNonNull(catalog.find(Kind.TENANT, port.tenant())).name();
+  }
+}

@@ -1,0 +1,184 @@
+package dev.tern.config;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** A seeded tenant named t with each dimension at one of its extremes, and requests to match. */
+public final class ExtremeTenant {
+  /** Operations as a {@link Driver} takes them, and what to call them. */
+  public record Request(String kind, List<String> ops) {
+    public List<Operation> parsed() {
+      return OperationParser.change(Driver.body(ops.toArray(String[]::new)));
+    }
+  }
+
+  private static final int SWITCHES = 300;
+
+  private final SplittableRandom random;
+  private final int ports;
+  private final int switches;
+  private final int subnets;
+  private final int groups;
+  private final int entries;
+  private final int memberships;
+  private final int routes;
+  private final boolean ranges;
+  private final String stem;
+
+  public ExtremeTenant(long seed, int mostPorts) {
+    random = new SplittableRandom(seed);
+    ports = oneOf(1, 40, mostPorts);
+    switches = oneOf(0, 1, 10, SWITCHES - 50);
+    subnets = oneOf(1, 1, mostPorts / 4);
+    groups = oneOf(1, 16);
+    entries = oneOf(0, 3, switches > 10 ? 40 : 1000);
+    memberships = oneOf(0, 1, groups);
+    routes = oneOf(0, 1000);
+    ranges = random.nextBoolean() && groups * entries < 5000;
+    stem = random.nextBoolean() ? "" : "x".repeat(110);
+  }
+
+  public static Request switches() {
+    return repeat("register switches", SWITCHES, i -> node(i, 16));
+  }
+
+  public Request create() {
+    var ops = new ArrayList<>(List.of("put tenant t", router(0)));
+    ops.addAll(each(3, i -> "put network t/n" + i));
+    ops.addAll(each(subnets, i -> subnet(i, 10)));
+    ops.addAll(each(groups, i -> group(i, 0)));
+    ops.addAll(each(ports, i -> port("p" + i, i)));
+    return new Request("create", ops);
+  }
+
+  /** It may well be refused, at its first operation or its last. */
+  public Request next() {
+    int n = oneOf(1, 1, 30, 600);
+    int few = Math.min(n, 30);
+    int salt = random.nextInt(1, 100);
+    Request request =
+        switch (random.nextInt(19)) {
+          case 0 -> repeat("create ports", n, i -> port("new" + salt + "-" + i, i + salt));
+          case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
+          case 2 -> patchPorts("migrate", n, i -> "switch: 'hv-" + (i + salt * 3) % SWITCHES + "'");
+          case 3 -> patchPorts("unbind", n, _ -> "switch: null");
+          case 4 -> patchPorts("toggle ports", n, _ -> "enabled: " + (salt % 2 == 0));
+          case 5 ->
+              patchPorts("regroup", n, _ -> "security_groups: " + firstGroups(salt % 2 * groups));
+          case 6 -> patchPorts("change subnet", n, _ -> "subnet: 's" + salt % subnets + "'");
+          case 7 -> repeat("move range", few, i -> subnet(0, 11 + (salt + i) % 100));
+          case 8 ->
+              repeat(
+                  "move network",
+                  few,
+                  i -> "patch subnet t/s0 {network: 'n" + (salt + i) % 3 + "'}");
+          case 9 -> repeat("rewrite groups", Math.min(n, groups), i -> group(i, salt));
+          case 10 -> repeat("touch groups", n, i -> "patch security_group t/g" + i % groups);
+          case 11 -> repeat("rewrite routes", 1, _ -> router(salt));
+          case 12 -> repeat("touch router", n, _ -> "patch router t/r");
+          case 13 -> replace("network t/n0", "put network t/n0");
+          case 14 -> replace("security_group t/g0", group(0, salt));
+          case 15 ->
+              repeat(
+                  "delete what is used",
+                  1,
+                  _ -> salt % 2 == 0 ? "delete subnet t/s0" : "delete tenant t");
+          case 16 -> repeat("renumber switches", few, i -> node(i, 17 + salt % 10));
+          case 17 -> repeat("delete missing", 1, _ -> "delete port t/" + stem + "q1");
+          default -> replace("tenant t {cascade: true}", create().ops.toArray(String[]::new));
+        };
+    if (random.nextInt(5) > 0) {
+      return request;
+    }
+    var failing = new ArrayList<>(request.ops);
+    failing.add("put port t/last {subnet: 'missing'}");
+    return new Request(request.kind + ", and fail", failing);
+  }
+
+  private static Request replace(String what, String... puts) {
+    var ops = new ArrayList<>(List.of("delete " + what));
+    ops.addAll(List.of(puts));
+    return new Request("replace " + what, ops);
+  }
+
+  private Request patchPorts(String kind, int n, IntFunction<String> fields) {
+    return repeat(
+        kind, Math.min(n, ports), i -> "patch " + portName(i) + " {" + fields.apply(i) + "}");
+  }
+
+  private static Request repeat(String kind, int n, IntFunction<String> op) {
+    return new Request(kind, each(n, op));
+  }
+
+  private String portName(int i) {
+    return "port t/" + stem + "p" + i;
+  }
+
+  private String port(String name, int place) {
+    return "put port t/%s%s {subnet: 's0', security_groups: %s%s}"
+        .formatted(
+            stem,
+            name,
+            firstGroups(memberships),
+            switches == 0 ? "" : ", switch: 'hv-" + place % switches + "'");
+  }
+
+  private static String firstGroups(int count) {
+    return each(count, i -> "'g" + i + "'").toString();
+  }
+
+  private static String subnet(int i, int octet) {
+    String cidr = i == 0 ? octet + ".0.0.0/16" : "9." + i / 250 + "." + i % 250 + ".0/24";
+    return "put subnet t/s%d {network: 'n0', cidr: '%s', router: 'r'}".formatted(i, cidr);
+  }
+
+  private String group(int group, int salt) {
+    return IntStream.range(0, entries)
+        .mapToObj(
+            i ->
+                "{direction: 'ingress', protocol: 'tcp', port_min: %d, port_max: %d, remote_cidr: '8.%d.%d.%d/32'}"
+                    .formatted(1 + i, ranges ? 65_534 - i : 1 + i, salt, i / 250, i % 250))
+        .collect(joining(",", "put security_group t/g" + group + " {rules: [", "]}"));
+  }
+
+  private String router(int salt) {
+    return IntStream.range(0, routes)
+        .mapToObj(
+            i ->
+                "{destination: '7.%d.%d.%d/32', nexthop: '10.0.0.9'}"
+                    .formatted(salt, i / 250, i % 250))
+        .collect(joining(",", "put router t/r {routes: [", "]}"));
+  }
+
+  private static String node(int i, int octet) {
+    return "put switch hv-%d {address: 'tcp:h:%d', datapath_id: '%016x', tunnel_ip: '172.%d.%d.%d'}"
+        .formatted(i, i + 1, i + 1, octet, i / 250, 1 + i % 250);
+  }
+
+  private int oneOf(int... choices) {
+    return choices[random.nextInt(choices.length)];
+  }
+
+  private static List<String> each(int count, IntFunction<String> op) {
+    return IntStream.range(0, count).mapToObj(op).toList();
+  }
+
+  @Override
+  public String toString() {
+    return "%d ports on %d switches, in %d of %d groups of %d %s; %d subnets, %d routes"
+        .formatted(
+            ports,
+            switches,
+            memberships,
+            groups,
+            entries,
+            ranges ? "ranges" : "rules",
+            subnets,
+            routes);
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tern.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Work;
+import dev.tern.confirm.InstallStatus.Reporter;
+import dev.tern.node.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ClusterBudgetTest {
+  private static final long SECOND = 1_000_000_000L;
+
+  private long now;
+  private long group;
+  private final ClusterBudget budget =
+      new ClusterBudget(new Tuning(Map.of("backlog_floor", 100L)), () -> now);
+
+  /** Each change is a group of its own. */
+  private void save(String tenant, int changes, int units) {
+    var work = new Work(tenant, units * Work.UNIT, 0);
+    for (int i = 0; i < changes; i++) {
+      budget.enter(work);
+      budget.saved(work, 0);
+      budget.whenWritten(work, ++group);
+    }
+  }
+
+  /** No switch ever confirms anything. */
+  private static Reporter replica(int shard, long computed) {
+    return new Reporter("chassis", shard, 2, true, computed, 0);
+  }
+
+  private boolean fullAt(long nanos, Reporter... reporters) {
+    now = nanos;
+    budget.update(new ChassisProgress(List.of(reporters)).written(), false);
+    return budget.waitFor("t", false) > 0;
+  }
+
+  @Test
+  void refusesOnlyWhenBothReplicasOfAShardAreFarBehind() {
+    save("t", 1000, 1);
+    assertThat(fullAt(0, replica(0, 1000), replica(1, 900), replica(1, 5))).isFalse();
+    save("t", 1, 1);
+    assertThat(fullAt(0, replica(0, 1001), replica(1, 900), replica(1, 5))).isTrue();
+    assertThat(fullAt(0, replica(0, 1001), replica(1, 1001), replica(1, 5))).isFalse();
+  }
+
+  @Test
+  void theSameHoldsAtAnEighthOfTheFloorOnceWorkHasWaitedLong() {
+    save("t", 1000, 1);
+    assertThat(fullAt(4 * SECOND, replica(0, 1000), replica(1, 986), replica(1, 5))).isTrue();
+    assertThat(fullAt(6 * SECOND, replica(0, 1000), replica(1, 987), replica(1, 5))).isFalse();
+  }
+
+  @Test
+  void allowsWhatTheLowerLayersClearInASecond() {
+    save("t", 1000, 1);
+    assertThat(fullAt(0, replica(0, 100))).isTrue();
+    assertThat(fullAt(SECOND, replica(0, 600))).isFalse();
+    assertThat(fullAt(3 * SECOND, replica(0, 600))).isTrue();
+  }
+
+  @Test
+  void theFloorIsCutOnceWorkHasWaitedLongAndUntilRefusalsEnd() {
+    save("t", 90, 1);
+    assertThat(fullAt(SECOND, replica(0, 0))).isFalse();
+    assertThat(fullAt(2 * SECOND, replica(0, 0))).isTrue();
+
+    // A flood goes on. Its work is fresh, but would refill the whole floor at once.
+    for (int step = 0; step < 5; step++) {
+      long written = group;
+      now += 3 * SECOND / 2;
+      save("t", 90, 1);
+      assertThat(fullAt(now, replica(0, written))).isTrue();
+    }
+
+    long written = group;
+    assertThat(fullAt(13 * SECOND, replica(0, written))).isFalse();
+    assertThat(fullAt(15 * SECOND, replica(0, written))).isFalse();
+    save("t", 90, 1);
+    assertThat(fullAt(16 * SECOND, replica(0, written))).isFalse();
+  }
+
+  @Test
+  void coldShardsAndATierThatIsCatchingUpRefuseNothing() {
+    save("t", 1000, 1);
+    assertThat(fullAt(0)).isFalse();
+    save("t", 1000, 1);
+    assertThat(fullAt(2 * SECOND, new Reporter("cold", 0, 2, false, 0, 0))).isFalse();
+    save("t", 1000, 1);
+    assertThat(fullAt(4 * SECOND, replica(0, 3000), new Reporter("new", 0, 3, true, 5, 0)))
+        .isFalse();
+  }
+
+  @Test
+  void aFewCostlyChangesFillItAndOnlyTheirTenantIsRefusedWhoeverAsks() {
+    save("calm", 10, 1);
+    save("t", 3, 40);
+    assertThat(budget.waitFor("t", true)).isPositive();
+    assertThat(budget.waitFor("calm", true)).isZero();
+    assertThat(budget.waitFor("calm", false)).isZero();
+    assertThat(budget.waitFor("t", false)).isPositive();
+    assertThat(budget.waitFor("calm", false)).isZero();
+  }
+
+  @Test
+  void theFloorIsForAllControllersTogether() {
+    save("t", 50, 1);
+    assertThat(fullAt(0, replica(0, 0))).isFalse();
+    budget.heard("other", 20, 60 * Work.UNIT);
+    assertThat(fullAt(0, replica(0, 0))).isTrue();
+    budget.update(20, false);
+    assertThat(budget.backlog()).isEqualTo(30 * Work.UNIT);
+  }
+
+  @Test
+  void waitingBehindALargeChangeDoesNotCutTheFloor() {
+    save("t", 90, 1);
+    now = 3 * SECOND;
+    budget.update(0, true);
+    assertThat(budget.waitFor("t", false)).isZero();
+  }
+}

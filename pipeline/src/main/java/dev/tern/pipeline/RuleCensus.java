@@ -1,0 +1,58 @@
+package dev.tern.pipeline;
+
+import dev.tern.model.Cidr;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.RuleCounts;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.SecurityGroup.Direction;
+import dev.tern.model.SecurityGroup.Protocol;
+import dev.tern.model.Subnet;
+import java.util.List;
+
+/**
+ * Counts each kind of resource's rules by compiling its costliest sample, so that prices follow any
+ * change to the {@link Pipeline}.
+ */
+public final class RuleCensus {
+  private static final int KEY = 1;
+  private static final Cidr RANGE = new Cidr(10 << 24, 24);
+  private static final int SEAT = Port.Binding.FIRST_SEAT;
+  private static final Port PORT =
+      new Port(
+          KEY,
+          KEY,
+          "",
+          0,
+          KEY,
+          RANGE.base() + 2,
+          2,
+          new Port.Binding(KEY, 1, 1, SEAT, SEAT),
+          List.of(KEY),
+          true,
+          true,
+          "");
+
+  private RuleCensus() {}
+
+  public static RuleCounts take() {
+    var subnet = new Subnet(KEY, KEY, "", 0, KEY, RANGE, RANGE.base() + 1, KEY);
+    var router = new Router(KEY, KEY, "", 0, List.of(new Router.Route(RANGE, 1)));
+    return new RuleCounts(
+        Pipeline.BASE.size(),
+        Pipeline.spanRules(PORT, KEY).size(),
+        Pipeline.localRules(PORT, KEY).size(),
+        Pipeline.spanRules(subnet).size(),
+        Pipeline.spanRules(router).size(),
+        compile(1, 1),
+        compile(1, SecurityGroup.Rule.LAST_PORT - 1)); // Neither end is aligned to anything.
+  }
+
+  private static int compile(int portMin, int portMax) {
+    var rule =
+        new SecurityGroup.Rule(
+            Direction.INGRESS, Protocol.TCP, portMin, portMax, RANGE, Resource.NO_KEY);
+    return Pipeline.allowRules(new SecurityGroup(KEY, KEY, "", 0, List.of(rule))).size();
+  }
+}
