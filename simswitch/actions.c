@@ -1,7 +1,10 @@
 #include "actions.h"
 
 enum { GOTO_TABLE = 1, APPLY_ACTIONS = 4 };
-enum { OUTPUT = 0, DEC_TTL = 24, SET_FIELD = 25, COPY_FIELD = 28, EXTENSION = 0xffff };
+enum {
+    OUTPUT = 0, PUSH_MPLS = 19, POP_MPLS = 20, DEC_TTL = 24, SET_FIELD = 25, COPY_FIELD = 28,
+    METER = 29, EXTENSION = 0xffff
+};
 enum {
     RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
     CONJUNCTION = 34, CT = 35, CLONE = 42, CT_CLEAR = 43
@@ -9,7 +12,6 @@ enum {
 enum { CT_COMMIT = 1, CT_FORCE = 2 };
 enum access { READ, WRITE };
 
-#define NICIRA_VENDOR 0x2320
 #define FIRST_RESERVED_PORT 0xfffffff8u
 #define MAX_DEPTH 16
 
@@ -177,6 +179,14 @@ static enum error format_action(struct context context, const uint8_t *at, size_
     case DEC_TTL:
         put_string(context.out, "dec_ttl");
         return match_satisfies(context.match, IS_IP) ? OK : ACTION_INCONSISTENT;
+    case PUSH_MPLS:
+    case POP_MPLS:
+        put_string(context.out, get16(at) == PUSH_MPLS ? "push_mpls:" : "pop_mpls:");
+        term_format(context.out, &(struct term) {ETH_TYPE, get16(at + 4), UINT16_MAX});
+        return OK;
+    case METER:
+        put_labelled(context.out, "meter:", get32(at + 4));
+        return OK;
     case SET_FIELD:
         return format_set_field(context, at, length);
     case COPY_FIELD:

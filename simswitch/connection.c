@@ -57,6 +57,12 @@ static enum error apply_alone(const uint8_t *flow_mod, const struct buffer *out)
     return error;
 }
 
+static bool is_zone_flush(const uint8_t *message)
+{
+    return get16(message + 2) == 24 && get32(message + 8) == NICIRA_VENDOR
+        && get32(message + 12) == FLUSH_ZONE;
+}
+
 static enum error handle(struct connection *connection, const uint8_t *message, int64_t now_ms)
 {
     struct buffer *out = &connection->out;
@@ -92,7 +98,10 @@ static enum error handle(struct connection *connection, const uint8_t *message, 
         put_zeros(out, 11);
         break;
     case ECHO_REPLY:
+    case METER_MOD: /* It forwards nothing, so it has no rate to limit and no zone to flush. */
         return OK;
+    case EXPERIMENTER:
+        return is_zone_flush(message) ? OK : REQUEST_BAD_TYPE;
     default:
         return REQUEST_BAD_TYPE;
     }

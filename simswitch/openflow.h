@@ -14,6 +14,9 @@
 /* The log does not list this table's rules. The metadata that its rule matches is the group. */
 #define VERSION_TABLE 250
 
+#define NICIRA_VENDOR 0x2320
+#define FLUSH_ZONE 29
+
 #define MULTIPART_BYTES 16
 #define MORE_FOLLOWS 1
 #define FLOW_MONITOR 16
@@ -23,6 +26,7 @@ enum message_type {
     ERROR = 1,
     ECHO_REQUEST = 2,
     ECHO_REPLY = 3,
+    EXPERIMENTER = 4,
     FEATURES_REQUEST = 5,
     FEATURES_REPLY = 6,
     FLOW_MOD = 14,
@@ -30,6 +34,7 @@ enum message_type {
     MULTIPART_REPLY = 19,
     BARRIER_REQUEST = 20,
     BARRIER_REPLY = 21,
+    METER_MOD = 29,
     BUNDLE_CONTROL = 33,
     BUNDLE_ADD = 34
 };

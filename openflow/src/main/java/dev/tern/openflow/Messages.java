@@ -15,6 +15,7 @@ public final class Messages {
   static final int ERROR = 1;
   static final int ECHO_REQUEST = 2;
   static final int ECHO_REPLY = 3;
+  static final int EXPERIMENTER = 4;
   static final int FEATURES_REQUEST = 5;
   static final int FEATURES_REPLY = 6;
   static final int FLOW_MOD = 14;
@@ -22,6 +23,7 @@ public final class Messages {
   static final int MULTIPART_REPLY = 19;
   static final int BARRIER_REQUEST = 20;
   static final int BARRIER_REPLY = 21;
+  static final int METER_MOD = 29;
   static final int BUNDLE_CONTROL = 33;
   static final int BUNDLE_ADD = 34;
 
@@ -34,6 +36,9 @@ public final class Messages {
   private static final int BUNDLE_BYTES = 16;
   private static final int ATOMIC_AND_ORDERED = 3;
   private static final int ADDED_REMOVED_AND_MODIFIED = 2 | 4 | 8;
+  private static final int PACKETS_WITH_BURST = 2 | 4;
+  private static final int DROP_BAND = 1;
+  private static final int FLUSH_ZONE = 29;
   private static final int ADD_MONITOR = 0;
   private static final int DELETE_MONITOR = 2;
 
@@ -105,6 +110,18 @@ public final class Messages {
     rule.writeFlowMod(
         header(out, FLOW_MOD, FLOW_MOD_BYTES + rule.tailBytes(command), xid), command);
     return out;
+  }
+
+  /** Makes a meter that drops packets beyond a rate. It fails if the switch has one of that id. */
+  public static ByteBuf addMeter(ByteBuf out, int xid, int id, int perSecond, int burst) {
+    header(out, METER_MOD, 32, xid).writeInt(PACKETS_WITH_BURST).writeInt(id);
+    return out.writeShort(DROP_BAND).writeShort(16).writeInt(perSecond).writeInt(burst).writeInt(0);
+  }
+
+  /** Forgets every connection that is tracked in a zone. Only a failure is answered. */
+  public static ByteBuf flushZone(ByteBuf out, int xid, int zone) {
+    header(out, EXPERIMENTER, 24, xid).writeInt(ActionCodec.NICIRA).writeInt(FLUSH_ZONE);
+    return out.writeLong(zone);
   }
 
   static ByteBuf header(ByteBuf out, int type, int length, int xid) {

@@ -9,6 +9,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Seat;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Anti-spoofing: a port sends only IPv4 and ARP requests, and only as itself. */
 final class Admission {
@@ -19,9 +20,21 @@ final class Admission {
   /**
    * Open vSwitch takes IP protocol 0 for "no IP header". It would cache such a packet's verdict
    * without the tracked addresses and without the change of TTL, and apply it to other packets.
+   *
+   * <p>A packet of a false length looks the same to it, but the kernel caches the verdict under the
+   * packet's real headers. That can happen after any trip through the datapath. Reading the
+   * addresses keeps the cached drop to packets from that sender to that receiver.
    */
   static List<Rule> base() {
-    return List.of(Table.ADMIT.rule(1, Packets.IP.with(Field.IP_PROTO, 0)));
+    return Stream.of(Table.ADMIT, Table.TRACKED)
+        .map(
+            table ->
+                table.rule(
+                    1,
+                    Packets.IP.with(Field.IP_PROTO, 0),
+                    Register.LEFT.copyFrom(Field.IP_SRC),
+                    Register.RIGHT.copyFrom(Field.IP_DST)))
+        .toList();
   }
 
   static Rule ip(Port port, Port.Binding binding, int network) {
@@ -29,7 +42,7 @@ final class Admission {
         from(Packets.IP, port, binding.seat()).with(Field.IP_SRC, unsigned(port.ip())),
         Register.NETWORK.set(network),
         Register.choose(port, binding),
-        Register.beginFiltering(/* inbound= */ false, port.filtered()),
+        Register.beginFiltering(/* inbound= */ false, port, binding),
         Table.FORWARD.call());
   }
 
@@ -41,7 +54,8 @@ final class Admission {
                 .with(Field.ARP_SPA, unsigned(port.ip()))
                 .with(Field.ARP_SHA, port.mac()),
             Register.NETWORK.set(network),
-            Table.ARP.call())
+            Register.ZONE.set(binding.zone()),
+            Table.SLOW.call())
         .withCookie(
             binding.byNumber() ? Seat.UNMARKED : Seat.mark(Objects.requireNonNull(port.ifaceId())));
   }

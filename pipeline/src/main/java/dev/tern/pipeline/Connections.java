@@ -16,7 +16,6 @@ import static dev.tern.pipeline.Register.RIGHT;
 import static dev.tern.pipeline.Register.UNKNOWN;
 import static dev.tern.pipeline.Register.ZONE;
 
-import dev.tern.model.Port;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Field;
 import dev.tern.openflow.Fragment;
@@ -55,10 +54,20 @@ final class Connections {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.FILTER.rule(3, ZONE.is(0), Table.PASSED.call()),
+                Table.FILTER.rule(3, Register.UNTRACKED.is(1), Table.PASSED.call()),
                 Table.FILTER.rule(2, IP.and(Claim.UNPROVEN_REPLY.made()), TRACK),
                 Table.FILTER.rule(1, IP.with(Fragment.YES).and(unfiltered), Table.PASSED.call()),
                 Table.FILTER.rule(IP, TRACK),
+                Table.TRACKED.rule(
+                    Match.ANY.withCtState(TRACKED, 0),
+                    DIFFERENT.set(0),
+                    LEFT.set(0),
+                    RIGHT.set(0),
+                    LEFT.copyFrom(ZONE),
+                    RIGHT.copyFrom(Field.CT_ZONE),
+                    Table.COMPARE.call(),
+                    Table.CONNECTION.call()),
+                Table.CONNECTION.rule(4, DIFFERENT.is(1)),
                 Table.CONNECTION.rule(3, invalid.and(unfiltered), Table.PASSED.call()),
                 Table.CONNECTION.rule(2, invalid),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
@@ -127,21 +136,5 @@ final class Connections {
             Register.SURE.set(1),
             LEFT.copyFrom(Field.ETH_DST),
             Table.COMPARE.call()));
-  }
-
-  /**
-   * The port's zone, or 0 if it is not tracked. An unfiltered port is tracked for the sake of the
-   * other end, but not while it receives no claims: it would learn its open connections backwards.
-   */
-  static int zone(Port port, Port.Binding binding) {
-    return port.filtered() || !binding.byNumber() ? binding.zone() : 0;
-  }
-
-  /** A switch's zone is emptied when this rule goes. */
-  static Rule tracked(Port port, int zone) {
-    return Table.TRACKED.rule(
-        ZONE.is(zone).withCtState(TRACKED, 0).with(Field.CT_ZONE, zone),
-        OWNER.set(port.key()),
-        Table.CONNECTION.call());
   }
 }

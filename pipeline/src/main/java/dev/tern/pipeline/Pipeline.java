@@ -28,6 +28,7 @@ public final class Pipeline {
               AddressBook.base(),
               Routing.base(),
               Gateways.base(),
+              SlowPath.base(),
               Connections.base(),
               Roles.base(),
               SecurityGroups.base(),
@@ -58,13 +59,10 @@ public final class Pipeline {
     }
     int tenant = port.tenant();
     int home = binding.switchKey();
-    int zone = Connections.zone(port, binding);
     List<UniversalRule> rules = new ArrayList<>(4);
     rules.add(UniversalRule.local(tenant, home, Admission.ip(port, binding, network)));
     rules.add(UniversalRule.local(tenant, home, Admission.arp(port, binding, network)));
-    if (zone != 0) {
-      rules.add(UniversalRule.local(tenant, home, Connections.tracked(port, zone)));
-    }
+    rules.add(UniversalRule.local(tenant, home, SlowPath.meter(binding)));
     if (port.filtered()) {
       rules.add(UniversalRule.local(tenant, home, SecurityGroups.membership(port, binding.seat())));
     }

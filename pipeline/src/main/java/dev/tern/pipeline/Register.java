@@ -10,11 +10,13 @@ import dev.tern.openflow.Slice;
 public enum Register {
   NETWORK(Field.REG0.all(), "The network's key"),
   ROUTER(Field.REG1.all(), "The router's key"),
-  ADDRESS(Field.REG2.all(), "The IP to look up: ARP target, next hop or remote end"),
+  ADDRESS(Field.REG8.all(), "The IP to look up: ARP target, next hop or remote end"),
   IDENTITY(Field.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(Field.METADATA.slice(0, 48), "That MAC alone"),
   SEAT(Field.REG3.slice(0, 16), "The OpenFlow port number of the port being filtered"),
-  ZONE(Field.REG3.slice(16, 16), "Its connection tracking zone, or 0 if it has none"),
+  ZONE(
+      Field.REG3.slice(16, 16),
+      "Its connection tracking zone, which is also the number of its meter"),
   FILTERED(Field.REG4.slice(0, 1), "The port is filtered"),
   INBOUND(Field.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
   FIRST_INBOUND(Field.REG4.slice(2, 1), "The first packet that the tracker saw went to the port"),
@@ -26,13 +28,14 @@ public enum Register {
   ALLOWED_AS_REPLY(Field.REG4.slice(8, 1), "That trial succeeded"),
   STORE(Field.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
   JUDGED(Field.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
+  UNTRACKED(Field.REG4.slice(11, 1), "The port's connections are not tracked"),
   GROUP(Field.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(Field.REG6.all(), "The key of the remote port's group being tried"),
   SERVICE_PORT(Field.REG7.slice(0, 16), "The port number that the opener called"),
   PROTOCOL(Field.REG7.slice(16, 8), "The connection's IP protocol"),
   INGRESS(Field.REG7.slice(24, 1), "The remote end opened the connection"),
-  OWNER(Field.REG8.slice(0, 31), "The port's key, with which its connections are marked"),
-  REVERSED(Field.REG8.slice(31, 1), "The first packet that the tracker saw was a reply"),
+  OWNER(Field.REG2.slice(0, 31), "The port's key, with which its connections are marked"),
+  REVERSED(Field.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
   CLAIM(Field.REG9.slice(0, 2), "What the sender's switch says of the packet"),
   DIGIT(Field.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(Field.REG9.slice(16, 16), "That digit in unary"),
@@ -90,17 +93,27 @@ public enum Register {
     return Action.move(lowBits(field.bits()), field.all());
   }
 
-  /** Sets the seat and the zone at once. */
+  /** Sets the owner, the seat and the zone at once. */
   static Action choose(Port port, Port.Binding binding) {
-    return Action.set(
-        SEAT.slice.field(),
-        SEAT.slice.place(binding.seat()) | ZONE.slice.place(Connections.zone(port, binding)));
+    long place = SEAT.slice.place(binding.seat()) | ZONE.slice.place(binding.zone());
+    return Action.set(Field.XREG1, OWNER.slice.place(port.key()) << Integer.SIZE | place);
   }
 
-  /** Begins one port's turn at the filter: sets its first flags and clears the others. */
-  static Action beginFiltering(boolean inbound, boolean filtered) {
+  /**
+   * Begins one port's turn at the filter: sets its first flags and clears the others. An unfiltered
+   * port is tracked for the sake of the other end, but not while it receives no claims: it would
+   * learn its open connections backwards.
+   */
+  static Action beginFiltering(boolean inbound, Port port, Port.Binding binding) {
     long flags =
-        (inbound ? INBOUND.slice.mask() : 0) | (filtered ? FILTERED : ALLOWED).slice.mask();
+        INBOUND.flag(inbound)
+            | FILTERED.flag(port.filtered())
+            | ALLOWED.flag(!port.filtered())
+            | UNTRACKED.flag(!port.filtered() && binding.byNumber());
     return Action.set(FILTERED.slice.field(), flags);
+  }
+
+  private long flag(boolean on) {
+    return on ? slice.mask() : 0;
   }
 }

@@ -69,7 +69,7 @@ final class Routing {
         Table.ROUTE.rule(
             GATEWAY_PRIORITY,
             IP.and(router).with(Field.IP_DST, unsigned(subnet.gatewayIp())),
-            Table.GATEWAY.call()),
+            Table.SLOW.call()),
         Table.ROUTE.rule(
             priority(cidr) + 1,
             within(IP.and(router), Field.IP_DST, cidr),

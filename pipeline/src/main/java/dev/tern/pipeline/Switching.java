@@ -71,7 +71,7 @@ final class Switching {
         Table.LOCATE.rule(
             match,
             Register.choose(port, binding),
-            Register.beginFiltering(/* inbound= */ true, port.filtered()),
+            Register.beginFiltering(/* inbound= */ true, port, binding),
             Table.ARRIVE.call()),
         Table.LOCATE.rule(
             match,

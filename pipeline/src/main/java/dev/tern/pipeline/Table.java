@@ -11,6 +11,8 @@ import dev.tern.openflow.Rule;
  */
 public enum Table {
   ADMIT(0, "Lets in a port's own MAC and IP, and tunnel traffic; loads the network"),
+  SLOW(3, "Holds ARP requests and pings to the router to the port's rate"),
+  METER(4, "Applies the port's meter"),
   ARP(5, "Looks up the address that a request asks for"),
   ARP_REPLY(6, "Turns the request into its reply, if the address was found"),
   FORWARD(10, "Routes what is addressed to the gateway MAC; switches the rest"),
@@ -27,8 +29,8 @@ public enum Table {
   ARRIVE(22, "Recovers the source network of a routed packet"),
   CLAIM(23, "Writes the claim into the frame, for the tunnel"),
   FILTER(30, "Sends the packet to the tracker"),
-  TRACKED(31, "Takes it back, if it is in the port's zone"),
-  CONNECTION(32, "Drops invalid packets; loads the connection's direction and remote address"),
+  TRACKED(31, "Takes it back, and compares its zone with the port's"),
+  CONNECTION(32, "Drops stray and invalid packets; loads the direction and the remote address"),
   RECALL(33, "Checks that the connection is the port's own"),
   REMOTE(34, "Checks that the same port is still at its other end"),
   ADDRESSES(35, "Gives the identity and the security groups of an address on a network"),

@@ -57,7 +57,9 @@ final class BundleWriter {
         if (written < deletes) {
           add(out, DELETE_STRICT, delta.deletes().get(written));
         } else {
-          add(out, ADD, delta.adds().get(written - deletes));
+          EncodedRule rule = delta.adds().get(written - deletes);
+          PortLimits.prepare(out, rule);
+          add(out, ADD, rule);
         }
       }
       if (written == delta.size()) {

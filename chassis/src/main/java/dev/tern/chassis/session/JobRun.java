@@ -71,6 +71,7 @@ final class JobRun {
 
   private Phase phase = Phase.READING;
   private List<EncodedRule> dumped = List.of();
+  private List<EncodedRule> deleted = List.of();
   private @Nullable Version from;
   private @Nullable Version to;
   private @Nullable BundleWriter writer;
@@ -152,6 +153,9 @@ final class JobRun {
 
   /** Returns the outcome once the job is over. */
   @Nullable Outcome handle(Reply reply) {
+    if (PortLimits.answeredBy(reply)) {
+      return null;
+    }
     if (reply instanceof Reply.Failure(int _, ErrorCode error)) {
       failed(error);
     } else if (phase == Phase.DISCARDING) {
@@ -176,6 +180,7 @@ final class JobRun {
         && bundle.done() == BundleControl.COMMIT
         && phase == Phase.COMMITTING) {
       lap(Stage.COMMIT);
+      PortLimits.release(link, deleted);
       SessionMetrics.committed(job, size);
       return new Outcome(to, null, difference, job instanceof Job.Resync);
     } else if (reply instanceof Reply.Flows flows
@@ -295,6 +300,7 @@ final class JobRun {
     from = base;
     to = target;
     size = delta.size();
+    deleted = delta.deletes();
     phase = Phase.STAGING;
     phaseBegan = loop.nanoTime();
     writer = new BundleWriter(swap, base == null ? null : base.rule(), target.rule(), delta, xid);
