@@ -47,13 +47,10 @@ final class Field<T> {
       new Field<>("port_max", number(0, SecurityGroup.Rule.LAST_PORT));
   static final Field<Cidr> REMOTE_CIDR = new Field<>("remote_cidr", range(Literals::cidr));
   static final Field<String> REMOTE_GROUP = new Field<>("remote_group", ValueType.NAME);
-  static final Field<List<Fields>> RULES =
-      new Field<>(
-          "rules",
-          list(
-              object(List.of(DIRECTION, PROTOCOL, PORT_MIN, PORT_MAX, REMOTE_CIDR, REMOTE_GROUP))
-                  .checked(Field::checkRule),
-              Limits.RULES_PER_GROUP));
+  static final ValueType<Fields> RULE =
+      object(List.of(DIRECTION, PROTOCOL, PORT_MIN, PORT_MAX, REMOTE_CIDR, REMOTE_GROUP))
+          .checked(Field::checkRule);
+  static final Field<List<Fields>> RULES = new Field<>("rules", list(RULE, Limits.RULES_PER_GROUP));
 
   static final Field<String> NETWORK = new Field<>("network", ValueType.NAME);
   static final Field<Cidr> CIDR = new Field<>("cidr", range(Literals::subnetCidr));
@@ -62,11 +59,9 @@ final class Field<T> {
 
   static final Field<Cidr> DESTINATION = new Field<>("destination", range(Literals::cidr));
   static final Field<Integer> NEXTHOP = new Field<>("nexthop", ValueType.IP);
+  static final ValueType<Fields> ROUTE = object(List.of(DESTINATION, NEXTHOP));
   static final Field<List<Fields>> ROUTES =
-      new Field<>(
-          "routes",
-          list(object(List.of(DESTINATION, NEXTHOP)), Limits.ROUTES_PER_ROUTER)
-              .checked(Field::checkRoutes));
+      new Field<>("routes", list(ROUTE, Limits.ROUTES_PER_ROUTER).checked(Field::checkRoutes));
 
   static final Field<SwitchAddress> ADDRESS = new Field<>("address", ValueType.LISTENER);
   static final Field<Long> DATAPATH_ID = new Field<>("datapath_id", ValueType.HEX_ID);

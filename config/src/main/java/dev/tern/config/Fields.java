@@ -162,6 +162,16 @@ public final class Fields {
     return get(field) == null ? with(field, earlier.get(field)) : this;
   }
 
+  /** Equal fields, in which long lists take little memory. */
+  Fields packed() {
+    return packed(Field.RULES, Field.RULE).packed(Field.ROUTES, Field.ROUTE);
+  }
+
+  private Fields packed(Field<List<Fields>> field, ValueType<Fields> item) {
+    List<Fields> items = get(field);
+    return items == null ? this : with(field, PackedList.of(items, item));
+  }
+
   /** Applies a JSON merge patch. The result has no cleared field. */
   Fields patched(Fields patch) {
     return overlaid(patch, true);

@@ -146,7 +146,10 @@ final class Transaction {
     for (Draft draft : drafts.all()) {
       if (draft.after != null && draft.writtenBy >= 0) {
         views.add(
-            new View(draft.name, revision, access.visible(new Views(store).fields(draft.after))));
+            new View(
+                draft.name,
+                revision,
+                access.visible(new Views(store).fields(draft.after).packed())));
       }
     }
     return new Result.Accepted(group, views, reached(false), reached(true));

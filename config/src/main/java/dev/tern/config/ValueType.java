@@ -90,14 +90,14 @@ record ValueType<T>(
 
   static <T> ValueType<List<T>> list(ValueType<T> item, int most) {
     return new ValueType<>(
-        node -> item.parseAll(node, most),
+        node -> PackedList.of(item.parseAll(node, most), item),
         (json, values) -> {
           json.writeStartArray();
           values.forEach(value -> item.print.accept(json, value));
           json.writeEndArray();
         },
-        (out, values) -> Wire.writeList(out, values, item.encode),
-        in -> Wire.readList(in, item.decode));
+        (out, values) -> PackedList.write(out, values, item),
+        in -> PackedList.read(in, item));
   }
 
   static ValueType<Fields> object(List<Field<?>> members) {

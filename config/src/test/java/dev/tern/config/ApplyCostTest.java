@@ -6,6 +6,7 @@ import dev.tern.model.Kind;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,26 @@ class ApplyCostTest {
     assertThat(Driver.refused(first)).endsWith("did you mean \"net\"?");
     driver.accept("put network acme/nett");
     assertThat(driver.apply(change)).isEqualTo(first);
+  }
+
+  @Test
+  void longListsStayPackedInChangesAndAnswers() {
+    Driver driver = Driver.withTenants();
+    String rules =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "{direction: 'egress', protocol: 'udp', port_min: " + i + "}")
+            .collect(Collectors.joining(","));
+    var put = (Command.Submit) change(null, "put security_group acme/g {rules: [" + rules + "]}");
+    var decoded = (Command.Submit) Command.decode(put.encode());
+    assertThat(decoded).isEqualTo(put);
+    driver.apply(put);
+    Command patch = change("k", "patch security_group acme/g");
+    View first = Driver.accepted(driver.apply(patch)).resources().getFirst();
+    View again = Driver.accepted(driver.apply(patch)).resources().getFirst();
+    View read = driver.machine.get(Caller.OPERATOR, first.id());
+    assertThat(List.of(first.toJson(), again.toJson())).containsOnly(read.toJson());
+    assertThat(List.of(first.fields(), again.fields(), decoded.change().ops().getFirst().fields()))
+        .allSatisfy(fields -> assertThat(fields.get(Field.RULES)).isInstanceOf(PackedList.class));
   }
 
   @Test
