@@ -1,10 +1,12 @@
 package dev.tern.cli;
 
+import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -38,7 +40,19 @@ record Catalog(TernClient client) {
   }
 
   List<JsonNode> list(Kind kind, String tenant) {
-    return pages(KindName.path(kind, tenant));
+    return pages(KindName.path(kind, tenant) + "?");
+  }
+
+  /** All tenants' resources of a kind. Nothing if the token is a tenant's, or the release older. */
+  Optional<List<JsonNode>> listEverywhere(Kind kind) {
+    try {
+      return Optional.of(pages("/v1/resources?kind=" + kind + "&"));
+    } catch (RefusedException refused) {
+      if (refused.status() == 403 || refused.status() == 404) {
+        return Optional.empty();
+      }
+      throw refused;
+    }
   }
 
   List<String> names(Kind kind) {
@@ -76,11 +90,11 @@ record Catalog(TernClient client) {
     return new ResourceName(kind, visible.get(0).path("name").asString(), typed);
   }
 
-  private List<JsonNode> pages(String path) {
+  private List<JsonNode> pages(String query) {
     List<JsonNode> all = new ArrayList<>();
     String after = "";
     while (true) {
-      JsonNode page = client.get(path + "?limit=" + PAGE + after);
+      JsonNode page = client.get(query + "limit=" + PAGE + after);
       page.path("items").forEach(all::add);
       if (!page.hasNonNull("next")) {
         return all;

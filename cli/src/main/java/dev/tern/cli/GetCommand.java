@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -110,42 +111,48 @@ final class GetCommand implements Callable<Integer> {
           .filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString()))
           .toList();
     }
-    List<String> tenants =
-        !kind.inTenant()
-            ? List.of("")
-            : tenant.name != null ? List.of(tenant.name) : catalog.names(Kind.TENANT);
-    return Parallel.map(tenants, each -> listIfThere(catalog, kind, each)).stream()
-        .flatMap(List::stream)
-        .toList();
+    return kind.inTenant() ? owned(catalog, kind) : catalog.list(kind, "");
   }
 
+  private List<JsonNode> owned(Catalog catalog, Kind kind) {
+    if (tenant.name != null) {
+      return catalog.list(kind, tenant.name);
+    }
+    return catalog
+        .listEverywhere(kind)
+        .orElseGet(
+            () ->
+                Parallel.map(catalog.names(Kind.TENANT), each -> listIfThere(catalog, kind, each))
+                    .stream()
+                    .flatMap(List::stream)
+                    .toList());
+  }
+
+  /** Each tenant, followed by what it owns. */
   private List<JsonNode> everything(Catalog catalog) {
     List<JsonNode> tenants =
         tenant.name == null
             ? catalog.list(Kind.TENANT, "")
             : List.of(catalog.get(ResourceName.ofTenant(tenant.name)));
-    return Parallel.map(
-            tenants,
-            owner -> {
-              List<JsonNode> owned = new ArrayList<>(List.of(owner));
-              Arrays.stream(Kind.values())
-                  .filter(Kind::inTenant)
-                  .forEach(
-                      kind ->
-                          owned.addAll(listIfThere(catalog, kind, owner.path("name").asString())));
-              return owned;
-            })
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+    List<Kind> kinds = Arrays.stream(Kind.values()).filter(Kind::inTenant).toList();
+    Map<String, List<JsonNode>> byOwner =
+        Parallel.map(kinds, kind -> owned(catalog, kind)).stream()
+            .flatMap(List::stream)
+            .collect(Collectors.groupingBy(resource -> resource.path("tenant").asString()));
+    List<JsonNode> all = new ArrayList<>();
+    for (JsonNode owner : tenants) {
+      all.add(owner);
+      all.addAll(byOwner.getOrDefault(owner.path("name").asString(), List.of()));
+    }
+    return all;
   }
 
   /** A tenant that nobody named may be deleted while the others are listed. */
-  private List<JsonNode> listIfThere(Catalog catalog, Kind kind, String owner) {
+  private static List<JsonNode> listIfThere(Catalog catalog, Kind kind, String owner) {
     try {
       return catalog.list(kind, owner);
     } catch (RefusedException refused) {
-      if (refused.status() == 404 && kind.inTenant() && tenant.name == null) {
+      if (refused.status() == 404) {
         return List.of();
       }
       throw refused;

@@ -16,8 +16,7 @@ final class Table {
   }
 
   Table row(Object... values) {
-    List<String> cells =
-        Arrays.stream(values).map(v -> String.valueOf(v).replaceAll("\\p{Cc}", "?")).toList();
+    List<String> cells = Arrays.stream(values).map(v -> printable(String.valueOf(v))).toList();
     for (int i = 0; i < cells.size(); i++) {
       widths[i] = Math.max(widths[i], cells.get(i).length());
     }
@@ -25,13 +24,23 @@ final class Table {
     return this;
   }
 
+  private static String printable(String text) {
+    char[] chars = text.toCharArray();
+    for (int i = 0; i < chars.length; i++) {
+      chars[i] = Character.isISOControl(chars[i]) ? '?' : chars[i];
+    }
+    return new String(chars);
+  }
+
+  /** Flushes once, at the end. */
   void print(PrintWriter out) {
     for (List<String> cells : rows) {
       var line = new StringBuilder();
       for (int i = 0; i < cells.size(); i++) {
         line.append(cells.get(i)).repeat(' ', widths[i] - cells.get(i).length() + 2);
       }
-      out.println(line.toString().stripTrailing());
+      out.print(line.toString().stripTrailing() + System.lineSeparator());
     }
+    out.flush();
   }
 }

@@ -152,6 +152,25 @@ public final class Catalog implements Resources {
     return named(holder, kind).tailMap(after == null ? "" : after, false).values().iterator();
   }
 
+  /**
+   * Every tenant's resources of one kind, in the order of tenants and then names. For operators.
+   *
+   * @param after where to start after; empty names come before all others
+   */
+  public Iterator<Resource> listEverywhere(ResourceName after) {
+    Kind kind = after.kind();
+    return named(Resource.SYSTEM_TENANT, Kind.TENANT)
+        .tailMap(after.tenant(), true)
+        .values()
+        .stream()
+        .flatMap(
+            tenant -> {
+              String start = tenant.name().equals(after.tenant()) ? after.name() : "";
+              return named(tenant.key(), kind).tailMap(start, false).values().stream();
+            })
+        .iterator();
+  }
+
   /** The refusal of these operations, with the nearest name if one was missing. */
   public Problem explain(Access access, Problem problem, List<Operation> ops) {
     ResourceName missing = problem.missing();

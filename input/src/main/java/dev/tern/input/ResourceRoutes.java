@@ -10,9 +10,13 @@ import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Every call that reads resources. Each sees all changes that were acknowledged before it. */
 record ResourceRoutes(
@@ -40,6 +44,7 @@ record ResourceRoutes(
       routes.forTenants(
           "GET " + collection(kind) + "?limit&after", cost * LIST_COST, call -> list(call, kind));
     }
+    routes.forOperators("GET /v1/resources?kind&limit&after", this::listEverywhere);
     routes.forOperators("GET " + item(Kind.SWITCH) + "/ports", this::portsOn);
     routes.forOperators("GET " + item(Kind.SWITCH) + "/rules", this::rules);
   }
@@ -73,15 +78,44 @@ record ResourceRoutes(
   }
 
   private CompletableFuture<Response> list(Call call, Kind kind) {
-    int limit = (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
+    int limit = limit(call);
     String after = call.request().parameter("after");
     return configuration.read(
         call,
         workers.bulk(call),
         catalog -> {
           var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
-          return page(call, catalog, items, limit, PAGE_BYTES);
+          return page(call, catalog, items, limit, PAGE_BYTES, Resource::name);
         });
+  }
+
+  private CompletableFuture<Response> listEverywhere(Call call) {
+    String given = Objects.requireNonNullElse(call.request().parameter("kind"), "");
+    List<Kind> kinds = Arrays.stream(Kind.values()).filter(Kind::inTenant).toList();
+    Kind kind =
+        kinds.stream()
+            .filter(each -> each.toString().equals(given))
+            .findFirst()
+            .orElseThrow(() -> Call.invalid("kind", "one of " + kinds, given));
+    String[] after =
+        Objects.requireNonNullElse(call.request().parameter("after"), "").split("/", 2);
+    var start = new ResourceName(kind, after[0], after.length > 1 ? after[1] : "");
+    int limit = limit(call);
+    return configuration.read(
+        call,
+        workers.bulk(call),
+        catalog ->
+            page(
+                call,
+                catalog,
+                catalog.listEverywhere(start),
+                limit,
+                PAGE_BYTES,
+                last -> catalog.get(Kind.TENANT, last.tenant()).name() + "/" + last.name()));
+  }
+
+  private static int limit(Call call) {
+    return (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
   }
 
   private CompletableFuture<Response> portsOn(Call call) {
@@ -91,27 +125,32 @@ record ResourceRoutes(
         workers.bulk(call),
         catalog -> {
           var bound = catalog.portsOn(catalog.resource(call.access(), name).key()).iterator();
-          return page(call, catalog, bound, Integer.MAX_VALUE, Integer.MAX_VALUE);
+          return page(call, catalog, bound, Integer.MAX_VALUE, Integer.MAX_VALUE, Resource::name);
         });
   }
 
   private Response page(
-      Call call, Catalog catalog, Iterator<Resource> items, int limit, int enoughBytes) {
+      Call call,
+      Catalog catalog,
+      Iterator<Resource> items,
+      int limit,
+      int enoughBytes,
+      Function<Resource, String> place) {
     Response page =
         Responses.object(
             json -> {
               json.writeArrayPropertyStart("items");
-              String last = null;
+              Resource last = null;
               for (int count = 0;
                   items.hasNext() && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
                 Resource item = items.next();
                 ports.show(catalog, call.access(), item).writeTo(json);
-                last = item.name();
+                last = item;
               }
               json.writeEndArray();
-              if (items.hasNext()) {
-                json.writeStringProperty("next", last);
+              if (items.hasNext() && last != null) {
+                json.writeStringProperty("next", place.apply(last));
               }
             });
     return tagged(catalog, 0, page);

@@ -94,6 +94,23 @@ class HeldBytesTest {
   }
 
   @Test
+  void operatorsListOneKindAcrossTenants() {
+    api.addTenant("big-2");
+    api.addTenant("a");
+    api.change("", put("security_group", "a/z", ""), put("security_group", "big-2/a", "")).ok();
+    List<String> names = new ArrayList<>();
+    for (String after = ""; after != null; ) {
+      JsonNode page = api.get("/v1/resources?kind=security_group&limit=7&after=" + after).ok();
+      page.get("items")
+          .forEach(it -> names.add(it.get("tenant").asString() + "/" + it.get("name").asString()));
+      after = page.path("next").stringValue(null);
+    }
+    assertThat(names).hasSize(COUNT + 2).startsWith("a/z", "big/g0").endsWith("big/g9", "big-2/a");
+    big.get("/v1/resources?kind=port").expect(403);
+    api.get("/v1/resources?kind=switch").expect(400);
+  }
+
+  @Test
   void unreadAnswersStopOnlyTheirOwnTenant() throws IOException {
     for (int i = 0; i < 100; i++) {
       sendAndReadNothing("GET " + GROUPS, "");
