@@ -2,6 +2,8 @@
 
 usage: python3 tools/rack user|kernel ADDRESS FIRST_PORT HYPERVISORS
 
+Use "kernel" only inside tools/guest: it changes a setting of the whole kernel.
+
 Hypervisor N takes OpenFlow at FIRST_PORT + 2N of the address, and OVSDB at the next port. Each line
 of input is a JSON list: a method of Rack, and its arguments. Each line of output is the "result" or
 the "error". Everything ends with the input. The tests' Rack class is the other end.
@@ -16,8 +18,9 @@ import time
 import traceback
 
 import machine
+import noise
 from host import Host, wait_for
-from hypervisor import OPENFLOW, OVSDB, Hypervisor, tunnel_ip
+from hypervisor import CONNECTION_TABLE, OPENFLOW, OVSDB, Hypervisor, tunnel_ip
 from relay import relay
 
 
@@ -26,17 +29,21 @@ class Rack:
         self._underlay = Host()
         self._underlay.ip("link add lan up type bridge")
         self._hypervisors, self._machines, self._taps, self._ends = {}, {}, {}, []
+        self._floods = {}
         for number in range(count):
             name = f"hv-{number}"
             hypervisor = Hypervisor(os.path.join(folder, name), number, count, kernel, self._underlay)
             relay((address, first_port + 2 * number), hypervisor, OPENFLOW)
             relay((address, first_port + 2 * number + 1), hypervisor, OVSDB)
             self._hypervisors[name] = hypervisor
+        if kernel:
+            # tern-attach would, but only the guest's first namespace may.
+            with open(CONNECTION_TABLE, "w") as setting:
+                setting.write(str(1 << 18))
 
     def close(self):
         for hypervisor in self._hypervisors.values():
-            for daemon in list(hypervisor.daemons):
-                hypervisor.kill(daemon)
+            hypervisor.stop()
 
     def run(self, host, words):
         return {**self._hypervisors, **self._machines}[host].run(*words)
@@ -46,19 +53,20 @@ class Rack:
     def tunnel_ip(self, hypervisor):
         return tunnel_ip(self._hypervisors[hypervisor].number)
 
-    def control(self, hypervisor, words):
-        return self._hypervisors[hypervisor].control(*words)
+    def control(self, hypervisor, command, arguments):
+        return self._hypervisors[hypervisor].control(command, *arguments)
 
     def log(self, hypervisor):
         return self._hypervisors[hypervisor].log()
 
-    def restart(self, hypervisor, database_too):
+    def restart(self, hypervisor):
         host = self._hypervisors[hypervisor]
-        host.kill("ovs-vswitchd")
-        if database_too:
-            host.kill("ovsdb-server")
-            host.start_database()
+        host.stop()
+        host.start_database()
         host.start_switch()
+
+    def connection_table(self, hypervisor):
+        return self._hypervisors[hypervisor].connection_table()
 
     def settle(self):
         """Waits until no packet is on its way. It crosses two switches at most, so two looks suffice."""
@@ -140,6 +148,16 @@ class Rack:
         time.sleep(seconds)
         self.settle()
         return [machine.hears(self._ends[receiver]) for _, receiver in pairs]
+
+    def hoard(self, client, server, *arguments):
+        return noise.hoard(self._machines[client], self._machines[server], *arguments)
+
+    def start_flood(self, name, frames):
+        self._floods[name] = noise.Flood(self._machines[name].wire, [bytes.fromhex(each) for each in frames])
+
+    def stop_flood(self, name):
+        self._floods.pop(name).stop()
+        self.settle()
 
 
 def serve(rack):

@@ -1,14 +1,17 @@
 """A host that runs Open vSwitch, with an uplink to the other hypervisors."""
 
+import contextlib
 import fcntl
 import json
 import os
 import socket
 import struct
+import time
 
 from host import Host, wait_for
 
 OPENFLOW, OVSDB = 6653, 6640
+CONNECTION_TABLE = "/proc/sys/net/netfilter/nf_conntrack_max"
 _TUNSETIFF, _TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
 _SIOCSIFFLAGS, _UP = 0x8914, 1
 
@@ -19,6 +22,16 @@ def tunnel_ip(number):
 
 def tunnel_mac(number):
     return f"02:00:00:00:00:{number + 1:02x}"
+
+
+def _read_json(link):
+    text = b""
+    while part := link.recv(1 << 20):
+        text += part
+        if text.endswith(b"}"):
+            with contextlib.suppress(ValueError):
+                return json.loads(text)
+    raise ConnectionError("the daemon hung up")
 
 
 class Hypervisor(Host):
@@ -71,8 +84,9 @@ class Hypervisor(Host):
 
     def start_switch(self):
         self._start("ovs-vswitchd")
+        # This returns once the bridges that the database lists exist.
+        self.run("ovs-vsctl", "set", "Open_vSwitch", ".", f"external_ids:started={time.monotonic_ns()}")
         if not self.kernel:
-            wait_for(lambda: self._answers("fdb/show", "br-phys"), 120)
             self._address("br-phys")
             # A user-space tunnel drops packets until it has a route and its peer's MAC.
             wait_for(lambda: "br-phys" in self.control("ovs/route/show"), 120)
@@ -80,9 +94,11 @@ class Hypervisor(Host):
             for peer in self.peers:
                 self.control("tnl/neigh/set", "br-phys", tunnel_ip(peer), tunnel_mac(peer))
 
-    def kill(self, daemon):
-        self.daemons[daemon].kill()
-        self.daemons.pop(daemon).wait()
+    def stop(self):
+        while self.daemons:
+            _, daemon = self.daemons.popitem()
+            daemon.kill()
+            daemon.wait()
 
     def control(self, command, *arguments, daemon="ovs-vswitchd"):
         """Does what ovs-appctl does, without the cost of a process."""
@@ -90,17 +106,17 @@ class Hypervisor(Host):
             link.settimeout(120)
             link.connect(self._path(f"{daemon}.{self.daemons[daemon].pid}.ctl"))
             link.sendall(json.dumps({"id": 0, "method": command, "params": arguments}).encode())
-            link.shutdown(socket.SHUT_WR)
-            text = link.makefile().read()
-        reply = json.loads(text or '{"error": "no answer"}')
+            reply = _read_json(link)
         if reply.get("error"):
             raise RuntimeError(f"{command}: {reply['error']}")
         return reply["result"] or ""
 
+    def connection_table(self):
+        """How many connections it can track."""
+        return int(self.run("cat", CONNECTION_TABLE) if self.kernel else self.control("dpctl/ct-get-maxconns"))
+
     def busy(self):
         """Whether a thread of the switch has work. One that was handed a packet has, at once."""
-        if "ovs-vswitchd" not in self.daemons:
-            return False
         tasks = f"/proc/{self.daemons['ovs-vswitchd'].pid}/task"
         try:
             for task in os.listdir(tasks):

@@ -1,51 +1,28 @@
 package dev.tern.system;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tern.launcher.LocalCluster;
-import dev.tern.launcher.Node;
 import dev.tern.launcher.OpenVSwitch;
-import dev.tern.launcher.Waiting;
-import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 
 /**
- * Plays the virtual machines of a cluster that was started with {@code --ovs}: plugs them in, sends
- * their frames and collects what they receive. It follows the switches' packet counters, so a frame
- * that has not come out when {@link #send} returns was dropped. Use it from one thread at a time,
- * while every real switch is running.
+ * Plays virtual machines frame by frame: plugs them in, sends their frames and collects what they
+ * receive. A frame that has not come out when {@link #send} returns was dropped. Use it from one
+ * thread at a time.
  */
 public final class Fabric {
-  private static final Duration LIMIT = Duration.ofSeconds(60);
+  private static final Pattern NUMBERED = Pattern.compile("(?m)^\\s+(vm\\S+) (\\d+)/");
 
-  /** A dummy port's queue holds 100 frames, and drops the rest. */
-  private static final int FRAMES_AT_ONCE = 64;
-
-  private static final int PCAP_HEADER = 24;
-  private static final int PCAP_RECORD_HEADER = 16;
-  private static final Pattern PORT_COUNTERS =
-      Pattern.compile("port \\d+: (\\S+) .*\\s+RX packets:(\\d+).*\\s+TX packets:(\\d+)");
-
-  /** Where a virtual machine is plugged in. */
-  public record Plug(String switchName, int ofport) {
-    private String device() {
-      return "vm" + ofport;
-    }
-  }
+  /** A virtual machine's interface. The device's name starts with "vm". */
+  public record Plug(String switchName, String device) {}
 
   /** An Ethernet frame, and the plug that it enters or leaves the switch by. */
   public record Frame(Plug plug, byte[] bytes) {
@@ -55,36 +32,94 @@ public final class Fabric {
     }
   }
 
-  /** Sums over all switches. */
-  private record Counters(long fromMachines, long onTheWire) {}
+  /** Instances of Open vSwitch, and the devices beside them. */
+  public interface Switches {
+    List<String> names();
 
-  private final LocalCluster cluster;
-  private final List<Node> switches;
-  private final Map<Plug, Long> capturedBytesRead = new LinkedHashMap<>();
+    String vsctl(String switchName, List<String> arguments);
 
+    String appctl(String switchName, String command, String... arguments);
+
+    /** Returns the settings that an interface needs to use the device. */
+    List<String> addDevice(Plug plug);
+
+    void removeDevice(Plug plug);
+
+    List<Frame> exchange(List<Frame> frames);
+  }
+
+  private final Switches switches;
+  private final Set<Plug> plugged = new HashSet<>();
+
+  /** On a cluster that was started with {@code --ovs}. */
   public Fabric(LocalCluster cluster) {
-    this.cluster = cluster;
-    this.switches = cluster.nodes().stream().filter(OpenVSwitch::is).toList();
+    this(new DummySwitches(cluster));
   }
 
-  /** A switch's {@code ovs-ofctl}, {@code ovs-vsctl} and {@code ovs-appctl}. */
-  public OpenVSwitch ovs(String switchName) {
-    return new OpenVSwitch(cluster.node(switchName));
+  public Fabric(Switches switches) {
+    this.switches = switches;
   }
 
-  /** Plugs in those that are not yet. Many in one call cost little more than one. */
-  public void plug(List<Plug> plugs) {
+  public Switches switches() {
+    return switches;
+  }
+
+  /** The setting by which a hypervisor names the port that an interface belongs to. */
+  public static String labelled(String ifaceId) {
+    return "external_ids:iface-id=\"" + ifaceId + "\"";
+  }
+
+  /** The setting by which a hypervisor asks for a number. */
+  public static String at(int ofport) {
+    return "ofport_request=" + ofport;
+  }
+
+  /**
+   * Gives interfaces these settings, and plugs in those that are not yet. Many in one call cost
+   * little more than one.
+   */
+  public void plug(Map<Plug, List<String>> settings) {
+    vsctlForEach(
+        settings.keySet(),
+        (plug, words) -> {
+          var all = new ArrayList<>(settings.get(plug));
+          if (plugged.add(plug)) {
+            all.addAll(switches.addDevice(plug));
+            words.addAll(List.of("--", "add-port", OpenVSwitch.BRIDGE, plug.device()));
+          }
+          all.forEach(each -> words.addAll(List.of("--", "set", "interface", plug.device(), each)));
+        });
+  }
+
+  public void unplug(Collection<Plug> plugs) {
+    vsctlForEach(plugs, (plug, words) -> words.addAll(List.of("--", "del-port", plug.device())));
+    plugs.forEach(switches::removeDevice);
+    plugs.forEach(plugged::remove);
+  }
+
+  public void unplugAll() {
+    unplug(List.copyOf(plugged));
+  }
+
+  private void vsctlForEach(Collection<Plug> plugs, BiConsumer<Plug, List<String>> addWords) {
     Map<String, List<String>> commands = new HashMap<>();
     for (Plug plug : plugs) {
-      if (capturedBytesRead.putIfAbsent(plug, (long) PCAP_HEADER) == null) {
-        List<String> words = commands.computeIfAbsent(plug.switchName(), _ -> new ArrayList<>());
-        words.addAll(List.of("--", "add-port", OpenVSwitch.BRIDGE, plug.device()));
-        words.addAll(List.of("--", "set", "interface", plug.device(), "type=dummy"));
-        words.add("ofport_request=" + plug.ofport());
-        words.add("options:tx_pcap=" + capture(plug).getFileName());
-      }
+      addWords.accept(plug, commands.computeIfAbsent(plug.switchName(), _ -> new ArrayList<>()));
     }
-    commands.forEach((name, words) -> ovs(name).vsctl(words));
+    commands.forEach(switches::vsctl);
+  }
+
+  /** The number that each interface has now. */
+  public Map<Plug, Integer> numbers() {
+    var numbers = new HashMap<Plug, Integer>();
+    for (String name : switches.names()) {
+      NUMBERED
+          .matcher(switches.appctl(name, "dpif/show"))
+          .results()
+          .forEach(
+              each -> numbers.put(new Plug(name, each.group(1)), Integer.valueOf(each.group(2))));
+    }
+    return numbers;
   }
 
   /**
@@ -92,12 +127,12 @@ public final class Fabric {
    * only some milliseconds after it has confirmed a bundle.
    */
   public void forgetCachedVerdicts() {
-    switches.forEach(node -> OvsControl.call(node, "revalidator/purge", List.of()));
+    switches.names().forEach(name -> switches.appctl(name, "revalidator/purge"));
   }
 
-  /** Makes every switch forget the connections that it has tracked. */
-  public void forgetConnections() {
-    switches.forEach(node -> OvsControl.call(node, "dpctl/flush-conntrack", List.of()));
+  /** Makes a switch forget the connections that it has tracked. */
+  public void forgetConnections(String switchName) {
+    switches.appctl(switchName, "dpctl/flush-conntrack");
   }
 
   public List<Frame> send(Frame frame) {
@@ -106,76 +141,6 @@ public final class Fabric {
 
   /** Returns all that came out of any plug. Only frames from the same plug keep their order. */
   public List<Frame> send(List<Frame> frames) {
-    frames.stream().gather(Gatherers.windowFixed(FRAMES_AT_ONCE)).forEach(this::sendAndSettle);
-    var received = new ArrayList<Frame>();
-    capturedBytesRead.replaceAll((plug, from) -> readCapture(plug, from, received));
-    return received;
-  }
-
-  private void sendAndSettle(List<Frame> frames) {
-    Counters before = counters();
-    Map<Plug, List<String>> calls = new LinkedHashMap<>();
-    for (Frame frame : frames) {
-      calls
-          .computeIfAbsent(frame.plug(), plug -> new ArrayList<>(List.of(plug.device())))
-          .add(HexFormat.of().formatHex(frame.bytes()));
-    }
-    calls.forEach(
-        (plug, words) ->
-            OvsControl.call(cluster.node(plug.switchName()), "netdev-dummy/receive", words));
-    // A switch forwards a frame in the same step that counts it. Once all have been counted,
-    // nothing more enters a wire, and the wires only have to drain.
-    long sent = before.fromMachines() + frames.size();
-    assertThat(Waiting.until(LIMIT, () -> counters().fromMachines() == sent))
-        .as("the switches took every frame")
-        .isTrue();
-    assertThat(Waiting.until(LIMIT, () -> counters().onTheWire() == before.onTheWire()))
-        .as("the wires between the switches drained")
-        .isTrue();
-  }
-
-  private Counters counters() {
-    long fromMachines = 0;
-    long onTheWire = 0;
-    for (Node node : switches) {
-      Matcher port = PORT_COUNTERS.matcher(OvsControl.call(node, "dpctl/show", List.of("-s")));
-      while (port.find()) {
-        String device = port.group(1);
-        if (device.startsWith("vm")) {
-          fromMachines += Long.parseLong(port.group(2));
-        } else if (device.equals("wire")) {
-          onTheWire -= Long.parseLong(port.group(2));
-        } else if (Character.isDigit(device.charAt(0))) { // Named after the peer's address.
-          onTheWire += Long.parseLong(port.group(3));
-        }
-      }
-    }
-    return new Counters(fromMachines, onTheWire);
-  }
-
-  private Path capture(Plug plug) {
-    return ovs(plug.switchName()).folder().resolve(plug.device() + ".pcap");
-  }
-
-  /** Adds the frames from an offset on, and returns the offset after them. */
-  private long readCapture(Plug plug, long from, List<Frame> frames) {
-    var path = capture(plug).toFile();
-    if (path.length() <= from) {
-      return from;
-    }
-    try (var file = new RandomAccessFile(path, "r")) {
-      byte[] fresh = new byte[(int) (file.length() - from)];
-      file.seek(from);
-      file.readFully(fresh);
-      var records = ByteBuffer.wrap(fresh).order(ByteOrder.nativeOrder());
-      while (records.hasRemaining()) {
-        byte[] frame = new byte[records.getInt(records.position() + 8)];
-        records.position(records.position() + PCAP_RECORD_HEADER).get(frame);
-        frames.add(new Frame(plug, frame));
-      }
-      return from + fresh.length;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return switches.exchange(frames);
   }
 }

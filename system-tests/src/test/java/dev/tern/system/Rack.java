@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.launcher.Namespaces;
 import dev.tern.node.Json;
+import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
 import java.io.BufferedReader;
 import java.io.BufferedWriter;
 import java.io.IOException;
@@ -11,8 +13,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -22,9 +26,14 @@ import tools.jackson.databind.JsonNode;
  * network namespaces: on this machine with the user-space datapath, or with {@code
  * -Dtern.datapath=kernel} inside {@code tools/guest}.
  */
-public final class Rack implements AutoCloseable {
+public final class Rack implements Fabric.Switches, AutoCloseable {
   public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
   public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
+
+  private static final String ATTACH = Cli.ROOT.resolve("release/bin/tern-attach").toString();
+
+  /** Well within the queue between the datapath and the switch. */
+  private static final int FRAMES_AT_ONCE = 64;
 
   private final int firstPort;
   private final Path log;
@@ -75,9 +84,8 @@ public final class Rack implements AutoCloseable {
   private Map<String, String> attach(String name) {
     int number = SWITCHES.indexOf(name);
     String datapathId = "%016x".formatted(number + 1);
-    String script = Cli.ROOT.resolve("release/bin/tern-attach").toString();
     String type = KERNEL ? "system" : "netdev";
-    run(name, List.of(script, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type));
+    run(name, List.of(ATTACH, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type));
     return Map.of(
         "op",
         "put",
@@ -87,10 +95,18 @@ public final class Rack implements AutoCloseable {
         name,
         "address",
         "tcp:127.0.0.1:" + (firstPort + 2 * number),
+        "ovsdb",
+        ovsdb(name),
         "datapath_id",
         datapathId,
         "tunnel_ip",
         call("tunnel_ip", name).asString());
+  }
+
+  /** Kills Open vSwitch and its database, and starts them as an attached hypervisor does. */
+  public void restart(String switchName) {
+    call("restart", switchName);
+    run(switchName, List.of(ATTACH, "--limits-only"));
   }
 
   /** Where the controllers reach a hypervisor's database. */
@@ -123,12 +139,48 @@ public final class Rack implements AutoCloseable {
     return call("run", host, words).asString();
   }
 
+  @Override
+  public List<String> names() {
+    return SWITCHES;
+  }
+
+  @Override
   public String vsctl(String switchName, List<String> arguments) {
     return run(switchName, Stream.concat(Stream.of("ovs-vsctl"), arguments.stream()).toList());
   }
 
-  public String appctl(String switchName, String... arguments) {
-    return call("control", switchName, arguments).asString();
+  @Override
+  public String appctl(String switchName, String command, String... arguments) {
+    return call("control", switchName, command, arguments).asString();
+  }
+
+  @Override
+  public List<String> addDevice(Plug plug) {
+    call("add_tap", plug.switchName(), plug.device());
+    return List.of();
+  }
+
+  @Override
+  public void removeDevice(Plug plug) {
+    call("remove_tap", plug.switchName(), plug.device());
+  }
+
+  @Override
+  public List<Frame> exchange(List<Frame> frames) {
+    var hex = HexFormat.of();
+    var out = new ArrayList<Frame>();
+    for (List<Frame> some :
+        frames.stream().gather(Gatherers.windowFixed(FRAMES_AT_ONCE)).toList()) {
+      var sent =
+          some.stream()
+              .map(
+                  f -> List.of(f.plug().switchName(), f.plug().device(), hex.formatHex(f.bytes())));
+      for (JsonNode each : call("exchange", sent.toList())) {
+        var plug = new Plug(each.get(0).asString(), each.get(1).asString());
+        out.add(new Frame(plug, hex.parseHex(each.get(2).asString())));
+      }
+    }
+    return out;
   }
 
   @Override

@@ -12,6 +12,7 @@ import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
+import dev.tern.system.Rack;
 import dev.tern.system.TestCluster;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -20,14 +21,17 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,37 +40,44 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Real packets through stock Open vSwitch, programmed by real controllers. {@code -Dtern.seeds=N}
- * runs more seeds, and {@code -Dtern.trace.one.in=1} traces every first packet.
+ * runs more seeds, and {@code -Dtern.trace.one.in=1} traces every first packet. {@code
+ * tools/kernel-test} runs it on the kernel's datapath.
  */
+@Tag("forwarding")
 class ForwardingTest {
-  private static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
+  private static final List<String> SWITCHES = Rack.SWITCHES;
   private static final String EGRESS = "{'direction':'egress'}";
   private static final String INGRESS = "{'direction':'ingress'}";
-  private static final Plug CLIENT = new Plug("hv-0", 7_001);
-  private static final Plug SERVER = new Plug("hv-1", 7_002);
+  private static final Plug CLIENT = new Plug("hv-0", "vm-client");
+  private static final Plug SERVER = new Plug("hv-1", "vm-server");
 
   @TempDir static Path dir;
   private static TestCluster cluster;
   private static TernClient client;
   private static Fabric fabric;
+  private static Rack rack;
 
   @BeforeAll
   static void start() {
-    cluster = TestCluster.start(dir, 0, "--ovs=" + SWITCHES.size());
+    cluster = TestCluster.start(dir, 0, "--ovs=" + (Rack.KERNEL ? 0 : SWITCHES.size()));
     client = cluster.client();
-    fabric = new Fabric(cluster.local());
-    fabric.plug(List.of(CLIENT, SERVER));
+    rack = Rack.KERNEL ? new Rack(cluster) : null;
+    fabric = Rack.KERNEL ? new Fabric(rack) : new Fabric(cluster.local());
   }
 
   @AfterAll
   static void stop() {
-    cluster.close();
+    try (var _ = cluster) {
+      Optional.ofNullable(rack).ifPresent(Rack::close);
+    }
   }
 
   @BeforeEach
   void startAfresh() {
     client.get("/v1/tenants").get("items").forEach(t -> install(delete(Intent.text(t, "name"))));
-    fabric.forgetConnections();
+    fabric.unplugAll();
+    plug(List.of(CLIENT, SERVER));
+    SWITCHES.forEach(fabric::forgetConnections);
     fabric.forgetCachedVerdicts();
   }
 
@@ -80,10 +91,17 @@ class ForwardingTest {
     var changes = new RandomTenants(new Random(seed), SWITCHES);
     RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
     var comparison = new Comparison(client, fabric, new Random(seed));
+    var migrations = new Random(seed);
+    comparison.observe();
     for (int round = 0; round < 45; round++) {
       comparison.round();
-      IntStream.range(0, 3)
-          .forEach(_ -> offer(changes.next()).ifPresent(saved -> awaitAllBut("", saved)));
+      var next = new ArrayList<JsonNode>(List.of(changes.next(), changes.next(), changes.next()));
+      String destination = SWITCHES.get(migrations.nextInt(SWITCHES.size()));
+      comparison.talker().ifPresent(port -> next.add(bind(port, destination, "")));
+      for (JsonNode ops : next) {
+        offer(ops).ifPresent(saved -> awaitAllBut("", saved));
+        comparison.observe();
+      }
     }
     System.out.printf(
         "seed %d: %d verdicts, %d traces, %s%n",
@@ -96,17 +114,22 @@ class ForwardingTest {
         .contains("routed on one switch", "routed between switches", "TTL ran out", "gateway ping")
         .contains("static route between switches", "dead next hop")
         .contains("spoofed MAC", "spoofed IP", "spoofed ARP", "unasked ARP reply")
-        .contains("allowed only with port_min", "allowed only with remote_cidr", "no rule")
+        .contains("allowed only with port_min", "allowed only with remote_cidr", "no egress rule")
         .contains("allowed only with remote_group", "overlapping rules", "unfiltered")
-        .contains(
-            "reply", "revoked connection", "from a disabled port", "from a port that has left");
+        .contains("no ingress rule", "reply", "revoked connection", "from a disabled port")
+        .contains("unlabelled", "at another port's ofport", "left plugged in", "relabelled")
+        .contains("labelled for a port elsewhere", "plugged before its binding")
+        .contains("to a port with no interface", "migration, connected", "move back, connected")
+        .contains("reply that only the client remembers", "reply that only the server remembers")
+        .contains("odd packet delivered")
+        .containsAll(Stream.of(Oddity.values()).map(each -> "odd packet: " + each).toList());
   }
 
   @Test
   void aConnectionLastsAsLongAsAnyRuleAllowsIt() {
     String narrow = "{'direction':'ingress','protocol':'tcp','port_min':80,'port_max':80}";
     String byGroup = "{'direction':'ingress','remote_group':'client'}";
-    install(pair("red", EGRESS, narrow + "," + byGroup));
+    installUp(pair("red", EGRESS, narrow + "," + byGroup));
     Datagram syn = ask(Kind.SYN);
     assertArrives(CLIENT, syn.bytes(), SERVER);
     assertArrives(SERVER, syn.reply().bytes(), CLIENT);
@@ -124,28 +147,29 @@ class ForwardingTest {
 
   @Test
   void anIcmpErrorPassesOnlyWithItsConnection() {
-    install(pair("red", EGRESS, "{'direction':'ingress','protocol':'udp'}"));
+    installUp(pair("red", EGRESS, "{'direction':'ingress','protocol':'udp'}"));
     Datagram ask = ask(Kind.UDP);
     assertDropped(SERVER, ask.refusal());
     assertArrives(CLIENT, ask.bytes(), SERVER);
     assertArrives(SERVER, ask.refusal(), CLIENT);
 
     install(delete("red"));
-    install(pair("blue", EGRESS, INGRESS));
+    installUp(pair("blue", EGRESS, INGRESS));
     assertDropped(SERVER, ask.refusal());
   }
 
   @Test
-  void aTenantThatInheritsAddressesAndOfportsInheritsNoConnection() {
+  void aTenantThatInheritsAddressesAndInterfacesInheritsNoConnection() {
     Datagram ask = ask(Kind.UDP);
-    install(pair("red", EGRESS, INGRESS));
+    installUp(pair("red", EGRESS, INGRESS));
     assertArrives(CLIENT, ask.bytes(), SERVER);
     assertArrives(SERVER, ask.reply().bytes(), CLIENT);
 
+    assertThat(fabric.switches().appctl(SERVER.switchName(), "dpctl/dump-conntrack"))
+        .contains("sport=" + ask.from().port());
+
     install(delete("red"));
-    install(pair("blue", EGRESS, INGRESS));
-    assertThat(fabric.ovs(SERVER.switchName()).appctl("dpctl/dump-conntrack"))
-        .contains("zone=" + SERVER.ofport());
+    installUp(pair("blue", EGRESS, INGRESS));
     assertDropped(SERVER, ask.reply().bytes());
 
     // The same packet may open a connection of the new tenant's own, which then has replies.
@@ -160,16 +184,15 @@ class ForwardingTest {
     int tenants = 30;
     List<Plug> plugs =
         IntStream.range(0, 2 * tenants)
-            .mapToObj(i -> new Plug(SWITCHES.get(i % SWITCHES.size()), 8_000 + i))
+            .mapToObj(i -> new Plug(SWITCHES.get(i % SWITCHES.size()), "vm-quick" + i))
             .toList();
-    fabric.plug(plugs);
+    plug(plugs);
     for (int i = 0; i < tenants; i++) {
       Plug from = plugs.get(2 * i);
       Plug to = plugs.get(2 * i + 1);
       String tenant = "t" + i;
-      client.changeAndWait(
-          ops(tenant(tenant, EGRESS, INGRESS) + "," + port(tenant, "client", 2, from)));
-      JsonNode answer = client.changeAndWait(ops(port(tenant, "server", 3, to)));
+      waitUp(tenant(tenant, EGRESS, INGRESS) + "," + port(tenant, "client", 2, from));
+      JsonNode answer = waitUp(port(tenant, "server", 3, to));
       assertArrives(from, ask(Kind.SYN).bytes(), to);
       assertArrives(to, ask(Kind.SYN).reply().bytes(), from);
       assertThat(answer.get("installed").asBoolean()).isTrue();
@@ -182,55 +205,61 @@ class ForwardingTest {
     var changes = new RandomTenants(new Random(seed), SWITCHES);
     RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
     Intent old = Intent.read(client);
-    fabric.plug(old.plugs());
+    var plugging = new Plugging(client, fabric, new Random(seed), _ -> {});
+    plugging.plugRightly(old.machines());
     String held = SWITCHES.getLast();
-    OpenVSwitch laggard = fabric.ovs(held);
-    String listener = laggard.vsctl(List.of("get-controller", OpenVSwitch.BRIDGE)).strip();
-    laggard.vsctl(List.of("set-controller", OpenVSwitch.BRIDGE, "punix:br-int.nobody"));
+    Fabric.Switches switches = fabric.switches();
+    String listener = switches.vsctl(held, List.of("get-controller", OpenVSwitch.BRIDGE)).strip();
+    switches.vsctl(held, List.of("set-controller", OpenVSwitch.BRIDGE, "punix:br-int.nobody"));
     int acrossTheGap = 0;
     try {
       for (String tenant : RandomTenants.TENANTS) {
         IntStream.range(0, 4)
             .forEach(_ -> offer(changes.next()).ifPresent(saved -> awaitAllBut(held, saved)));
-        acrossTheGap += floodAcross(old, held);
+        acrossTheGap += floodAcross(old, held, plugging);
         awaitAllBut(held, client.change(ops(delete(tenant))));
         awaitAllBut(held, client.change(List.copyOf(changes.newTenant(tenant).values())));
         reuseOfports(old, tenant, held);
-        acrossTheGap += floodAcross(old, held);
+        acrossTheGap += floodAcross(old, held, plugging);
       }
     } finally {
-      laggard.vsctl(List.of("set-controller", OpenVSwitch.BRIDGE, listener));
+      switches.vsctl(held, List.of("set-controller", OpenVSwitch.BRIDGE, listener));
     }
     assertThat(acrossTheGap).as("packets between the held switch and the others").isPositive();
   }
 
   /** Gives a new tenant's ports the ofports that its predecessor's had on the live switches. */
   private static void reuseOfports(Intent old, String tenant, String held) {
-    List<Plug> taken = Intent.read(client).plugs();
+    Intent now = Intent.read(client);
     for (Machine was : old.machines()) {
-      Plug plug = was.plug();
-      if (was.tenant().equals(tenant) && !plug.switchName().equals(held) && !taken.contains(plug)) {
-        String patch =
-            "{'op':'patch','kind':'port','tenant':'%s','name':'%s','switch':'%s','ofport':%d}"
-                .formatted(tenant, was.name(), plug.switchName(), plug.ofport());
-        awaitAllBut(held, client.change(ops(patch)));
+      String at = was.switchName();
+      boolean taken = now.machinesOn(at).stream().anyMatch(port -> port.ofport() == was.ofport());
+      if (was.tenant().equals(tenant) && !at.equals(held) && !taken) {
+        JsonNode ops = bind(was, at, ",'ofport':" + was.ofport());
+        awaitAllBut(held, client.change(List.copyOf(ops.values())));
       }
     }
+  }
+
+  private static JsonNode bind(Machine port, String switchName, String more) {
+    return Json.MAPPER.valueToTree(
+        ops(
+            "{'op':'patch','kind':'port','tenant':'%s','name':'%s','switch':'%s'%s}"
+                .formatted(port.tenant(), port.name(), switchName, more)));
   }
 
   /**
    * Every machine sends to every address in use. A machine on the held switch is the one that the
    * switch believes in. Returns how many packets arrived from or at that switch.
    */
-  private static int floodAcross(Intent old, String held) {
-    Intent now = Intent.read(client);
-    fabric.plug(now.plugs());
-    fabric.forgetCachedVerdicts();
-    List<Machine> machines =
-        Stream.concat(
-                old.machines().stream().filter(each -> each.plug().switchName().equals(held)),
-                now.machines().stream().filter(each -> !each.plug().switchName().equals(held)))
+  private static int floodAcross(Intent old, String held, Plugging plugging) {
+    List<Machine> live =
+        Intent.read(client).machines().stream()
+            .filter(each -> !each.switchName().equals(held))
             .toList();
+    plugging.plugRightly(live);
+    fabric.forgetCachedVerdicts();
+    List<Machine> machines = Stream.concat(old.machinesOn(held).stream(), live.stream()).toList();
     var believed = new Intent(List.of(), machines);
     int across = 0;
     for (Machine sender : machines) {
@@ -238,15 +267,15 @@ class ForwardingTest {
       for (End to : machines.stream().map(peer -> peer.end(80)).distinct().toList()) {
         for (End via : List.of(to, to.withMac(Reachability.GATEWAY_MAC))) {
           var packet = new Datagram(Kind.UDP, sender.end(80), via, Datagram.TTL);
-          frames.add(new Frame(sender.plug(), packet.bytes()));
+          frames.add(new Frame(plugging.of(sender).orElseThrow(), packet.bytes()));
         }
       }
       for (Frame frame : fabric.send(frames)) {
-        Machine receiver = believed.at(frame.plug()).orElseThrow();
+        Machine receiver = plugging.owner(frame.plug(), believed).orElseThrow();
         assertThat(List.of(receiver.tenant(), receiver.era()))
             .as("%s from %s", frame, sender)
             .isEqualTo(List.of(sender.tenant(), sender.era()));
-        boolean fromHeld = sender.plug().switchName().equals(held);
+        boolean fromHeld = sender.switchName().equals(held);
         across += fromHeld != frame.plug().switchName().equals(held) ? 1 : 0;
       }
     }
@@ -269,12 +298,14 @@ class ForwardingTest {
     String token = client.call("POST", "/v1/tenants/red/tokens", null).get("token").asString();
     String[] asTenant = {"trace", "client", "server", "--tcp=80", "-o", "json", "--token", token};
     JsonNode apart = cluster.cli(asTenant).ok().json();
-    install(port("red", "server", 3, new Plug(CLIENT.switchName(), 7_003)));
+    install(port("red", "server", 3, new Plug(CLIENT.switchName(), "vm-near")));
     assertThat(cluster.cli(asTenant).ok().json().get("trace")).isEqualTo(apart.get("trace"));
-    assertThat(apart.toString()).contains("rules[0]").doesNotContain("hv-", "table", "7002");
+    assertThat(apart.toString()).contains("rules[0]").doesNotContain("hv-", "table", "vm-server");
 
     install(
-        tenant("blue", EGRESS, INGRESS) + "," + port("blue", "client", 2, new Plug("hv-2", 7_004)));
+        tenant("blue", EGRESS, INGRESS)
+            + ","
+            + port("blue", "client", 2, new Plug("hv-2", "vm-blue")));
     assertThat(cluster.cli("trace", "blue/client", "10.0.0.3", "--token", token).err())
         .contains("for tenant red only");
   }
@@ -324,9 +355,9 @@ class ForwardingTest {
   private static String port(String tenant, String name, int host, Plug plug) {
     return """
         {'op':'put','kind':'port','tenant':'%1$s','name':'%2$s','subnet':'s','ip':'10.0.0.%3$d',
-         'mac':'52:54:00:00:00:0%3$d','switch':'%4$s','ofport':%5$d,'security_groups':['%2$s']}
+         'mac':'52:54:00:00:00:0%3$d','switch':'%4$s','iface_id':'%5$s','security_groups':['%2$s']}
         """
-        .formatted(tenant, name, host, plug.switchName(), plug.ofport());
+        .formatted(tenant, name, host, plug.switchName(), plug.device());
   }
 
   private static String delete(String tenant) {
@@ -335,6 +366,23 @@ class ForwardingTest {
 
   private static List<JsonNode> ops(String text) {
     return List.copyOf(Json.MAPPER.readTree("[" + text.replace('\'', '"') + "]").values());
+  }
+
+  /** Each is labelled with its device's name. */
+  private static void plug(List<Plug> plugs) {
+    fabric.plug(
+        plugs.stream()
+            .collect(
+                Collectors.toMap(plug -> plug, plug -> List.of(Fabric.labelled(plug.device())))));
+  }
+
+  private static JsonNode waitUp(String ops) {
+    return client.call("POST", "/v1/changes?wait=up&timeout=50s", Map.of("ops", ops(ops)));
+  }
+
+  private static void installUp(String ops) {
+    assertThat(waitUp(ops).get("installed").asBoolean()).isTrue();
+    fabric.forgetCachedVerdicts();
   }
 
   private static void install(String ops) {

@@ -1,7 +1,6 @@
 package dev.tern.system.packets;
 
 import dev.tern.client.TernClient;
-import dev.tern.system.Fabric.Plug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,8 +39,20 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
       return text(port, "mac");
     }
 
-    Plug plug() {
-      return new Plug(text(port, "switch"), port.get("ofport").asInt());
+    String label() {
+      return text(port, "iface_id");
+    }
+
+    String switchName() {
+      return text(port, "switch");
+    }
+
+    int ofport() {
+      return port.get("ofport").asInt();
+    }
+
+    boolean up() {
+      return port.path("up").asBoolean(false);
     }
 
     boolean enabled() {
@@ -99,18 +110,17 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
         .orElseThrow();
   }
 
-  Optional<Machine> at(Plug plug) {
-    return machines.stream().filter(machine -> machine.plug().equals(plug)).findAny();
+  Optional<Machine> labelled(String label) {
+    return machines.stream().filter(machine -> machine.label().equals(label)).findAny();
   }
 
-  Machine machine(String tenant, String name) {
+  Optional<Machine> named(String tenant, String name) {
     return machines.stream()
         .filter(machine -> machine.tenant().equals(tenant) && machine.name().equals(name))
-        .findAny()
-        .orElseThrow();
+        .findAny();
   }
 
-  List<Plug> plugs() {
-    return machines.stream().map(Machine::plug).toList();
+  List<Machine> machinesOn(String switchName) {
+    return machines.stream().filter(machine -> machine.switchName().equals(switchName)).toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.system.packets;
 
+import dev.tern.system.Rack;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.UnaryOperator;
@@ -41,6 +42,24 @@ public enum Oddity {
 
   public byte[] of(Datagram syn) {
     return spoil.apply(syn.bytes());
+  }
+
+  /**
+   * Whether it may get its sender's later packets to the same receiver dropped. On the kernel's
+   * datapath, Open vSwitch judges this one as malformed, but caches that under a well-formed key.
+   */
+  public boolean harmsItsSender() {
+    return this == SHORTER_THAN_IT_SAYS && Rack.KERNEL;
+  }
+
+  /** Whether it still claims to be IPv4. */
+  boolean ipv4() {
+    return this != IPV6 && this != MPLS;
+  }
+
+  /** Whether it still claims to be TCP. */
+  boolean tcp() {
+    return compareTo(PROTOCOL_255) > 0;
   }
 
   private static byte[] protocol(byte[] frame, int number) {

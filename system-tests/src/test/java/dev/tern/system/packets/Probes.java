@@ -44,11 +44,17 @@ final class Probes {
     return new Datagram(kind, from, new End(mac, ip, service), chance(10) ? random.nextInt(3) : 64);
   }
 
+  /** A SYN to make an odd packet of. */
+  Datagram syn(Machine sender, Intent intent) {
+    Datagram any = from(sender, intent);
+    return any.kind() == Kind.SYN ? any : syn(sender, intent);
+  }
+
   <T> T pick(List<T> choices) {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private boolean chance(int oneIn) {
+  boolean chance(int oneIn) {
     return random.nextInt(oneIn) == 0;
   }
 }

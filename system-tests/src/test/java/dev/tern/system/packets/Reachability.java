@@ -2,15 +2,12 @@ package dev.tern.system.packets;
 
 import static dev.tern.system.packets.Intent.text;
 
-import dev.tern.system.Fabric.Plug;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Intent.Machine;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -23,17 +20,21 @@ import tools.jackson.databind.JsonNode;
 final class Reachability {
   static final String GATEWAY_MAC = "02:74:72:00:00:00";
 
-  record Arrival(Machine at, Datagram packet) {}
-
-  /** A connection that a port has let through, by its first packet. */
-  private record Memory(
-      Plug plug, String protocol, String from, int fromPort, String to, int toPort) {
-    static Memory of(Machine port, String protocol, End from, End to) {
-      return new Memory(port.plug(), protocol, from.ip(), from.port(), to.ip(), to.port());
+  /**
+   * @param certain false where the API's meaning permits the packet, but does not promise it
+   */
+  record Arrival(Machine at, Datagram packet, boolean certain) {
+    Arrival(Machine at, Datagram packet) {
+      this(at, packet, true);
     }
   }
 
-  private final Set<Memory> memories = new HashSet<>();
+  /** What becomes of a packet that has found its receiver. */
+  private interface Carrier {
+    Optional<Arrival> carry(Machine sender, Machine receiver, Datagram packet, String how);
+  }
+
+  private final Memories memories = new Memories();
   private final Consumer<String> cases;
   private Intent intent = new Intent(List.of(), List.of());
 
@@ -43,13 +44,40 @@ final class Reachability {
 
   void use(Intent latest) {
     intent = latest;
+    memories.keepFor(latest);
   }
 
-  Optional<Arrival> send(Plug plug, Datagram packet) {
-    Machine sender = intent.at(plug).orElse(null);
-    if (sender == null) {
-      return dropped("from a port that has left");
-    } else if (!sender.enabled()) {
+  void forgetConnections(String switchName) {
+    memories.forgetOn(switchName);
+  }
+
+  /** Whether either end's switch knows the connection that began with this packet. */
+  boolean remembers(Machine client, Machine server, Datagram first) {
+    return memories.sure(client, first) || memories.sure(server, first);
+  }
+
+  Optional<Arrival> send(Machine sender, Datagram packet) {
+    return send(sender, packet, this::carry);
+  }
+
+  /** The one port that an odd packet may reach, if any. It need not, and it teaches nothing. */
+  Optional<Machine> mayReach(Machine sender, Datagram syn, Oddity oddity) {
+    Carrier ifAnyRuleFits =
+        (_, receiver, packet, _) ->
+            Optional.of(new Arrival(receiver, packet, false))
+                .filter(
+                    _ ->
+                        !receiver.filtered()
+                            || rules(receiver).anyMatch(rule -> fits(rule, oddity)));
+    return send(sender, syn, ifAnyRuleFits).filter(_ -> oddity.ipv4()).map(Arrival::at);
+  }
+
+  private static boolean fits(JsonNode rule, Oddity oddity) {
+    return !rule.has("protocol") || (oddity.tcp() && text(rule, "protocol").equals("tcp"));
+  }
+
+  private Optional<Arrival> send(Machine sender, Datagram packet, Carrier carrier) {
+    if (!sender.enabled()) {
       return dropped("from a disabled port");
     } else if (!packet.from().mac().equals(sender.mac())) {
       return dropped("spoofed MAC");
@@ -60,12 +88,12 @@ final class Reachability {
     } else if (packet.kind() == Kind.ARP_REQUEST) {
       return resolve(sender, packet);
     } else if (packet.to().mac().equals(GATEWAY_MAC)) {
-      return route(sender, packet);
+      return route(sender, packet, carrier);
     }
     return live(sender, sender.network())
         .filter(port -> port.mac().equals(packet.to().mac()))
         .findAny()
-        .map(receiver -> carry(sender, receiver, packet, "switched"))
+        .map(receiver -> carrier.carry(sender, receiver, packet, "switched"))
         .orElseGet(
             () ->
                 dropped(
@@ -88,7 +116,7 @@ final class Reachability {
         .map(reply -> new Arrival(sender, reply));
   }
 
-  private Optional<Arrival> route(Machine sender, Datagram packet) {
+  private Optional<Arrival> route(Machine sender, Datagram packet, Carrier carrier) {
     String router = text(sender.subnet(), "router");
     if (router.isEmpty()) {
       return dropped("no router");
@@ -100,7 +128,7 @@ final class Reachability {
             .toList();
     String target = packet.to().ip();
     if (subnets.stream().anyMatch(subnet -> text(subnet, "gateway_ip").equals(target))) {
-      if (packet.kind() != Kind.PING || !passes(sender, true, packet, Optional.empty())) {
+      if (packet.kind() != Kind.PING || !passes(sender, true, false, packet, Optional.empty())) {
         return dropped("not answered by the gateway");
       }
       cases.accept("gateway ping");
@@ -130,42 +158,74 @@ final class Reachability {
     End from = packet.from().withMac(GATEWAY_MAC);
     var routed =
         new Datagram(packet.kind(), from, packet.to().withMac(receiver.mac()), packet.ttl() - 1);
-    return carry(sender, receiver, routed, nexthop.isPresent() ? "static route" : "routed");
+    return carrier.carry(sender, receiver, routed, nexthop.isPresent() ? "static route" : "routed");
   }
 
   private Optional<Arrival> carry(Machine sender, Machine receiver, Datagram packet, String how) {
     if (receiver.equals(sender)) {
       return dropped("back to its sender");
     }
-    if (!passes(sender, true, packet, owner(sender, receiver.network(), packet.to().ip()))
-        || !passes(receiver, false, packet, Optional.of(sender))) {
-      return Optional.empty();
+    Datagram first = new Datagram(packet.kind(), packet.to(), packet.from(), 0);
+    Optional<String> sendersPeer = memories.peer(sender, first);
+    Optional<String> receiversPeer = memories.peer(receiver, first);
+    if (sendersPeer.filter(peer -> !peer.equals(receiver.label())).isPresent()
+        || receiversPeer.filter(peer -> !peer.equals(sender.label())).isPresent()) {
+      // One end has taken over another port's address. What the other remembers counts for it
+      // alone.
+      cases.accept("a predecessor's connection");
+      return Optional.of(new Arrival(receiver, packet, false))
+          .filter(
+              _ -> passes(receiver, false, receiversPeer.isPresent(), packet, Optional.of(sender)));
     }
-    boolean together = sender.plug().switchName().equals(receiver.plug().switchName());
+    boolean reply = sendersPeer.isPresent() || receiversPeer.isPresent();
+    boolean answer = packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK;
+    if (answer
+        && ((sender.filtered() && sendersPeer.isEmpty())
+            || (receiver.filtered() && receiversPeer.isEmpty()))) {
+      return dropped("answer to nothing");
+    }
+    Optional<Machine> addressee = owner(sender, receiver.network(), packet.to().ip());
+    boolean leaves = passes(sender, true, reply, packet, addressee);
+    if (leaves && !reply && !answer) {
+      memories.sent(sender, packet, receiver);
+    }
+    if (!leaves || !passes(receiver, false, reply, packet, Optional.of(sender))) {
+      if (reply && !remembers(receiver, sender, first)) {
+        // Neither end is sure who opened it, so it may still pass if the sender could have.
+        return Optional.of(new Arrival(receiver, packet, false))
+            .filter(_ -> passes(sender, true, false, packet, addressee))
+            .filter(_ -> passes(receiver, false, false, packet, Optional.of(sender)));
+      }
+      boolean known = reply || remembers(sender, receiver, packet);
+      return dropped(known ? "revoked connection" : leaves ? "no ingress rule" : "no egress rule");
+    }
+    if (!answer || receiversPeer.isPresent()) {
+      memories.received(receiver, reply ? first : packet, sender);
+    }
+    if (reply) {
+      cases.accept(
+          sendersPeer.isEmpty()
+              ? "reply that only the client remembers"
+              : receiversPeer.isEmpty() ? "reply that only the server remembers" : "reply");
+    }
+    boolean together = sender.switchName().equals(receiver.switchName());
     cases.accept(how + (together ? " on one switch" : " between switches"));
     return Optional.of(new Arrival(receiver, packet));
   }
 
-  /** Whether a port's security groups let a packet out or in. */
-  private boolean passes(Machine port, boolean out, Datagram packet, Optional<Machine> remote) {
+  /** Whether a port's security groups let a packet out or in. A reply is judged as its opener. */
+  private boolean passes(
+      Machine port, boolean out, boolean reply, Datagram packet, Optional<Machine> remote) {
     if (!port.filtered()) {
       cases.accept("unfiltered");
       return true;
     }
     String protocol = packet.kind().protocol;
-    boolean reply = memories.contains(Memory.of(port, protocol, packet.to(), packet.from()));
-    if (!reply && (packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK)) {
-      cases.accept("answer to nothing");
-      return false;
-    }
-    Memory own = Memory.of(port, protocol, packet.from(), packet.to());
     String direction = out != reply ? "egress" : "ingress";
     String remoteIp = (out ? packet.to() : packet.from()).ip();
     int service = (reply ? packet.from() : packet.to()).port();
     List<JsonNode> allowing =
-        port.groups().stream()
-            .map(group -> intent.get(port.tenant(), "security_group", group))
-            .flatMap(group -> group.path("rules").valueStream())
+        rules(port)
             .filter(rule -> text(rule, "direction").equals(direction))
             .filter(rule -> !rule.has("protocol") || text(rule, "protocol").equals(protocol))
             .filter(rule -> service >= rule.path("port_min").asInt(0))
@@ -174,14 +234,7 @@ final class Reachability {
             .filter(rule -> !rule.has("remote_group") || member(remote, text(rule, "remote_group")))
             .toList();
     if (allowing.isEmpty()) {
-      boolean known = reply || memories.contains(own);
-      cases.accept(known ? "revoked connection" : port.groups().isEmpty() ? "no group" : "no rule");
       return false;
-    }
-    if (reply) {
-      cases.accept("reply");
-    } else {
-      memories.add(own);
     }
     if (allowing.size() > 1) {
       cases.accept("overlapping rules");
@@ -191,6 +244,12 @@ final class Reachability {
           .forEach(field -> cases.accept("allowed only with " + field));
     }
     return true;
+  }
+
+  private Stream<JsonNode> rules(Machine port) {
+    return port.groups().stream()
+        .map(group -> intent.get(port.tenant(), "security_group", group))
+        .flatMap(group -> group.path("rules").valueStream());
   }
 
   private static boolean member(Optional<Machine> port, String group) {

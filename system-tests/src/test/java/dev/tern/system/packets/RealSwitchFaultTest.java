@@ -47,14 +47,14 @@ class RealSwitchFaultTest {
           rules:
             - {direction: egress}
             - {direction: ingress, protocol: udp, port_min: 53, port_max: 53, remote_group: dns}
-        - {kind: port, name: client, subnet: lan, security_groups: [dns], switch: hv-1, ofport: 101,
+        - {kind: port, name: client, subnet: lan, security_groups: [dns], switch: hv-1, iface_id: client,
            ip: 10.0.0.2, mac: "52:54:00:00:00:02"}
-        - {kind: port, name: server, subnet: lan, security_groups: [dns], switch: hv-2, ofport: 102,
+        - {kind: port, name: server, subnet: lan, security_groups: [dns], switch: hv-2, iface_id: server,
            ip: 10.0.0.3, mac: "52:54:00:00:00:03"}
         - {kind: port, name: rover, subnet: lan, security_groups: [dns], switch: hv-0}
       """;
-  private static final Plug CLIENT = new Plug("hv-1", 101);
-  private static final Plug SERVER = new Plug("hv-2", 102);
+  private static final Plug CLIENT = new Plug("hv-1", "vm-client");
+  private static final Plug SERVER = new Plug("hv-2", "vm-server");
   private static final String BRIDGE = OpenVSwitch.BRIDGE;
   private static final Duration EVENTUALLY = Duration.ofMinutes(2);
   private static final String REPAIRS = "tern_chassis_bundles_total{result=\"repaired\"}";
@@ -72,8 +72,13 @@ class RealSwitchFaultTest {
   static void start() throws IOException {
     cluster = TestCluster.start(dir, 1, "--ovs=2", "--tls", "--set=chassis_audit_period_ms=300");
     fabric = new Fabric(cluster.local());
-    fabric.plug(List.of(CLIENT, SERVER));
-    server = fabric.ovs(SERVER.switchName());
+    fabric.plug(
+        Map.of(
+            CLIENT,
+            List.of(Fabric.labelled("client")),
+            SERVER,
+            List.of(Fabric.labelled("server"))));
+    server = new OpenVSwitch(cluster.local().node(SERVER.switchName()));
     cluster.cli("apply", "-f", Files.writeString(dir.resolve("shop.yaml"), TENANT).toString()).ok();
   }
 
@@ -86,6 +91,9 @@ class RealSwitchFaultTest {
   void settle() {
     cluster.chaos().mend(cluster.select("all"));
     assertThat(moveRover("hv-0", "60s").path("installed").asBoolean()).isTrue();
+    for (String port : List.of("client", "server")) {
+      await(() -> cluster.client().get("/v1/tenants/shop/ports/" + port).path("up").asBoolean());
+    }
   }
 
   @Test
@@ -157,8 +165,10 @@ class RealSwitchFaultTest {
     List<String> before = rules(server);
     for (List<String> edit :
         List.of(
-            List.of("del-flows", "table=0,in_port=" + SERVER.ofport()),
-            List.of("add-flow", "table=0,priority=65535,actions=output:" + SERVER.ofport()),
+            List.of("del-flows", "table=0,in_port=" + fabric.numbers().get(SERVER)),
+            List.of(
+                "add-flow",
+                "table=0,priority=65535,actions=output:" + fabric.numbers().get(SERVER)),
             List.of("add-flow", "table=99,ipv6,ipv6_dst=2001:db8::/32,actions=normal"),
             List.of("mod-flows", "table=0,actions=drop"),
             List.of("del-flows", "table=0"))) {

@@ -6,6 +6,7 @@ import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
 import dev.tern.system.Cli;
+import dev.tern.system.Fabric;
 import dev.tern.system.Rack;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +32,7 @@ class LabellingTest {
   void runningMachinesKeepTheirConnections() {
     restoreOntoTheRack();
     boot("web-1");
-    boot("web-2", Vm.labelled("from-libvirt"));
+    boot("web-2", Fabric.labelled("from-libvirt"));
     boot("app-1");
     boot("app-2");
     List<Connection.Way> ways = new ArrayList<>();
@@ -43,7 +44,7 @@ class LabellingTest {
     }
     site.install(
         "{'op':'put','kind':'port','tenant':'shop','name':'new','subnet':'web','switch':'hv-1'}");
-    plug("hv-1", "stray", "type=internal", Vm.at(port("new").get("ofport").asInt()));
+    plug("hv-1", "stray", "type=internal", Fabric.at(port("new").get("ofport").asInt()));
 
     int closed = site.cluster().sparePort() + 100;
     Cli.Result unreachable = label("hv-1", closed);
@@ -125,7 +126,7 @@ class LabellingTest {
     plug(
         host,
         name,
-        Stream.concat(Stream.of(Vm.at(port.get("ofport").asInt())), Stream.of(settings))
+        Stream.concat(Stream.of(Fabric.at(port.get("ofport").asInt())), Stream.of(settings))
             .toArray(String[]::new));
   }
 

@@ -65,9 +65,7 @@ final class Port {
   }
 
   void awaitUp() {
-    if (!byNumber()) {
-      Site.await(this + " is up", this::up);
-    }
+    Site.await(this + " is up", this::up);
     site.forgetCachedVerdicts();
   }
 
@@ -75,13 +73,8 @@ final class Port {
     Site.await(this + " is down", () -> !up());
   }
 
-  /** Whether the cluster is one that knows no labels. */
-  boolean byNumber() {
-    return !saved.has("iface_id") || Boolean.getBoolean("tern.by.number");
-  }
-
   String label() {
-    return saved.path("iface_id").asString(tenant + "-" + name);
+    return saved.get("iface_id").asString();
   }
 
   String switchName() {

@@ -140,7 +140,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   void restart(String switchName) {
     List<String> before = rules(switchName);
     rack.appctl(switchName, "dpctl/flush-conntrack");
-    rack.call("restart", switchName, true);
+    rack.restart(switchName);
     await(switchName + " has its rules again", () -> rules(switchName).equals(before));
     forgetCachedVerdicts();
   }

@@ -1,5 +1,7 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.Fabric.labelled;
+
 import dev.tern.system.Rack;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -40,17 +42,9 @@ final class Vm {
     return switchName;
   }
 
-  static String labelled(String label) {
-    return "external_ids:iface-id=" + label;
-  }
-
-  static String at(int ofport) {
-    return "ofport_request=" + ofport;
-  }
-
   /** Plugs in rightly, and waits until the port is up. */
   void plug() {
-    plugWith(port.byNumber() ? at(port.ofport()) : labelled(port.label()));
+    plugWith(labelled(port.label()));
     port.awaitUp();
   }
 
@@ -91,11 +85,14 @@ final class Vm {
     plug();
   }
 
-  /**
-   * Powers off without telling Open vSwitch. A new VM starts, whose interface has the same name.
-   */
+  /** Crashes. A new VM starts, whose interface has the same name. */
   void replaceByNamesake() {
     rack.call("remove_machine", device);
+    if (Rack.KERNEL) {
+      Site.await("the switch misses the device", () -> ofport() < 0);
+    } else {
+      unplug(); // The user-space datapath never misses a device, so it has to be told.
+    }
     rack.call("add_machine", device, switchName, device, MTU);
     poseAs(port);
   }
@@ -164,6 +161,23 @@ final class Vm {
     }
     String name = "%s from %s:%s to %s:%d".formatted(protocol, this, ends.get(2), server, service);
     return Optional.of(new Connection(rack, name, ends.get(0).asInt(), ends.get(1).asInt()));
+  }
+
+  /** Opens TCP connections and abandons them, until it has that many or no more open. */
+  int hoard(Vm server, int service, int most) {
+    double patience = Site.PATIENCE_SECONDS / 3;
+    return rack.call("hoard", device, server.device, server.port.ip(), service, most, patience)
+        .asInt();
+  }
+
+  /** Sends these frames over and over, as fast as it can. */
+  void floodDuring(List<byte[]> frames, Runnable work) {
+    rack.call("start_flood", device, frames.stream().map(HexFormat.of()::formatHex).toList());
+    try {
+      work.run();
+    } finally {
+      rack.call("stop_flood", device);
+    }
   }
 
   /** Sends frames past its own stack. */

@@ -1,0 +1,201 @@
+package dev.tern.system.packets;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Waiting;
+import dev.tern.system.Fabric;
+import dev.tern.system.Fabric.Plug;
+import dev.tern.system.packets.Intent.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Careless hypervisors. They plug most machines in rightly, and make seeded mistakes. An interface
+ * belongs to the port that its label names, if that port is bound to its switch; nothing else
+ * counts.
+ */
+final class Plugging {
+  private static final int MOST_STRAYS = 12;
+  private static final String NO_LABEL = "";
+
+  /** Devices' names never repeat, so that no frame of an earlier test is taken for a new one. */
+  private static int devices;
+
+  private final TernClient client;
+  private final Fabric fabric;
+  private final Random random;
+  private final Consumer<String> cases;
+  private final Map<Plug, String> labels = new LinkedHashMap<>();
+
+  /** The port whose addresses the machine behind each interface uses. */
+  private final Map<Plug, Machine> poses = new HashMap<>();
+
+  private final Map<Plug, List<String>> unsent = new LinkedHashMap<>();
+
+  Plugging(TernClient client, Fabric fabric, Random random, Consumer<String> cases) {
+    this.client = client;
+    this.fabric = fabric;
+    this.random = random;
+    this.cases = cases;
+  }
+
+  Optional<Plug> of(Machine port) {
+    return find(port.switchName(), port.label());
+  }
+
+  private Optional<Plug> find(String switchName, String label) {
+    return labels.keySet().stream()
+        .filter(plug -> plug.switchName().equals(switchName) && labels.get(plug).equals(label))
+        .findAny();
+  }
+
+  Optional<Machine> owner(Plug plug, Intent intent) {
+    return intent
+        .labelled(labels.get(plug))
+        .filter(port -> port.switchName().equals(plug.switchName()));
+  }
+
+  /** The interfaces that belong to no port, oldest first. */
+  List<Plug> strays(Intent intent) {
+    return labels.keySet().stream().filter(plug -> owner(plug, intent).isEmpty()).toList();
+  }
+
+  Machine pose(Plug plug) {
+    return poses.get(plug);
+  }
+
+  /** Why an interface belongs to no port. */
+  String mistake(Plug stray, Intent intent) {
+    return labels.get(stray).equals(NO_LABEL)
+        ? "unlabelled"
+        : intent.labelled(labels.get(stray)).isPresent()
+            ? "labelled for a port elsewhere"
+            : "left plugged in";
+  }
+
+  /** Plugs in, at their ofports, the ports that lack an interface, and waits until they are up. */
+  void plugRightly(List<Machine> ports) {
+    ports.stream()
+        .filter(port -> of(port).isEmpty())
+        .forEach(port -> add(port.switchName(), port.label(), port, port.ofport()));
+    send();
+    await(ports);
+  }
+
+  /** Does a round of work, and waits until the cluster has taken it in. */
+  void muddle(Intent intent) {
+    List<Machine> ports = intent.machines();
+    List<Plug> strays = strays(intent);
+    var gone = new ArrayList<>(strays.subList(0, Math.max(0, strays.size() - MOST_STRAYS)));
+    if (chance(3)) {
+      of(pick(ports)).ifPresent(gone::add);
+    }
+    fabric.unplug(gone);
+    gone.forEach(labels::remove);
+    await(ports);
+
+    Map<Plug, Integer> before = fabric.numbers();
+    var evicted = new ArrayList<Plug>();
+    for (Machine port : ports) {
+      Machine neighbour = pick(intent.machinesOn(port.switchName()));
+      Optional<Plug> neighbours = of(neighbour).filter(plug -> !unsent.containsKey(plug));
+      if (of(port).isPresent() || evicted.stream().map(poses::get).anyMatch(port::equals)) {
+        continue;
+      }
+      if (chance(8)) {
+        add(port.switchName(), NO_LABEL, port, port.ofport());
+      } else if (chance(6) && neighbours.isPresent() && neighbour.enabled()) {
+        evicted.add(neighbours.get());
+        relabel(neighbours.get(), port.label(), neighbour);
+        cases.accept("relabelled");
+      } else if (chance(3) && !neighbour.equals(port)) {
+        add(port.switchName(), port.label(), port, neighbour.ofport());
+        cases.accept("at another port's ofport");
+      } else {
+        add(port.switchName(), port.label(), port, 0);
+      }
+    }
+    Machine port = pick(ports);
+    String elsewhere = pick(fabric.switches().names());
+    if (find(elsewhere, port.label()).isEmpty() && !elsewhere.equals(port.switchName())) {
+      add(elsewhere, port.label(), port, pick(ports).ofport());
+    }
+    Machine victim = pick(ports);
+    Optional<Plug> unlabelled = of(victim).filter(plug -> !unsent.containsKey(plug));
+    if (chance(4) && unlabelled.isPresent() && victim.enabled()) {
+      evicted.add(unlabelled.get());
+      relabel(unlabelled.get(), NO_LABEL, victim);
+    }
+    send();
+    await(ports);
+    // A port's "up" says nothing of the interface that it lost, so look at that on the switch.
+    awaitNone(
+        "relabelled interfaces that keep their number",
+        () -> {
+          Map<Plug, Integer> now = fabric.numbers();
+          return evicted.stream().filter(plug -> before.get(plug).equals(now.get(plug))).toList();
+        });
+  }
+
+  private void add(String switchName, String label, Machine pose, int ofport) {
+    var plug = new Plug(switchName, "vm" + devices++);
+    var settings = new ArrayList<String>();
+    if (ofport > 0) {
+      settings.add(Fabric.at(ofport));
+    }
+    if (!label.equals(NO_LABEL)) {
+      settings.add(Fabric.labelled(label));
+    }
+    labels.put(plug, label);
+    poses.put(plug, pose);
+    unsent.put(plug, settings);
+  }
+
+  private void relabel(Plug plug, String label, Machine was) {
+    labels.put(plug, label);
+    poses.put(plug, was);
+    unsent.put(plug, List.of(label.equals(NO_LABEL) ? "external_ids={}" : Fabric.labelled(label)));
+  }
+
+  private void send() {
+    fabric.plug(unsent);
+    unsent.clear();
+  }
+
+  /** Waits until exactly those of the ports are up that are enabled and have an interface. */
+  private void await(List<Machine> ports) {
+    awaitNone(
+        "ports that are wrongly up or down",
+        () -> {
+          Intent now = Intent.read(client);
+          return ports.stream()
+              .map(port -> now.labelled(port.label()).orElseThrow())
+              .filter(port -> port.up() != (port.enabled() && of(port).isPresent()))
+              .map(Machine::port)
+              .toList();
+        });
+  }
+
+  private static void awaitNone(String what, Supplier<List<?>> wrong) {
+    if (!Waiting.until(Duration.ofMinutes(1), () -> wrong.get().isEmpty())) {
+      assertThat(wrong.get()).as(what).isEmpty();
+    }
+  }
+
+  private <T> T pick(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
+  private boolean chance(int oneIn) {
+    return random.nextInt(oneIn) == 0;
+  }
+}

@@ -1,0 +1,157 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static dev.tern.system.stacks.Rules.PINGS_IN;
+import static dev.tern.system.stacks.Rules.allInFrom;
+import static dev.tern.system.stacks.Rules.in;
+import static dev.tern.system.stacks.Rules.out;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.packets.Oddity;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Fragments, forged replies, and packets that no ordinary program sends. */
+@RealStacks
+class OddPacketTest {
+  @RegisterExtension static final Site site = new Site();
+
+  private int source = 20_000;
+
+  @BeforeEach
+  void makeTenant() {
+    site.tenant("red");
+  }
+
+  @ParameterizedTest(name = "to {0} on {1}")
+  @CsvSource({"10.0.1.3,hv-0", "10.0.1.3,hv-1", "10.0.2.3,hv-0", "10.0.2.3,hv-1"})
+  void aFragmentedDatagramGetsTheVerdictOfAWholeOne(String ip, String switchName) {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", out("udp", 53), out("udp", 54));
+    Vm server = site.vm("red", "server", ip, switchName, in("udp", 53), PINGS_IN);
+
+    for (int bytes : List.of(Vm.MTU, 3_000, 20_000)) {
+      assertThat(client.unusedUdp(server, 53).ways())
+          .as("a question and an answer of %d bytes", bytes)
+          .allMatch(way -> way.carries(bytes));
+    }
+    server.overheard();
+    for (int forbidden : List.of(54, 55)) {
+      client.unusedUdp(server, forbidden).forwards().say(3_000);
+      assertThat(server.overheard()).as("fragments for port %d", forbidden).isEmpty();
+    }
+    client.port().allow(ALL_OUT);
+    assertThat(client.pings(ip, 8_000)).isTrue();
+  }
+
+  @ParameterizedTest(name = "filtered: {0}")
+  @ValueSource(booleans = {true, false})
+  void theGatewayAnswersAFragmentedPing(boolean filtered) {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    vm.port().patch("'filtered':" + filtered);
+    assertThat(vm.pings(vm.port().gateway(), 3_000)).isTrue();
+  }
+
+  /** A switch caches verdicts, so each odd packet comes first, and the ordinary ones follow it. */
+  @ParameterizedTest(name = "with any protocol allowed from {0}")
+  @ValueSource(strings = {"192.0.2.0/24", "0.0.0.0/5", "10.0.1.4/32"})
+  void anOddPacketChangesNoOtherVerdict(String trusted) {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", in("tcp", 80), allInFrom(trusted));
+    Vm odd = site.boot(site.port("red", "odd", "10.0.1.4").bind("hv-0").patch("'filtered':false"));
+    server.run("ip address flush dev eth0"); // So that it answers nothing.
+
+    var softly = new SoftAssertions();
+    for (Oddity oddity : Oddity.values()) {
+      site.forgetCachedVerdicts();
+      for (Vm sender : oddity.harmsItsSender() ? List.of(odd) : List.of(odd, client)) {
+        sender.inject(oddity.of(packet(Kind.SYN, sender, server, 81)));
+      }
+      server.overheard();
+      byte[] allowed = packet(Kind.SYN, client, server, 80).bytes();
+      client.inject(
+          packet(Kind.UDP, client, server, 80).bytes(),
+          packet(Kind.SYN, client, server, 81).bytes(),
+          allowed);
+      softly
+          .assertThat(server.overheard())
+          .as("after %s", oddity)
+          .containsExactly(HexFormat.of().formatHex(allowed));
+    }
+    softly.assertAll();
+  }
+
+  @Test
+  void anOddPacketPassesNoRuleThatIsNotForIt() {
+    site.tenant("blue");
+    Vm odd = site.boot(site.port("red", "odd", "10.0.1.4").bind("hv-0").patch("'filtered':false"));
+    List<Vm> victims =
+        List.of(
+            site.vm("red", "near", "10.0.1.2", "hv-0", ALL_OUT, in("tcp", 80), PINGS_IN),
+            site.vm("red", "far", "10.0.1.3", "hv-1", ALL_OUT, in("tcp", 80), PINGS_IN),
+            site.vm("blue", "open", "10.0.1.5", "hv-0", ALL_OUT, ALL_IN));
+
+    var softly = new SoftAssertions();
+    for (Oddity oddity : Oddity.values()) {
+      for (Vm victim : victims) {
+        odd.inject(oddity.of(packet(Kind.SYN, odd, victim, 81)));
+        softly.assertThat(victim.overheard()).as("%s to %s", oddity, victim).isEmpty();
+      }
+    }
+    softly.assertAll();
+  }
+
+  @ParameterizedTest(name = "from {0}, filtered: {1}")
+  @CsvSource({"hv-0,true", "hv-0,false", "hv-1,true", "hv-1,false"})
+  void aReplyToNothingIsDropped(String switchName, boolean filtered) {
+    Vm victim = site.vm("red", "victim", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm forger = site.vm("red", "forger", "10.0.1.3", switchName, ALL_IN, ALL_OUT);
+    forger.port().patch("'filtered':" + filtered);
+    Connection real = victim.connect("tcp", forger, 80);
+
+    assertForgeriesFail(forger, victim);
+    victim.migrate("hv-2");
+    assertForgeriesFail(forger, victim);
+    site.restart("hv-2");
+    assertForgeriesFail(forger, victim);
+    assertThat(real.forwards().carries(100)).isTrue();
+  }
+
+  /** Answers questions that the victim never asked, twice, since a first may open the way. */
+  private void assertForgeriesFail(Vm forger, Vm victim) {
+    Datagram syn = packet(Kind.SYN, victim, forger, 80);
+    Datagram udp = packet(Kind.UDP, victim, forger, 53);
+    byte[][] forgeries =
+        Stream.of(
+                syn.reply().bytes(),
+                syn.reply().again().bytes(),
+                packet(Kind.SYN, victim, forger, 80).reply().again().bytes(),
+                packet(Kind.PING, victim, forger, source).reply().bytes(),
+                udp.reply().bytes(),
+                udp.refusal(),
+                packet(Kind.UDP, victim, forger, 53).refusal())
+            .toArray(byte[][]::new);
+    victim.overheard();
+    forger.inject(forgeries);
+    forger.inject(forgeries);
+    assertThat(victim.overheard()).noneMatch(OddPacketTest::isIp);
+  }
+
+  private static boolean isIp(String frame) {
+    return frame.startsWith("0800", 24);
+  }
+
+  private Datagram packet(Kind kind, Vm from, Vm to, int service) {
+    return new Datagram(kind, from.port().end(source++), to.port().end(service), Datagram.TTL);
+  }
+}

@@ -1,0 +1,305 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.Fabric.at;
+import static dev.tern.system.Fabric.labelled;
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Folders;
+import dev.tern.launcher.Node;
+import dev.tern.system.Cli;
+import dev.tern.system.Rack;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * An interface gets a port's traffic only if its hypervisor named that port on it. The bank's app
+ * runs on hv-0, and its database belongs on hv-1. Strangers there use the database's addresses.
+ */
+@RealStacks
+class PluggingTest {
+  private static final int OFPORT = 77;
+
+  @RegisterExtension static final Site site = new Site();
+
+  private static int source = 20_000;
+  private Vm app;
+  private Port database;
+
+  /** Settings of an interface on hv-1, given the database's port and the app's. */
+  @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+  enum Mistake {
+    NO_LABEL((_, _) -> List.of()),
+    NO_LABEL_AT_THE_PORTS_NUMBER((_, _) -> List.of(at(OFPORT))),
+    UNKNOWN_LABEL((_, _) -> List.of(at(OFPORT), labelled("nobody"))),
+    ALMOST_THE_LABEL((port, _) -> List.of(at(OFPORT), labelled(port.label() + "0"))),
+    LABEL_OF_A_PORT_ELSEWHERE((_, elsewhere) -> List.of(at(OFPORT), labelled(elsewhere.label())));
+
+    private final BiFunction<Port, Port, List<String>> settings;
+
+    Mistake(BiFunction<Port, Port, List<String>> settings) {
+      this.settings = settings;
+    }
+  }
+
+  @BeforeEach
+  void makeTenants() {
+    site.tenant("bank");
+    site.tenant("other");
+    app = site.vm("bank", "app", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    database = open("bank", "database", "10.0.1.3");
+  }
+
+  private static Port open(String tenant, String name, String ip) {
+    return site.port(tenant, name, ip, ALL_IN, ALL_OUT);
+  }
+
+  private Vm stranger(Mistake mistake) {
+    Vm stranger = site.unplugged(database, "hv-1");
+    stranger.plugWith(mistake.settings.apply(database, app.port()).toArray(String[]::new));
+    return stranger;
+  }
+
+  /**
+   * Those of two datagrams, one each way, that arrive. Its port number tells each from all others.
+   */
+  private static List<String> passing(Vm vm, Vm peer) {
+    var ask = new Datagram(Kind.UDP, vm.port().end(source++), peer.port().end(9), Datagram.TTL);
+    return Stream.concat(arriving(vm, ask, peer), arriving(peer, ask.reply(), vm)).toList();
+  }
+
+  private static Stream<String> arriving(Vm from, Datagram packet, Vm at) {
+    at.overheard();
+    from.inject(packet.bytes());
+    return at.overheard().stream().filter(HexFormat.of().formatHex(packet.bytes())::equals);
+  }
+
+  private static void assertApart(Vm vm, Vm peer) {
+    assertThat(passing(vm, peer)).as("between an interface and %s", peer).isEmpty();
+  }
+
+  /** It is apart from the app, and no switch even answers its ARP. */
+  private void assertGetsNothing(Vm vm) {
+    assertApart(vm, app);
+    End asked = app.port().end(0).withMac(Datagram.BROADCAST);
+    vm.inject(new Datagram(Kind.ARP_REQUEST, vm.port().end(0), asked, 0).bytes());
+    assertThat(vm.overheard()).isEmpty();
+  }
+
+  private static void assertTogether(Vm vm, Vm peer) {
+    assertThat(passing(vm, peer)).hasSize(2);
+    vm.connect("tcp", peer, 22);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMistakeBeforeTheBindingGetsNothingAndBlocksNobody(Mistake mistake) {
+    Vm stranger = stranger(mistake);
+    database.bind("hv-1", OFPORT);
+    assertHarmless(stranger);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMistakeAfterTheBindingGetsNothingAndBlocksNobody(Mistake mistake) {
+    database.bind("hv-1", OFPORT);
+    assertHarmless(stranger(mistake));
+  }
+
+  private void assertHarmless(Vm stranger) {
+    assertGetsNothing(stranger);
+    assertThat(database.up()).isFalse();
+    assertTogether(site.boot(database), app);
+    assertGetsNothing(stranger);
+  }
+
+  @Test
+  void aLabelWorksAtAnyNumberAndBeforeTheBinding() {
+    Vm early = site.unplugged(database, "hv-1");
+    early.plugWith(labelled(database.label()), at(5));
+    assertGetsNothing(early);
+    database.bind("hv-1", OFPORT).awaitUp();
+    assertTogether(early, app);
+
+    early.unplug();
+    database.awaitDown();
+    early.plugWith(labelled(database.label()));
+    database.awaitUp();
+    assertTogether(early, app);
+  }
+
+  @Test
+  void interfacesAtEachOthersNumbersJoinTheirOwnTenants() {
+    Vm friend = site.vm("other", "friend", "10.0.1.2", "hv-2", ALL_IN, ALL_OUT);
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1", OFPORT + 1);
+    database.bind("hv-1", OFPORT);
+    Vm banks = site.unplugged(database, "hv-1");
+    Vm others = site.unplugged(twin, "hv-1");
+    banks.plugWith(labelled(database.label()), at(twin.ofport()));
+    others.plugWith(labelled(twin.label()), at(database.ofport()));
+    assertApart(others, app);
+    assertApart(banks, friend);
+
+    database.awaitUp();
+    twin.awaitUp();
+    assertTogether(banks, app);
+    assertTogether(others, friend);
+    assertApart(others, app);
+    assertApart(banks, friend);
+  }
+
+  @Test
+  void anInterfaceLeftPluggedInGetsNothingOfTheNextPort() {
+    Vm left = site.boot(open("other", "old", "10.0.1.3").bind("hv-1", OFPORT));
+    left.port().delete();
+    database.bind("hv-1", OFPORT);
+    assertHarmless(left);
+  }
+
+  @Test
+  void anInterfaceLeftBehindByAMigrationGetsNothing() {
+    Vm left = site.boot(database.bind("hv-1", OFPORT));
+    Vm moved = site.boot(database.bind("hv-2"));
+    assertTogether(moved, app);
+    assertGetsNothing(left);
+
+    Vm friend = site.vm("other", "friend", "10.0.1.2", "hv-2", ALL_IN, ALL_OUT);
+    open("other", "twin", "10.0.1.3").bind("hv-1", OFPORT);
+    assertApart(left, friend);
+  }
+
+  @Test
+  void aRelabelledInterfaceLeavesItsPortForTheOneNamed() {
+    Vm friend = site.vm("other", "friend", "10.0.1.2", "hv-2", ALL_IN, ALL_OUT);
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
+    Vm vm = site.boot(database.bind("hv-1"));
+    assertTogether(vm, app);
+
+    vm.relabel(twin.label());
+    twin.awaitUp();
+    assertApart(vm, app);
+    assertTogether(vm, friend);
+    database.awaitDown();
+
+    vm.unlabel();
+    twin.awaitDown();
+    Site.await("it gets nothing", () -> passing(vm, friend).isEmpty());
+    assertGetsNothing(vm);
+  }
+
+  @Test
+  void aPortThatIsGivenAnotherLabelLeavesItsInterface() {
+    Vm before = site.boot(database.bind("hv-1"));
+    database.patch("'iface_id':'replacement'");
+    assertHarmless(before);
+  }
+
+  @Test
+  void whileControllersAreDownMistakesGetNothingAndRunningMachinesGoOn() {
+    Vm running = site.vm("bank", "running", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    Vm owner = site.boot(database.bind("hv-1", OFPORT));
+    site.killControllers();
+    owner.unplug();
+    for (Mistake mistake : Mistake.values()) {
+      Vm stranger = stranger(mistake);
+      assertGetsNothing(stranger);
+      stranger.unplug();
+    }
+    Vm stranger = stranger(Mistake.NO_LABEL_AT_THE_PORTS_NUMBER);
+    owner.plugWith(labelled(database.label()));
+    assertTogether(running, app);
+
+    site.startControllers();
+    database.awaitUp();
+    assertTogether(owner, app);
+    assertGetsNothing(stranger);
+  }
+
+  /** Hypervisors reuse the names of taps, and Open vSwitch remembers numbers by name. */
+  @Test
+  void whileControllersAreDownATapsNextUserGetsNothingOfItsLast() {
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
+    Vm last = site.boot(database.bind("hv-1"));
+    site.killControllers();
+
+    last.replaceByNamesake();
+    last.plugWith(labelled(twin.label()));
+    assertApart(last, app);
+
+    site.startControllers();
+    twin.awaitUp();
+    assertApart(last, app);
+  }
+
+  @Test
+  void aRestartedSwitchKeepsEveryInterfaceWithItsPort() {
+    Vm owner = site.boot(database.bind("hv-1"));
+    Vm stranger = stranger(Mistake.NO_LABEL);
+    site.restart("hv-1");
+    database.awaitUp();
+    assertTogether(owner, app);
+    assertGetsNothing(stranger);
+  }
+
+  @Test
+  void aSwitchWithoutADatabaseGivesAMistakeNothing() {
+    String patch = "{'op':'patch','kind':'switch','name':'hv-1','ovsdb':%s}";
+    site.install(patch.formatted("null"));
+    try {
+      database.bind("hv-1", OFPORT);
+      for (Mistake mistake : Mistake.values()) {
+        Vm stranger = stranger(mistake);
+        assertGetsNothing(stranger);
+        assertThat(database.up()).isFalse();
+        stranger.unplug();
+      }
+    } finally {
+      site.install(patch.formatted("'" + site.rack().ovsdb("hv-1") + "'"));
+    }
+    assertTogether(site.boot(database), app);
+  }
+
+  @Test
+  void anInterfaceThatOutlivedARestoreGetsNothingOfAPortMadeSince() {
+    Vm friend = site.vm("other", "friend", "10.0.1.2", "hv-1", ALL_IN, ALL_OUT);
+    Path dir = site.cluster().local().dir();
+    String backup = dir.resolve("backup.tern").toString();
+    site.cluster().cli("backup", backup).ok();
+    Vm forgotten = site.vm("other", "forgotten", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
+
+    site.killControllers();
+    Node input = site.cluster().local().node("input-0");
+    Folders.delete(Path.of(input.data()));
+    String file = dir.resolve(Deployment.FILE).toString();
+    Cli.run("restore", backup, "--cluster", file, "--name", input.name(), "--data", input.data())
+        .ok();
+    site.startControllers();
+    Site.await(
+        "every switch is found to be another cluster's",
+        () ->
+            site.client().get("/v1/status").findValues("foreign_cluster").stream()
+                    .filter(id -> !id.isNull())
+                    .count()
+                >= Rack.SWITCHES.size());
+    assertTogether(forgotten, friend);
+    site.cluster().cli("adopt", "--all", "--wait").ok();
+
+    database.bind("hv-1");
+    assertHarmless(forgotten);
+    assertApart(forgotten, friend);
+    assertThat(friend.pings(friend.port().gateway(), 56)).isTrue();
+  }
+}
