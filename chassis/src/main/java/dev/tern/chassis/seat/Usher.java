@@ -294,7 +294,8 @@ public final class Usher {
     } else if (database == null && standalone) {
       return "its fail_mode is not secure";
     } else if (!deaf(occupants.at(Seat.TUNNEL))) {
-      return null;
+      boolean stranded = database == null && chart != null && !chart.seats().isEmpty();
+      return stranded ? "it has no ovsdb, so its ports cannot come up" : null;
     }
     Bridge bridge = bridge();
     Interface tunnel = bridge == null ? null : Moves.tunnel(bridge);

@@ -50,6 +50,9 @@ class SeatingTest {
       {'op':'put','kind':'subnet','tenant':'t','name':'s','network':'n','cidr':'10.0.0.0/24'},
       {'op':'put','kind':'port','tenant':'t','name':'anchor','subnet':'s','switch':'hv-1'}""";
 
+  /** After this long a pause, nothing more is sent to a controller. */
+  private static final Duration UNTIL_LINKS_CLOSE = Duration.ofSeconds(4);
+
   @TempDir static Path dir;
   private static TestCluster cluster;
   private static OpenVSwitch ovs;
@@ -187,13 +190,15 @@ class SeatingTest {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void eitherReplicaSeatsWhileTheOtherIsPausedAndIsNotUndoneByIt(int paused) {
+  void eitherReplicaSeatsWhileTheOtherIsPausedAndIsNotUndoneByIt(int paused)
+      throws InterruptedException {
     String gone = "gone-" + paused;
     String come = "come-" + paused;
     bind(gone);
     List<Node> sleeper = cluster.select("chassis-" + paused);
     cluster.chaos().inflict(Fault.PAUSE, sleeper);
     plugIn(gone);
+    Thread.sleep(UNTIL_LINKS_CLOSE);
     install("{'op':'delete','kind':'port','tenant':'t','name':'%s'}".formatted(gone));
     int seat = bind(come);
     plugIn(come);
@@ -270,11 +275,12 @@ class SeatingTest {
 
   @Test
   void withNoDatabaseTheWrongFailModeIsReportedUntilItIsMended() {
+    bind("stranded");
     setOvsdb(null);
     vsctl("set bridge br-int fail_mode=standalone");
     await("it is reported", () -> trouble().contains("its fail_mode is not secure"));
     vsctl("set bridge br-int fail_mode=secure");
-    await("it is no longer reported", () -> trouble().isEmpty());
+    await("only the database is missed", () -> trouble().contains("it has no ovsdb"));
   }
 
   @Test
