@@ -65,12 +65,12 @@ abstract class ControllerCommand implements Callable<Integer> {
     LoggerFactory.getLogger("tern")
         .info("{} is listening on {}:{}", name, self.host(), self.port());
     describeProcess();
-    for (long second = 1; ; second++) {
-      Thread.sleep(Duration.ofSeconds(1));
-      address.moved().ifPresent(why -> Fatal.stop(new IllegalStateException(why)));
+    for (long second = 0; ; second++) {
       if (second % Duration.ofDays(1).toSeconds() == 0) {
         Expiries.remind();
       }
+      Thread.sleep(Duration.ofSeconds(1));
+      address.moved().ifPresent(why -> Fatal.stop(new IllegalStateException(why)));
     }
   }
 

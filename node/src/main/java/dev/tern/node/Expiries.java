@@ -22,9 +22,11 @@ public final class Expiries {
         .help("The first end of this node's, the authority's or a connected switch's certificate")
         .callback(
             out ->
-                BY_HOLDER.values().stream()
-                    .min(Instant::compareTo)
-                    .ifPresent(first -> out.call((double) first.getEpochSecond())))
+                out.call(
+                    BY_HOLDER.values().stream()
+                        .mapToDouble(Instant::getEpochSecond)
+                        .min()
+                        .orElse(Double.POSITIVE_INFINITY)))
         .register();
   }
 
