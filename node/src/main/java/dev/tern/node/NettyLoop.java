@@ -3,6 +3,7 @@ package dev.tern.node;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -28,6 +29,10 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Loop} on one Netty epoll thread. */
 final class NettyLoop implements Loop {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  /** Of 64 KB at most. Netty's 16 would let one dump or large part hold its loop for 10 ms. */
+  private static final int READS_PER_TURN = 2;
+
   private static final WriteBufferWaterMark QUEUE = new WriteBufferWaterMark(256 << 10, 1 << 20);
 
   private static final int MOST_LOOKUPS = 8;
@@ -118,6 +123,9 @@ final class NettyLoop implements Loop {
             .group(thread)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(READS_PER_TURN))
             // A local port left in TIME_WAIT must not keep a restarted node from listening on it.
             .option(ChannelOption.SO_REUSEADDR, true)
             .handler(pipeline(() -> dialingTls(remote, framing), () -> link))
