@@ -126,7 +126,7 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> dryRun(Call call, List<Operation> ops, Work work) {
     admission.spend(call.access(), work.toTry() + configuration.priceOfCompiling(call.access()));
-    return new DryRunAnswers(configuration, waits.installs(), workers).answer(call, ops);
+    return new DryRunAnswers(configuration, waits.installs(), ports, workers).answer(call, ops);
   }
 
   private static @Nullable String idempotencyKey(Call call) {

@@ -23,7 +23,8 @@ import tools.jackson.core.JsonGenerator;
  * switch can tell what it holds of another cluster. The counts follow from where ports are placed,
  * so a tenant gets none.
  */
-record DryRunAnswers(Configuration configuration, Installs installs, Workers workers) {
+record DryRunAnswers(
+    Configuration configuration, Installs installs, PortStates ports, Workers workers) {
   CompletableFuture<Response> answer(Call call, List<Operation> ops) {
     return configuration
         .read(
@@ -91,11 +92,12 @@ record DryRunAnswers(Configuration configuration, Installs installs, Workers wor
     }
   }
 
-  private static Response print(DryRun run, Consumer<JsonGenerator> counts) {
+  private Response print(DryRun run, Consumer<JsonGenerator> counts) {
     return Responses.object(
         json -> {
           counts.accept(json.writeObjectPropertyStart("dry_run"));
-          Responses.writeList(json.writeEndObject(), "resources", run.answer().resources());
+          Responses.writeList(
+              json.writeEndObject(), "resources", ports.show(run.answer().resources(), true));
         });
   }
 }

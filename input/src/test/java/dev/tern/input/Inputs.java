@@ -24,11 +24,12 @@ final class Inputs implements AutoCloseable {
 
   private final Ports ports = Ports.reserve(200);
   private final List<Member> members;
+  private final ClusterFile cluster;
   private final List<InputController> controllers;
 
   Inputs(Path dir, int count, Map<String, Long> tuning) {
     members = IntStream.range(0, count).mapToObj(i -> member("input", i)).toList();
-    var cluster =
+    cluster =
         new ClusterFile(
             ClusterFile.FORMAT,
             Sha256.hex(TOKEN),
@@ -54,6 +55,10 @@ final class Inputs implements AutoCloseable {
   private Member member(String role, int index) {
     int port = ports.base() + index * Member.PORTS;
     return new Member(role + "-" + port, "127.0.0.1", port);
+  }
+
+  ClusterFile cluster() {
+    return cluster;
   }
 
   InputController controller(int index) {

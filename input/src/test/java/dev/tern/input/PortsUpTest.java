@@ -1,0 +1,252 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Catalog;
+import dev.tern.confirm.Adoption;
+import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Progress;
+import dev.tern.confirm.SeatReport;
+import dev.tern.confirm.SwitchRules;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
+import dev.tern.node.Shard;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Three input controllers, and a stand-in for a chassis controller that tells them of seats. */
+@Timeout(180)
+class PortsUpTest {
+  /** More than one command to the log holds. 60,000 is full size. */
+  private static final int MANY = Integer.getInteger("tern.ports", 6_000);
+
+  private static final String ON_0 = "'subnet': 'web', 'switch': 'hv-0'";
+
+  private Inputs inputs;
+  private Chassis chassis;
+  private CheckedApi api;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
+    api = inputs.api(0);
+    chassis = new Chassis();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    chassis.host.close();
+    inputs.close();
+  }
+
+  @Test
+  void aPortIsUpOnlyWhileAChassisControllerSaysSoOfItsSeat() {
+    addSwitches(2);
+    api.addTenant("acme");
+    api.addTenant("bolt");
+    CheckedApi bolt = inputs.api(1).as(api.issueToken("bolt"));
+    var all = new Follower();
+    String boltsCursor = bolt.get("/v1/events").ok().get("cursor").asString();
+    JsonNode early = api.change("?wait=up&timeout=100ms", put("port", "acme/a", ON_0)).ok();
+    assertThat(List.of(early.get("up"), early.at("/resources/0/up")))
+        .noneMatch(JsonNode::asBoolean);
+    api.change("", put("port", "bolt/b", ON_0)).ok();
+
+    var reading = inputs.api(2).start("GET", "/v1/tenants/acme/ports/a?wait=up&timeout=60s", "");
+    var writing = api.start("PATCH", "/v1/tenants/acme/ports/a?wait=up&timeout=60s", "{}");
+    chassis.plugAll();
+    assertThat(reading.join().ok().get("up").asBoolean()).isTrue();
+    assertThat(writing.join().ok().findValuesAsString("up")).containsExactly("true", "true");
+    assertThat(all.take(2)).containsExactlyInAnyOrder("acme/a true", "bolt/b true");
+    assertThat(
+            bolt.get("/v1/events?cursor=" + boltsCursor)
+                .ok()
+                .get("ports")
+                .findValuesAsString("name"))
+        .containsExactly("b");
+
+    JsonNode moved = api.send("PATCH", "/v1/tenants/acme/ports/a", "{'switch': 'hv-1'}").ok();
+    assertThat(moved.findValuesAsString("up")).containsExactly("false");
+    JsonNode back = api.send("PATCH", "/v1/tenants/acme/ports/a", "{'switch': 'hv-0'}").ok();
+    assertThat(back.findValuesAsString("up")).as("at a new seat").containsExactly("false");
+    assertThat(api.get("/v1/switches/hv-0/ports").ok().findValuesAsString("up"))
+        .containsExactly("false", "true");
+    assertThat(all.take(1)).containsExactly("acme/a false");
+
+    chassis.host.close();
+    assertThat(all.take(1)).containsExactly("bolt/b false");
+    assertThat(bolt.get("/v1/tenants/bolt/ports/b").ok().get("up").asBoolean()).isFalse();
+  }
+
+  @Test
+  void aWaitEndsWithItsPortAndOtherWordsAreRefused() {
+    api.addTenant("acme");
+    String port = "/v1/tenants/acme/ports/a";
+    api.send("PUT", port + "?wait=upp", "{'subnet': 'web'}").expect(400);
+    api.get(port).expect(404);
+    api.send("PUT", port, "{'subnet': 'web', 'up': true}").ok();
+    assertThat(api.get(port).ok().get("up").asBoolean()).isFalse();
+    api.get(port + "?wait=installed").expect(400);
+    api.get("/v1/events?cursor=" + new Follower().cursor + "x").expect(400);
+
+    var waiting = api.start("GET", port + "?wait=up&timeout=10m", "");
+    api.send("DELETE", port, "").ok();
+    waiting.join().expect(404);
+  }
+
+  @Test
+  void manyPortsComeUpAtOnceAndEachHasOneEvent() {
+    addSwitches(MANY / 15);
+    for (int first = 0; first < MANY; first += 300) {
+      String tenant = "t" + first;
+      api.addTenant(tenant);
+      api.change(
+              "",
+              IntStream.range(first, first + 300)
+                  .mapToObj(
+                      i ->
+                          put(
+                              "port",
+                              tenant + "/p" + i,
+                              "'subnet': 'web', 'switch': 'hv-%d'".formatted(i / 15)))
+                  .toArray(String[]::new))
+          .ok();
+    }
+    var follower = new Follower();
+    chassis.plugAll();
+    assertThat(follower.take(MANY))
+        .hasSize(MANY)
+        .doesNotHaveDuplicates()
+        .allMatch(event -> event.endsWith("true"));
+  }
+
+  @Test
+  void aDryRunNamesTheSwitchesToAdoptThatNobodyCanRead() {
+    addSwitches(1);
+    String adopt = "{'adopt_from': '00000000000000aa'}";
+    JsonNode answer = api.send("PATCH", "/v1/switches/hv-0?dry_run=true", adopt).ok();
+    assertThat(CheckedApi.strings(answer.at("/dry_run/uncounted_switches"), ""))
+        .containsExactly("hv-0");
+  }
+
+  private void addSwitches(int count) {
+    for (int first = 0; first < count; first += 200) {
+      api.change(
+              "",
+              IntStream.range(first, Math.min(count, first + 200))
+                  .mapToObj(
+                      i ->
+                          put(
+                              "switch",
+                              "hv-" + i,
+                              "'address': 'tcp:127.0.0.1:1', 'datapath_id': '%016x', 'tunnel_ip': '172.16.%d.%d'"
+                                  .formatted(i + 1, i / 200, i % 200 + 1)))
+                  .toArray(String[]::new))
+          .ok();
+    }
+  }
+
+  /** Asks another input controller each time. */
+  private final class Follower {
+    String cursor = api.get("/v1/events").ok().get("cursor").asString();
+    private int asked;
+
+    List<String> take(int count) {
+      List<String> events = new ArrayList<>();
+      while (events.size() < count) {
+        JsonNode page = inputs.api(asked++ % 3).get("/v1/events?wait=1s&cursor=" + cursor).ok();
+        cursor = page.get("cursor").asString();
+        for (JsonNode port : page.get("ports")) {
+          events.add(
+              port.get("tenant").asString()
+                  + "/"
+                  + port.get("name").asString()
+                  + " "
+                  + port.get("up"));
+        }
+      }
+      return events;
+    }
+  }
+
+  /** Confirms every group at once. */
+  private final class Chassis implements InputLinks.Reporter {
+    final String name = inputs.cluster().chassis().getFirst().name();
+    final NettyHost host = new NettyHost(inputs.cluster(), name);
+    final Loop loop = host.newLoop("chassis");
+    final InputLinks links = new InputLinks(loop, name, new Shard(0, 1), this);
+
+    Chassis() {
+      loop.execute(
+          () -> {
+            links.start(
+                inputs.cluster().inputs().stream()
+                    .map(input -> inputs.cluster().endpoint(input, Member.Service.CONFIRMATIONS))
+                    .toList());
+            loop.every(Duration.ofMillis(20).toNanos(), links::report);
+          });
+    }
+
+    Catalog catalog() {
+      return inputs.controller(0).configuration().current();
+    }
+
+    void plugAll() {
+      Catalog catalog = catalog();
+      for (Resource node : catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH).toList()) {
+        var seats =
+            IntOpenHashSet.toSet(
+                catalog.portsOn(node.key()).mapToInt(port -> ((Port) port).binding().seat()));
+        var report = new SeatReport(catalog.position().cluster(), true, seats);
+        loop.execute(() -> links.seats(node.key(), report));
+      }
+    }
+
+    @Override
+    public Progress progress() {
+      var at = catalog().position();
+      return new Progress(at.cluster(), at.group(), at.group(), Int2LongMaps.EMPTY_MAP, 0);
+    }
+
+    @Override
+    public int rulesVersion() {
+      return 1;
+    }
+
+    @Override
+    public Int2ObjectMap<LaggingSwitch> lagging() {
+      return Int2ObjectMaps.emptyMap();
+    }
+
+    @Override
+    public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
+      answer.accept(Optional.empty());
+    }
+
+    @Override
+    public void consider(Adoption question) {}
+  }
+}
