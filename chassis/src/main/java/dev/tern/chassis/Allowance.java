@@ -12,6 +12,9 @@ final class Allowance {
   /** Chores are the reads and version-only bundles that no update is waiting for. */
   private static final int CHORES_PER_TICK = 128;
 
+  /** Checking a table holds up its updates, so tables of more rules are checked one at a time. */
+  private static final int LARGE_TABLE = 10_000;
+
   private static final int HAND_BACKS_PER_TICK = 8;
 
   /** While small bundles take longer than this, resyncs get a quarter of their room. */
@@ -90,6 +93,9 @@ final class Allowance {
 
   /** The same for an audit after a takeover. No change waits for those, so they get little room. */
   boolean takeCheck(SwitchControl control) {
+    if (resyncs > 0 && control.table().size() > LARGE_TABLE) {
+      return false;
+    }
     return take(control, hasRoomForCheck(), unchecked);
   }
 

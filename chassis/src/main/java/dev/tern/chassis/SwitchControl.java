@@ -16,7 +16,6 @@ import dev.tern.confirm.Adoption;
 import dev.tern.confirm.Adoption.Effect;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.SeatReport;
-import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -33,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * not known                       read it
  * another cluster's               nothing, unless adopted; then as for none
  * a newer release's               nothing
- * an older release's              claim it with an empty bundle, which stops that release; resync
+ * an older release's              resync; if that release is faster, first stop it with a claim
  * none                            ask for the commit point, reach it, resync
  * ahead of this replica           nothing
  * the table has no {@link Trust}  resync
@@ -70,6 +69,7 @@ final class SwitchControl implements Session.Listener {
 
   private Author author = Author.UNKNOWN;
   private @Nullable Version version;
+  private boolean contested;
   private boolean justClaimed;
 
   /** The backlog's last confirmed group when the version was last asked for. */
@@ -245,6 +245,7 @@ final class SwitchControl implements Session.Listener {
     version = null;
     justClaimed = false;
     previewed = null;
+    contested = false;
     trust.lostSight();
     floor.forget();
     attempts.abandon();
@@ -276,6 +277,7 @@ final class SwitchControl implements Session.Listener {
     }
     Version before = ours();
     boolean wasWrong = trust.wrong();
+    contested = author == Author.OLDER_RELEASE && outcome.refusal() == null;
     holds(outcome.held());
     Version after = ours();
     if (outcome.checked()) {
@@ -294,7 +296,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private Author authorOf(@Nullable Version held) {
-    return Author.of(held, fleet.cluster(), ChassisRecord.RULES_VERSION, record.adoptFrom());
+    return Author.of(held, fleet.cluster(), fleet.rulesVersion(), record.adoptFrom());
   }
 
   private void holds(@Nullable Version held) {
@@ -484,7 +486,7 @@ final class SwitchControl implements Session.Listener {
           readNowAndThen();
         }
       }
-      case OLDER_RELEASE -> claim(Objects.requireNonNull(version));
+      case OLDER_RELEASE -> takeOver(Objects.requireNonNull(version));
       case US -> follow(Objects.requireNonNull(version));
     }
   }
@@ -521,13 +523,15 @@ final class SwitchControl implements Session.Listener {
     }
   }
 
-  /** A resync alone takes too long to get in between the older release's bundles. */
-  private void claim(Version held) {
-    if (fleet.allowance().takeClaim(this, head())) {
-      start(
-          new Job.Advance(held, held.withRules(ChassisRecord.RULES_VERSION), List.of(), 0, 0),
-          0,
-          true);
+  /**
+   * A resync may take too long to get in between the older release's bundles. A claim is an empty
+   * bundle that stops them. It comes second, so a switch that refuses our rules stays in service.
+   */
+  private void takeOver(Version held) {
+    if (!contested && held.group() <= head()) {
+      resync(false);
+    } else if (contested && fleet.allowance().takeClaim(this, head())) {
+      start(new Job.Advance(held, held.withRules(fleet.rulesVersion()), List.of(), 0, 0), 0, true);
     }
   }
 
@@ -555,11 +559,7 @@ final class SwitchControl implements Session.Listener {
 
   private Version target() {
     return new Version(
-        fleet.cluster(),
-        ChassisRecord.RULES_VERSION,
-        head(),
-        table.digest(),
-        record.createdGroup());
+        fleet.cluster(), fleet.rulesVersion(), head(), table.digest(), record.createdGroup());
   }
 
   private void read() {

@@ -21,13 +21,18 @@ class RandomFaultsTest {
 
   @Test
   void promisesHoldAndEveryChangeIsInstalledOnceFaultsStop() {
-    Seeds.play(60, seed -> new Story(seed, 5).run());
+    Seeds.play(60, seed -> new Story(seed, 5, false).run());
   }
 
   /** Bundles go in chunks, and grow bulky while they wait in line. */
   @Test
   void theSameHoldsForBulkyBundles() {
-    Seeds.play(12, seed -> new Story(seed, 400).run());
+    Seeds.play(12, seed -> new Story(seed, 400, false).run());
+  }
+
+  @Test
+  void theSameHoldsWhileANewerReleaseTakesOver() {
+    Seeds.play(30, seed -> new Story(seed, 5, true).run());
   }
 
   private static final class Story {
@@ -35,9 +40,11 @@ class RandomFaultsTest {
     private final Random random;
     private final int mostPolicies;
     private final List<CompletableFuture<Pending>> waits = new ArrayList<>();
+    private final boolean upgrades;
     private boolean secondTier;
 
-    Story(long seed, int mostPolicies) {
+    Story(long seed, int mostPolicies, boolean upgrades) {
+      this.upgrades = upgrades;
       this.mostPolicies = mostPolicies;
       long places = seed % 4 == 0 ? 1 : 32; // With one, switches wait in line.
       bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L, "chassis_bundles", places));
@@ -56,6 +63,10 @@ class RandomFaultsTest {
         bed.world.run(Duration.ofNanos(random.nextLong(100_000L << random.nextInt(12))));
       }
       mend();
+      if (upgrades && secondTier) {
+        bed.hosts.get("chassis-0").kill();
+        bed.hosts.get("chassis-1").kill();
+      }
       bed.converge();
       bed.until(() -> waits.stream().allMatch(CompletableFuture::isDone));
       assertThat(waits).allMatch(wait -> wait.join().installed());
@@ -106,7 +117,11 @@ class RandomFaultsTest {
         case 10 -> {
           if (!secondTier && random.nextInt(3) == 0) {
             secondTier = true;
-            bed.startTier("resized", 3);
+            if (upgrades) {
+              bed.startNewerTier("upgraded", 2 + random.nextInt(2));
+            } else {
+              bed.startTier("resized", 3);
+            }
           }
         }
         case 11 -> host.resume();

@@ -36,10 +36,13 @@ final class StatusCommand implements Callable<Integer> {
           node.path("detail").asString(""));
     }
     nodes.print(out);
-    out.printf(
-        "%nCommitted through group %s, and installed through %s on all %s switches.%n",
-        cell(status, "committed"), cell(status, "installed"), cell(status, "switches"));
     JsonNode lagging = status.path("lagging_switches");
+    out.printf("%n%s%n", summary(status, lagging.size()));
+    for (JsonNode gone : status.path("gone_switches")) {
+      out.printf(
+          "Another datapath has the address of the deleted %s. If that one is gone for good, run 'tern forget %<s'.%n",
+          gone.asString());
+    }
     if (lagging.isEmpty()) {
       return;
     }
@@ -53,6 +56,23 @@ final class StatusCommand implements Callable<Integer> {
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
     }
+  }
+
+  private static String summary(JsonNode status, int lagging) {
+    boolean loaded =
+        status
+            .path("nodes")
+            .valueStream()
+            .anyMatch(node -> node.path("name").equals(status.path("node")) && node.has("group"));
+    String committed = "Committed through group " + cell(status, "committed");
+    if (!loaded) {
+      return cell(status, "node") + " has not loaded the log, and knows nothing of the switches.";
+    } else if (lagging > 0) {
+      return "%s. Of %s switches, %d %s not known to be up to date."
+          .formatted(committed, cell(status, "switches"), lagging, lagging == 1 ? "is" : "are");
+    }
+    return "%s, and installed through %s on all %s switches."
+        .formatted(committed, cell(status, "installed"), cell(status, "switches"));
   }
 
   private static String cell(JsonNode object, String field) {

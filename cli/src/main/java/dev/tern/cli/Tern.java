@@ -40,6 +40,7 @@ public final class Tern {
           TokenCommand.class,
           QuotaCommand.class,
           AdoptCommand.class,
+          ForgetCommand.class,
           StatusCommand.class,
           TraceCommand.class,
 

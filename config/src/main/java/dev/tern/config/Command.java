@@ -68,6 +68,19 @@ public sealed interface Command {
    */
   record Settle(long group, List<Integer> lagging) implements Command {}
 
+  /**
+   * Drops the tombstones of that name, on an operator's word that their datapaths are gone for
+   * good. The numbers that they may hold rules for can then be used again.
+   */
+  record Forget(String name) implements Command {
+    static final byte TYPE = 20;
+
+    @Override
+    public int level() {
+      return FeatureLevel.IDENTITY;
+    }
+  }
+
   /** Lets a token act as a tenant. The API takes this from operators only. */
   record IssueToken(String tenant, Token token) implements Command {}
 
@@ -131,6 +144,7 @@ public sealed interface Command {
               Wire.writeString(out.writeByte(5), tenant);
               Wire.writeString(out, id);
             }
+            case Forget(String name) -> Wire.writeString(out.writeByte(Forget.TYPE), name);
             case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
             case ReportUsage(Usage usage) -> usage.write(out.writeByte(Usage.TYPE));
             case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
@@ -161,6 +175,7 @@ public sealed interface Command {
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
       case 6 -> new LimitRules(in.readLong());
       case Usage.TYPE -> new ReportUsage(Usage.read(in));
+      case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));
       case Conditional.TYPE ->

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.config.Caller.Token;
 import dev.tern.confirm.AppliedLog;
+import dev.tern.confirm.Departures;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -140,9 +141,15 @@ public final class ConfigMachine {
     state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
+    group.keep();
     List<Result> results =
         changes.stream().map(change -> group.submit(Access.OPERATOR, change, null)).toList();
     return new Applied(results, group.close());
+  }
+
+  /** It takes time for each release that awaits settling. */
+  public Departures departures(List<Integer> switchKeys) {
+    return state.departures(switchKeys);
   }
 
   /** Whether a {@link Command.Settle} could free anything. */
@@ -237,6 +244,7 @@ public final class ConfigMachine {
       case Command.IssueToken(String name, Token token) ->
           state.tokens.issue(new Access(tenant(name).key(), name), token);
       case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
+      case Command.Forget(String name) -> group.forget(name);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}
       case Command.ReportUp(var seats) ->

@@ -27,7 +27,9 @@ final class OpenGroup implements Transaction.Effects {
   private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
-  private boolean portsRewritten;
+
+  /** Whether this becomes a group even with no change. */
+  private boolean kept;
 
   OpenGroup(State state) {
     this.state = state;
@@ -79,6 +81,20 @@ final class OpenGroup implements Transaction.Effects {
     }
   }
 
+  void keep() {
+    kept = true;
+  }
+
+  /** Lets the tombstones of that name go with this group. */
+  void forget(String name) {
+    if (!state.tombstones.forget(name, state.position.group())) {
+      throw new Refusal(
+          Problem.Code.NOT_FOUND,
+          "no deleted switch of that name is waiting to be emptied; delete a switch before you forget it");
+    }
+    keep();
+  }
+
   private void identifyPorts() {
     List<Resource> ports =
         state.store.keyed(Kind.PORT).capture().stream()
@@ -91,7 +107,7 @@ final class OpenGroup implements Transaction.Effects {
       state.store.remove(old);
       state.store.add(port);
       effect.saved(port, false);
-      portsRewritten = true;
+      kept = true;
     }
   }
 
@@ -128,7 +144,7 @@ final class OpenGroup implements Transaction.Effects {
 
   /** Numbers the group, unless nothing happened to the resources. */
   @Nullable Group close() {
-    if (changes.isEmpty() && !portsRewritten) {
+    if (changes.isEmpty() && !kept) {
       return null;
     }
     state.tombstones.removeSettled().forEach(effect::deleted);

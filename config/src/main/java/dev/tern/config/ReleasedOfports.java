@@ -7,7 +7,11 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -103,6 +107,16 @@ final class ReleasedOfports {
       }
     }
     return tenants.build();
+  }
+
+  /** The tenants that have left each datapath unconfirmed, by the datapath's slot 0. */
+  Map<Long, Set<Integer>> departures() {
+    Map<Long, Set<Integer>> left = new HashMap<>();
+    for (var entry : unsettled.long2ObjectEntrySet()) {
+      left.computeIfAbsent(entry.getLongKey() & ~OFPORT_BITS, _ -> new HashSet<>())
+          .add(entry.getValue().tenant);
+    }
+    return left;
   }
 
   boolean awaitsSettling() {

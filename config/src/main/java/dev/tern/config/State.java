@@ -1,11 +1,16 @@
 package dev.tern.config;
 
+import dev.tern.confirm.Departures;
 import dev.tern.model.Kind;
 import dev.tern.model.Switch;
 import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +38,7 @@ final class State {
   /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
   void settle(long through, IntSet lagging) {
     long group = Math.min(through, position.group());
-    List<Switch> behind =
-        Stream.concat(
-                lagging
-                    .intStream()
-                    .mapToObj(key -> (Switch) store.find(Kind.SWITCH, key))
-                    .filter(Objects::nonNull),
-                tombstones.switches().stream().filter(node -> lagging.contains(node.key())))
-            .toList();
+    List<Switch> behind = switches(lagging);
     // A key that is gone has passed its datapath on, and only a later report can speak for that.
     if (behind.size() == lagging.size()) {
       numbers.ofports.settle(group, behind.stream().mapToLong(Switch::datapathId));
@@ -51,6 +49,26 @@ final class State {
     }
     tombstones.settle(group, lagging);
     successions.settle(group, lagging);
+  }
+
+  /** Those of the keys that belong to a switch or a tombstone. */
+  private List<Switch> switches(IntSet keys) {
+    return Stream.concat(
+            keys.intStream()
+                .mapToObj(key -> (Switch) store.find(Kind.SWITCH, key))
+                .filter(Objects::nonNull),
+            tombstones.switches().stream().filter(node -> keys.contains(node.key())))
+        .toList();
+  }
+
+  Departures departures(List<Integer> switchKeys) {
+    Map<Long, Set<Integer>> left = numbers.ofports.departures();
+    Map<Integer, Set<Integer>> byKey = new HashMap<>();
+    for (Switch node : switches(new IntOpenHashSet(switchKeys))) {
+      byKey.put(
+          node.key(), left.getOrDefault(ReleasedOfports.slot(node.datapathId(), 0), Set.of()));
+    }
+    return new Departures(position.group(), byKey);
   }
 
   Transaction begin(Access access) {

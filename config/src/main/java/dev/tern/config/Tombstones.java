@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,16 @@ final class Tombstones {
                 ? new Tombstone(old.node, old.group, true)
                 : old);
     anySettled = byDatapath.values().stream().anyMatch(Tombstone::settled);
+  }
+
+  /** Settles those of that name that were made by the group. Returns whether there were any. */
+  boolean forget(String name, long group) {
+    Predicate<Tombstone> meant = each -> each.node.name().equals(name) && each.group <= group;
+    byDatapath.replaceAll(
+        (_, old) -> meant.test(old) ? new Tombstone(old.node, old.group, true) : old);
+    boolean any = byDatapath.values().stream().anyMatch(meant);
+    anySettled |= any;
+    return any;
   }
 
   List<Switch> removeSettled() {

@@ -8,12 +8,13 @@ import java.util.Set;
  * confirmed it. Apart from those that it carries, a switch can lack the changes of no others.
  *
  * @param group the last group that is counted
- * @param tenants by the key of the switch
+ * @param tenants by the key of the switch; nothing is known of one that is left out
  */
 public record Departures(long group, Map<Integer, Set<Integer>> tenants) {
   static final Departures UNKNOWN = new Departures(0, Map.of());
 
   boolean mayHaveLeft(int tenant, int switchKey, long through) {
-    return group < through || tenants.getOrDefault(switchKey, Set.of()).contains(tenant);
+    Set<Integer> left = tenants.get(switchKey);
+    return left == null || group < through || left.contains(tenant);
   }
 }

@@ -2,6 +2,9 @@ package dev.tern.confirm;
 
 import dev.tern.node.Shard;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * The chassis layer, as one input controller hears it.
@@ -16,6 +19,16 @@ public record InstallStatus(
   /** Whether the switch would be among the lagging, if something were wrong with it. */
   public boolean knows(int switchKey) {
     return covered.stream().anyMatch(shard -> shard.owns(switchKey));
+  }
+
+  /** Whether the switch's table is known to be right just now, but for groups that it lacks. */
+  public IntPredicate sound() {
+    Set<Integer> doubtful =
+        lagging.stream()
+            .filter(entry -> entry.condition() != LaggingSwitch.Condition.SOUND)
+            .map(LaggingSwitch::key)
+            .collect(Collectors.toSet());
+    return key -> knows(key) && !doubtful.contains(key);
   }
 
   /**

@@ -35,6 +35,15 @@ public record LaggingSwitch(
     GONE
   }
 
+  public boolean gone() {
+    return condition == Condition.GONE;
+  }
+
+  /** Whether the reporter cannot tell which tenants' changes it lacks; see {@link Departures}. */
+  public boolean lacksAnything() {
+    return lacks.stream().anyMatch(lack -> lack.tenant() == Lack.ANY_TENANT);
+  }
+
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
     long first = Long.MAX_VALUE;
@@ -46,7 +55,7 @@ public record LaggingSwitch(
 
   /** Whether the switch has yet to confirm its part of the change. */
   boolean holdsUp(Change change, Departures departures) {
-    if (condition == Condition.GONE) {
+    if (gone()) {
       return false;
     }
     for (int tenant : change.tenants()) {
@@ -89,7 +98,7 @@ public record LaggingSwitch(
     }
     out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
     Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
-    out.writeBoolean(condition == Condition.DOUBTFUL).writeBoolean(condition == Condition.GONE);
+    out.writeBoolean(condition == Condition.DOUBTFUL).writeBoolean(gone());
   }
 
   /** Release 0.2.0 neither writes nor reads the last two fields. */

@@ -157,8 +157,10 @@ public final class InputController implements AutoCloseable {
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
       new TraceRoutes(configuration, admission, waits, workers).addTo(routes);
+      new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);
-      new StatusRoutes(cluster, name, state, monitor, installs, probes, timeline, workers)
+      new StatusRoutes(
+              cluster, name, state, configuration, monitor, installs, probes, timeline, workers)
           .addTo(routes);
 
       var admin = new AdminRoutes(monitor::ready, monitor::own);

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 final class InstallSampler implements Consumer<Group> {
   private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** A change that takes longer is recorded as taking this long. */
+  /** A change that takes longer counts as overdue, and in the metric's last bucket. */
   private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Installs installs;
@@ -44,9 +44,13 @@ final class InstallSampler implements Consumer<Group> {
     installs.await(
         Reach.of(group.answers().getFirst()).awaited(),
         LONGEST_NANOS,
-        _ -> {
+        pending -> {
           long nanos = System.nanoTime() - saved;
-          timeline.installed(nanos);
+          if (pending.installed()) {
+            timeline.installed(nanos);
+          } else {
+            timeline.gaveUp();
+          }
           InputMetrics.observe(InputMetrics.INSTALL, nanos);
         });
   }

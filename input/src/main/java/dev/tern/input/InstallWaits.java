@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Access;
 import dev.tern.config.Catalog;
+import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.Pending;
 import dev.tern.model.Kind;
@@ -12,9 +13,13 @@ import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -74,17 +79,39 @@ record InstallWaits(Installs installs, Configuration configuration) {
                 : CompletableFuture.supplyAsync(() -> standing(reach, held), worker));
   }
 
+  /** The same, and the tenants' switches must be known to hold their rules just now. */
+  CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
+    return until(reach, deadline, worker)
+        .thenCompose(
+            confirmed -> {
+              var status = new CompletableFuture<InstallStatus>();
+              installs.status(status::complete);
+              return status.thenApplyAsync(now -> doubted(confirmed, reach, now.sound()), worker);
+            });
+  }
+
+  private Standing doubted(Standing confirmed, Reach reach, IntPredicate sound) {
+    var names = new TreeSet<>(Objects.requireNonNullElse(confirmed.pending, List.of()));
+    names.addAll(carriers(reach, sound.negate()));
+    return names.isEmpty() ? confirmed : new Standing(false, names);
+  }
+
+  private List<String> carriers(Reach reach, IntPredicate which) {
+    Catalog catalog = configuration.current();
+    return carriers(catalog, reach)
+        .intStream()
+        .filter(which)
+        .boxed()
+        .flatMap(key -> Stream.ofNullable(catalog.find(Kind.SWITCH, key)))
+        .map(Resource::name)
+        .toList();
+  }
+
   private Standing standing(Reach reach, Pending pending) {
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
     if (!pending.undecided().isEmpty()) {
-      Catalog catalog = configuration.current();
-      for (int key : carriers(catalog, reach)) {
-        Resource node = catalog.find(Kind.SWITCH, key);
-        if (node != null && pending.undecided(key)) {
-          names.add(node.name());
-        }
-      }
+      names.addAll(carriers(reach, pending::undecided));
     }
     return new Standing(false, names);
   }

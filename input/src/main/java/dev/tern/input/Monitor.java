@@ -7,6 +7,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
+import dev.tern.confirm.LaggingSwitch;
 import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.Loop;
@@ -60,6 +61,18 @@ final class Monitor {
   void start(Loop loop, Installs installs) {
     loop.every(Admission.TICK_NANOS, () -> installs.status(this::measure));
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
+    loop.every(MILLISECONDS.toNanos(250), () -> installs.status(it -> narrowLacks(it, installs)));
+  }
+
+  private void narrowLacks(InstallStatus status, Installs installs) {
+    List<Integer> keys =
+        status.lagging().stream()
+            .filter(LaggingSwitch::lacksAnything)
+            .map(LaggingSwitch::key)
+            .toList();
+    if (!keys.isEmpty()) {
+      configuration.peek(machine -> machine.departures(keys)).thenAccept(installs::departed);
+    }
   }
 
   boolean ready() {
@@ -94,7 +107,8 @@ final class Monitor {
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) status.installed());
-    InputMetrics.LAGGING.set(status.lagging().size());
+    InputMetrics.LAGGING.set(
+        (double) status.lagging().stream().filter(each -> !each.gone()).count());
     InputMetrics.SWITCHES.set(state.switches());
     InputMetrics.READY.set(ready() ? 1 : 0);
   }

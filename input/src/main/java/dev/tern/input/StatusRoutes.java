@@ -3,6 +3,8 @@ package dev.tern.input;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
@@ -13,7 +15,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -22,6 +26,7 @@ record StatusRoutes(
     ClusterFile cluster,
     String name,
     AppliedState state,
+    Configuration configuration,
     Monitor monitor,
     Installs installs,
     NodeProbes probes,
@@ -37,7 +42,8 @@ record StatusRoutes(
       int switches,
       long switchesChanged,
       List<Node> nodes,
-      List<Lagging> laggingSwitches) {}
+      List<Lagging> laggingSwitches,
+      List<String> goneSwitches) {}
 
   /** One controller. Its lag is in groups; both are null unless it is heard and loaded. */
   record Node(
@@ -49,10 +55,18 @@ record StatusRoutes(
       @Nullable Long lag,
       @Nullable String detail) {}
 
-  record Lagging(String name, long lag, String reason, @Nullable String foreignCluster) {}
+  /** A switch that is not known to be right. It is {@code unknown} if nothing is known of it. */
+  record Lagging(
+      String name, long lag, String reason, boolean unknown, @Nullable String foreignCluster) {}
 
   void addTo(Routes routes) {
     routes.forOperators("GET /v1/status", _ -> status());
+    routes.forOperators(
+        "GET /v1/status/switches",
+        _ ->
+            CompletableFuture.supplyAsync(
+                () -> Response.json(Map.of("names", switches().map(Resource::name).toList())),
+                workers.bulk()));
     routes.forOperators(
         "GET /v1/status/timing",
         _ ->
@@ -113,7 +127,6 @@ record StatusRoutes(
     cluster
         .chassis()
         .forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), askedAt)));
-    long newest = committed;
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
@@ -123,7 +136,29 @@ record StatusRoutes(
         state.switches(),
         state.switchesChanged(),
         nodes,
-        heard.lagging().stream().map(each -> lagging(each, newest)).toList());
+        lagging(heard, committed),
+        heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList());
+  }
+
+  private Stream<Resource> switches() {
+    return configuration.current().all(Resource.SYSTEM_TENANT, Kind.SWITCH);
+  }
+
+  /** No news of a switch is good news only while its chassis shard is heard. */
+  private List<Lagging> lagging(InstallStatus heard, long committed) {
+    var byKey = new TreeMap<Integer, Lagging>();
+    var unknown = "unknown: no chassis controller of its shard is heard and has the latest groups";
+    switches()
+        .filter(node -> !heard.knows(node.key()))
+        .forEach(
+            node ->
+                byKey.put(
+                    node.key(),
+                    new Lagging(node.name(), committed - heard.installed(), unknown, true, null)));
+    heard.lagging().stream()
+        .filter(entry -> !entry.gone())
+        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed)));
+    return List.copyOf(byKey.values());
   }
 
   private static Node node(Member member, String role, @Nullable JsonNode report, long newest) {
@@ -148,6 +183,7 @@ record StatusRoutes(
         entry.name(),
         Math.max(0, committed - Math.max(0, entry.firstLacking() - 1)),
         entry.reason(),
+        false,
         entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()));
   }
 }

@@ -13,15 +13,20 @@ import org.jspecify.annotations.Nullable;
 final class Timeline {
   private static final int SECONDS = 60;
 
-  /** One second. A time is null if nothing was measured in it. */
+  /**
+   * One second. A time is null if nothing was measured in it, or if it falls among the {@code
+   * overdue} samples, which were given up before they were installed.
+   */
   record Second(
       long timeMs,
       long changes,
+      long overdue,
       @JsonProperty("save_p99_ms") @Nullable Double saveP99,
       @JsonProperty("install_p50_ms") @Nullable Double installP50,
       @JsonProperty("install_p99_ms") @Nullable Double installP99) {}
 
   private final LongAdder changes = new LongAdder();
+  private final LongAdder overdue = new LongAdder();
   private final Recorder saveMicros = new Recorder(2);
   private final Recorder installMicros = new Recorder(2);
   private final ArrayDeque<Second> seconds = new ArrayDeque<>();
@@ -40,15 +45,21 @@ final class Timeline {
     installMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(nanos));
   }
 
+  void gaveUp() {
+    overdue.increment();
+  }
+
   synchronized void endSecond() {
+    long unfinished = overdue.sumThenReset();
     Histogram install = installMicros.getIntervalHistogram();
     seconds.addLast(
         new Second(
             System.currentTimeMillis(),
             changes.sumThenReset(),
-            millis(saveMicros.getIntervalHistogram(), 99),
-            millis(install, 50),
-            millis(install, 99)));
+            unfinished,
+            millis(saveMicros.getIntervalHistogram(), 0, 99),
+            millis(install, unfinished, 50),
+            millis(install, unfinished, 99)));
     if (seconds.size() > SECONDS) {
       seconds.removeFirst();
     }
@@ -58,7 +69,11 @@ final class Timeline {
     return List.copyOf(seconds);
   }
 
-  private static @Nullable Double millis(Histogram micros, double percentile) {
-    return micros.getTotalCount() == 0 ? null : micros.getValueAtPercentile(percentile) / 1000.0;
+  private static @Nullable Double millis(Histogram micros, long unfinished, double percentile) {
+    long finished = micros.getTotalCount();
+    double amongFinished = percentile * (finished + unfinished) / finished;
+    return finished == 0 || amongFinished > 100
+        ? null
+        : micros.getValueAtPercentile(amongFinished) / 1000.0;
   }
 }

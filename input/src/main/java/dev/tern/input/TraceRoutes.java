@@ -51,7 +51,7 @@ record TraceRoutes(
         .thenCompose(
             traced ->
                 waits
-                    .until(
+                    .untilAndStill(
                         traced.reach,
                         System.nanoTime() + INSTALL_WAIT.toNanos(),
                         workers.bulk(call))

@@ -62,11 +62,11 @@ export function drawMap(canvas, names, lagging) {
   const side = Math.max(3, Math.min(28, Math.floor(Math.sqrt(width * 240 / (names.length || 1)))));
   const columns = Math.floor(width / side);
   const pen = blank(canvas, Math.ceil(names.length / columns) * side);
-  const [level, behind, far] = ['level', 'behind', 'far'].map(colour);
+  const [level, behind, far, unknown] = ['level', 'behind', 'far', 'quiet'].map(colour);
   const size = side - (side > 12 ? 2 : 1);
   names.forEach((name, index) => {
-    const lag = lagging.get(name)?.lag;
-    pen.fillStyle = lag === undefined ? level : lag < FAR_GROUPS ? behind : far;
+    const entry = lagging.get(name);
+    pen.fillStyle = !entry ? level : entry.unknown ? unknown : entry.lag < FAR_GROUPS ? behind : far;
     pen.fillRect(index % columns * side, Math.floor(index / columns) * side, size, size);
   });
   return (x, y) => x < columns * side

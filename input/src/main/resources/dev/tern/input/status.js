@@ -43,12 +43,15 @@ function say(mood, text) {
 
 function showVerdict(status) {
   const down = status.nodes.filter(node => !node.healthy).length;
+  const unknown = status.lagging_switches.filter(each => each.unknown).length;
+  const late = status.lagging_switches.length - unknown;
   const troubles = [
     !status.leader && 'No leader: changes are not being saved',
     down && `${count(down, 'controller')} not serving`,
-    lagging.size && `${count(lagging.size, 'switch', 'switches')} lagging`,
+    unknown && `nothing known of ${count(unknown, 'switch', 'switches')}`,
+    late && `${count(late, 'switch', 'switches')} lagging`,
   ].filter(Boolean);
-  say(!status.leader ? 'bad' : troubles.length ? 'warn' : 'good',
+  say(!status.leader || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
     troubles.join(' · ') || 'All controllers are serving and no switch is lagging');
   $('source').textContent = `as ${status.node} sees it, at ${new Date().toLocaleTimeString('en-GB')}`;
 }
@@ -56,8 +59,9 @@ function showVerdict(status) {
 function showFigures(status, seconds) {
   const last = seconds.at(-1) ?? {changes: 0};
   $('rate').textContent = number(last.changes);
-  $('p50').textContent = millis(last.install_p50_ms);
-  $('p99').textContent = millis(last.install_p99_ms);
+  const time = ms => ms === undefined && last.overdue ? 'over 10 s' : millis(ms);
+  $('p50').textContent = time(last.install_p50_ms);
+  $('p99').textContent = time(last.install_p99_ms);
   $('committed').textContent = number(status.committed);
   $('installed').textContent = number(status.installed);
   drawChart($('chart'), seconds);
@@ -71,8 +75,12 @@ function showLayers(status) {
   }
 }
 
-function showSwitches() {
-  $('fleet-count').textContent = number(fleet.names.length);
+function showSwitches(status) {
+  const loaded = status.nodes.find(node => node.name === status.node)?.group !== undefined;
+  $('fleet-count').textContent = loaded ? number(fleet.names.length) : 'not known yet';
+  $('none-lagging').textContent = loaded ? 'None.' : 'Not known yet.';
+  $('gone').textContent = status.gone_switches.length === 0 ? ''
+    : `Deleted, and replaced at their address: ${status.gone_switches.join(', ')}. See tern forget.`;
   switchAt = drawMap($('map'), fleet.names, lagging);
   const worst = [...lagging.values()].sort((a, b) => b.lag - a.lag).slice(0, LISTED_SWITCHES);
   $('lagging-count').textContent =
@@ -80,7 +88,7 @@ function showSwitches() {
   $('none-lagging').hidden = lagging.size > 0;
   $('lagging-table').hidden = lagging.size === 0;
   $('lagging').replaceChildren(...worst.map(each => element('tr', '',
-    ...[each.name, number(each.lag), each.reason].map(text => element('td', '', text)))));
+    ...[each.name, each.unknown ? '–' : number(each.lag), each.reason].map(text => element('td', '', text)))));
 }
 
 async function showGroup(status) {
@@ -103,12 +111,12 @@ async function showGroup(status) {
     const has = index => nodes[index % nodes.length].group >= group.group;
     const past = nodes.filter((_, index) => has(index)).length;
     // Shard i lives on node i and the next, and either replica will do.
-    const done = role === 'input' || group.installed || nodes.every((_, shard) => has(shard) || has(shard + 1));
-    return row(done ? 'good' : 'warn', name, '', past || !done ? `on ${past} of ${nodes.length} nodes` : '');
+    const done = group.installed || nodes.every((_, shard) => has(shard) || has(shard + 1));
+    return row(done ? 'good' : 'warn', name, '', done ? '' : `on ${past} of ${nodes.length} nodes`);
   };
   const pending = group.pending_switches ?? [];
   $('stages').replaceChildren(
-    stage('Saved', 'input'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
+    row('good', 'Saved', '', 'on a majority'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
     row(group.installed ? 'good' : 'warn', 'Installed', '',
       group.installed ? 'on every affected switch' : `waiting for ${count(pending.length, 'switch', 'switches')}`,
       pending.slice(0, LISTED_SWITCHES).join(', ')));
@@ -116,21 +124,14 @@ async function showGroup(status) {
     element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)));
 }
 
-/** On a failure the old names stay, and the next poll tries again. */
 async function listSwitches(version) {
-  const names = [];
-  for (let after = ''; after !== undefined;) {
-    const page = await get(`/v1/switches?after=${encodeURIComponent(after)}`).catch(() => null);
-    if (!page) return;
-    names.push(...page.items.map(item => item.name));
-    after = page.next;
-  }
+  const {names} = await get('/v1/status/switches');
   fleet = {version, names: names.sort(new Intl.Collator('en', {numeric: true}).compare)};
 }
 
 async function refresh() {
   const [status, {seconds}] = await Promise.all([get('/v1/status'), get('/v1/status/timing')]);
-  if (fleet.version !== status.switches_changed && status.leader) await listSwitches(status.switches_changed);
+  if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
   if (!sessionStorage.token) return;
   lagging = new Map(status.lagging_switches.map(each => [each.name, each]));
   $('sign-in').hidden = true;
@@ -139,7 +140,7 @@ async function refresh() {
   showVerdict(status);
   showFigures(status, seconds);
   showLayers(status);
-  showSwitches();
+  showSwitches(status);
   await showGroup(status);
 }
 
@@ -179,9 +180,9 @@ $('pick').onsubmit = event => {
 };
 $('map').onpointermove = event => {
   const name = switchAt(event.offsetX, event.offsetY);
-  const lag = lagging.get(name)?.lag;
-  $('pointed').textContent =
-    name === undefined ? '' : `${name}: ${lag === undefined ? 'up to date' : `${count(lag, 'group')} behind`}`;
+  const entry = lagging.get(name);
+  const state = !entry ? 'up to date' : entry.unknown || !entry.lag ? entry.reason : `${count(entry.lag, 'group')} behind`;
+  $('pointed').textContent = name === undefined ? '' : `${name}: ${state}`;
 };
 $('map').onpointerleave = () => { $('pointed').textContent = ''; };
 

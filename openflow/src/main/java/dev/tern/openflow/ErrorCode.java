@@ -12,9 +12,6 @@ public record ErrorCode(int type, int code) {
 
   public static final ErrorCode TABLE_FULL = new ErrorCode(5, 1);
 
-  /** The switch does not know this kind of flow-mod. */
-  public static final ErrorCode BAD_COMMAND = new ErrorCode(5, 6);
-
   /** There is no such bundle, perhaps because it expired. */
   public static final ErrorCode UNKNOWN_BUNDLE = new ErrorCode(17, 2);
 

@@ -26,7 +26,6 @@ final class BundleWriter {
   private static final int FIXED_BYTES = 800;
   private static final int USUAL_RULE_BYTES = 224;
 
-  private final Swap swap;
   private final @Nullable EncodedRule from;
   private final EncodedRule to;
   private final Delta delta;
@@ -35,8 +34,7 @@ final class BundleWriter {
   private boolean opened;
   private boolean finished;
 
-  BundleWriter(Swap swap, @Nullable EncodedRule from, EncodedRule to, Delta delta, int xid) {
-    this.swap = swap;
+  BundleWriter(@Nullable EncodedRule from, EncodedRule to, Delta delta, int xid) {
     this.from = from;
     this.to = to;
     this.delta = delta;
@@ -50,7 +48,7 @@ final class BundleWriter {
       ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
       if (!opened) {
         opened = true;
-        swap.begin(from, (command, rule) -> add(out, command, rule));
+        Swap.begin(from, (command, rule) -> add(out, command, rule));
       }
       int deletes = delta.deletes().size();
       for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
@@ -64,7 +62,7 @@ final class BundleWriter {
       }
       if (written == delta.size()) {
         finished = true;
-        swap.end(to, (command, rule) -> add(out, command, rule));
+        Swap.end(to, (command, rule) -> add(out, command, rule));
         Messages.barrier(out, xid);
       }
       link.send(out);

@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class JobQueue implements BundleWindow.Holder {
   private final Driver driver;
   private final Link link;
-  private final Swap swap;
   private final @Nullable Usher usher;
   private final int switchKey;
   private final Session.Listener listener;
@@ -43,14 +42,12 @@ final class JobQueue implements BundleWindow.Holder {
   JobQueue(
       Driver driver,
       Link link,
-      Swap swap,
       @Nullable Usher usher,
       int switchKey,
       Session.Listener listener,
       Consumer<Runnable> toCompute) {
     this.driver = driver;
     this.link = link;
-    this.swap = swap;
     this.usher = usher;
     this.switchKey = switchKey;
     this.listener = listener;
@@ -137,7 +134,6 @@ final class JobQueue implements BundleWindow.Holder {
         new JobRun(
             driver.loop(),
             link,
-            swap,
             usher,
             switchKey,
             job,

@@ -60,7 +60,6 @@ final class JobRun {
 
   private final Loop loop;
   private final Link link;
-  private final Swap swap;
   private final @Nullable Usher usher;
   private final int switchKey;
   private final Job job;
@@ -77,23 +76,16 @@ final class JobRun {
   private @Nullable BundleWriter writer;
   private @Nullable ErrorCode failure;
   private @Nullable Delta difference;
+  private boolean rejected;
   private int size;
   private long phaseBegan;
 
   /** Uses the xid and the one after it. */
   JobRun(
-      Loop loop,
-      Link link,
-      Swap swap,
-      @Nullable Usher usher,
-      int switchKey,
-      Job job,
-      int xid,
-      Aside aside) {
+      Loop loop, Link link, @Nullable Usher usher, int switchKey, Job job, int xid, Aside aside) {
     this.aside = aside;
     this.loop = loop;
     this.link = link;
-    this.swap = swap;
     this.usher = usher;
     this.switchKey = switchKey;
     this.job = job;
@@ -222,6 +214,7 @@ final class JobRun {
           usher.endHandover();
         }
         failure = error;
+        rejected = phase == Phase.STAGING && !error.equals(ErrorCode.BUNDLE_TIMEOUT);
         writer = null;
         phase = Phase.DISCARDING;
         var out = link.buffer(24);
@@ -244,7 +237,7 @@ final class JobRun {
     if (failure == null) {
       return Outcome.holding(held);
     }
-    boolean refused = Objects.equals(held, from);
+    boolean refused = rejected || Objects.equals(held, from);
     (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
     return new Outcome(
         held, refused ? failure.toString() : null, refused ? difference : null, false);
@@ -267,8 +260,11 @@ final class JobRun {
     dumped = List.of();
     Version held = Version.in(rules);
     Version base = resync.from();
-    if (!Objects.equals(held, base)
-        && (held == null || base == null || !held.between(base, resync.to()))) {
+    boolean fits =
+        Objects.equals(held, base)
+            || (held != null && base != null && held.between(base, resync.to()));
+    // A takeover is sent even if its swap must fail, to learn whether the switch takes our rules.
+    if (!fits && (held == null || base == null || !held.precedes(resync.to()))) {
       return Outcome.holding(held);
     }
     if (held != null) {
@@ -278,7 +274,7 @@ final class JobRun {
     return merge(
         rules.size() + resync.fill().stream().mapToInt(Edit::size).sum(),
         () -> Delta.between(rules, Delta.of(resync.fill(), switchKey).adds()),
-        delta -> compared(resync, held, rules, delta));
+        delta -> compared(resync, fits ? held : base, rules, delta));
   }
 
   private @Nullable Outcome compared(
@@ -303,7 +299,7 @@ final class JobRun {
     deleted = delta.deletes();
     phase = Phase.STAGING;
     phaseBegan = loop.nanoTime();
-    writer = new BundleWriter(swap, base == null ? null : base.rule(), target.rule(), delta, xid);
+    writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, xid);
     writer.pump(link);
   }
 

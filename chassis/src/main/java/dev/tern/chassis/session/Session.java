@@ -11,7 +11,6 @@ import dev.tern.node.Framing;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
-import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.ChassisRecord.SwitchPut;
@@ -70,8 +69,6 @@ public final class Session {
 
   /** A switch may be silent for a further tick while it commits this many rules. */
   private static final int RULES_PER_TICK = 2_500;
-
-  private static final int PROBE_XID = -1;
 
   private final Driver driver;
   private final SwitchPut record;
@@ -179,7 +176,6 @@ public final class Session {
   private final class Connection implements LinkHandler {
     private final Watch watch = new Watch(address, listener, Session.this::tell);
     private @Nullable Link link;
-    private Swap swap = Swap.BY_COOKIE;
 
     /** Null until the handshake is over. */
     private @Nullable JobQueue jobs;
@@ -205,7 +201,7 @@ public final class Session {
         if (holder != null) {
           Expiries.watch("switch " + record.name(), holder.expires());
         }
-        ByteBuf out = Swap.probe(Messages.hello(opened.buffer(160)), PROBE_XID);
+        ByteBuf out = Messages.hello(opened.buffer(32));
         opened.send(Messages.featuresRequest(out, 0));
       }
     }
@@ -246,8 +242,6 @@ public final class Session {
       switch (reply) {
         case Reply.Hello hello when !hello.speaksOpenFlow15() ->
             close("it does not speak OpenFlow 1.5");
-        case Reply.Failure failure when failure.xid() == PROBE_XID ->
-            swap = failure.error().equals(ErrorCode.BAD_COMMAND) ? Swap.BY_OVERLAP : swap;
         case Reply.Failure failure -> close("it refused the handshake: " + failure.error());
         case Reply.Features features when features.datapathId() != datapathId -> {
           tell(listener::displaced);
@@ -259,7 +253,7 @@ public final class Session {
               features.hasPorts()
                   ? new Usher(driver.loop(), opened, record, new UsherNews())
                   : null;
-          jobs = new JobQueue(driver, opened, swap, usher, switchKey, listener, Session.this::tell);
+          jobs = new JobQueue(driver, opened, usher, switchKey, listener, Session.this::tell);
           tell(
               () -> {
                 announced = this;

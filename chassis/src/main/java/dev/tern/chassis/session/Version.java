@@ -67,13 +67,16 @@ public record Version(long cluster, int rules, long group, long digest, long cre
     return new Version(cluster, other, group, digest, created);
   }
 
-  /** Whether this lies between the two, in the same cluster and rules version as both. */
+  /** Whether this lies between two versions of its cluster, and has the rules of the first. */
   boolean between(Version first, Version last) {
-    return sameLine(first) && sameLine(last) && first.group <= group && group <= last.group;
+    boolean comparable =
+        cluster == first.cluster && cluster == last.cluster && rules == first.rules;
+    return comparable && first.group <= group && group <= last.group;
   }
 
-  private boolean sameLine(Version other) {
-    return cluster == other.cluster && rules == other.rules;
+  /** Whether an earlier release of the other's cluster wrote this. */
+  boolean precedes(Version other) {
+    return cluster == other.cluster && rules < other.rules;
   }
 
   /** The newest version among the rules. Only an edit by hand can leave more than one. */

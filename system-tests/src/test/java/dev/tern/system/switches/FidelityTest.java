@@ -5,6 +5,7 @@ import static dev.tern.openflow.BundleControl.COMMIT;
 import static dev.tern.openflow.BundleControl.DISCARD;
 import static dev.tern.openflow.BundleControl.OPEN;
 import static dev.tern.openflow.FlowCommand.ADD;
+import static dev.tern.openflow.FlowCommand.ADD_CHECKING_OVERLAP;
 import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,18 +99,18 @@ class FidelityTest {
 
   /** Opens a bundle that applies only to a switch with no version. */
   private static RawController fill(RawController controller, int group) {
-    return open(controller, Swap.BY_COOKIE, null, group);
+    return open(controller, null, group);
   }
 
   /** Opens a bundle that applies only to a switch at the first version. */
   private static RawController swap(RawController controller, int from, int to) {
-    return open(controller, Swap.BY_COOKIE, version(from), to);
+    return open(controller, version(from), to);
   }
 
-  private static RawController open(RawController controller, Swap swap, EncodedRule from, int to) {
+  private static RawController open(RawController controller, EncodedRule from, int to) {
     controller.bundle(OPEN);
-    swap.begin(from, controller::bundled);
-    swap.end(version(to), controller::bundled);
+    Swap.begin(from, controller::bundled);
+    Swap.end(version(to), controller::bundled);
     return controller;
   }
 
@@ -174,16 +175,26 @@ class FidelityTest {
     }
   }
 
+  /** The swap of release 0.2.0, whose controllers still run during an upgrade. */
+  private static RawController swapByOverlap(RawController c, int from, int to) {
+    c.bundled(from == 0 ? ADD_CHECKING_OVERLAP : ADD, GUARD);
+    if (from != 0) {
+      c.bundled(ADD_CHECKING_OVERLAP, version(from));
+    }
+    c.bundled(DELETE_STRICT, GUARD).bundled(DELETE_STRICT, version(from));
+    return c.bundled(ADD, version(to));
+  }
+
   @Test
-  void theSwapByOverlapIsFencedByTheSameVersions() throws IOException {
+  void anOlderReleaseIsFencedByTheSameVersions() throws IOException {
     Outcome outcome =
         onBoth(
             c -> {
-              open(c, Swap.BY_OVERLAP, null, 1).bundle(COMMIT);
-              open(c, Swap.BY_OVERLAP, version(1), 2).bundle(COMMIT);
+              swapByOverlap(c, 0, 1).bundle(COMMIT);
+              swapByOverlap(c, 1, 2).bundle(COMMIT);
               swap(c, 2, 3).bundle(COMMIT);
-              open(c, Swap.BY_OVERLAP, version(2), 4).bundled(ADD, FIRST).bundle(COMMIT);
-              open(c, Swap.BY_OVERLAP, null, 4).bundled(ADD, FIRST).bundle(COMMIT);
+              swapByOverlap(c, 2, 4).bundled(ADD, FIRST).bundle(COMMIT);
+              swapByOverlap(c, 0, 4).bundled(ADD, FIRST).bundle(COMMIT);
             });
     assertThat(outcome.errors()).containsOnly(ErrorCode.OVERLAP, ErrorCode.BUNDLE_MESSAGE_FAILED);
     assertThat(outcome.table).containsExactly(version(3));

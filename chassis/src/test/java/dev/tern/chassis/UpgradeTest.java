@@ -1,0 +1,106 @@
+package dev.tern.chassis;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.chassis.session.Version;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.node.sim.SimHost;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A tier with the next rules version starts beside the first. Tenant 1 is on every switch. */
+class UpgradeTest {
+  private static final int SWITCHES = 40;
+
+  private final Bed bed = new Bed(4, SWITCHES, Map.of("chassis_resyncs", 1L));
+
+  @BeforeEach
+  void plugIn() {
+    bed.cloud.liveSwitches().forEach(key -> bed.cloud.ports.put(new Cloud.Slot(key, 1), 1));
+    bed.commit();
+    bed.converge();
+    bed.world.run(ofSeconds(2));
+  }
+
+  private long takenOver() {
+    return bed.machines.stream().filter(each -> each.version().rules() > Bed.RULES).count();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void changesAreInstalledWhileEachTierHoldsSomeOfTheSwitches(int nodes) {
+    bed.startNewerTier("new", nodes);
+    int halfway = 0;
+    for (int round = 0; round < 200; round++) {
+      bed.cloud.policies.put(1, round % 3 + 1);
+      assertThat(bed.install(bed.commit(), 1)).isLessThan(ofMillis(300));
+      halfway += takenOver() % SWITCHES == 0 ? 0 : 1;
+    }
+    assertThat(halfway).isPositive();
+    assertThat(takenOver()).isEqualTo(SWITCHES);
+    bed.world.run(ofSeconds(2));
+    assertThat(bed.status().lagging()).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatRefusesTheNewRulesStaysWithTheOlderTier() {
+    ModelSwitch machine = bed.machine(2);
+    machine.reject(
+        rule -> {
+          Version version = Version.in(List.of(rule));
+          return version != null && version.rules() > Bed.RULES;
+        });
+    bed.startNewerTier("new", 2);
+    for (int round = 0; round < 300; round++) {
+      bed.cloud.policies.put(1, round % 3 + 1);
+      bed.install(bed.commit(), 1);
+      bed.world.run(ofMillis(10));
+    }
+    assertThat(takenOver()).isEqualTo(SWITCHES - 1);
+    assertThat(bed.status().lagging())
+        .singleElement()
+        .matches(entry -> entry.key() == 2 && entry.reason().startsWith("refused"));
+  }
+
+  @Test
+  void anOlderControllerThatWakesCannotWrite() {
+    SimHost old = bed.hosts.get("chassis-0");
+    ModelSwitch machine = bed.machine(2);
+    bed.hosts.get("chassis-1").kill();
+    machine.reject(
+        _ -> {
+          old.pause();
+          machine.reject(_ -> false);
+          return false;
+        });
+    bed.plug(1, 2, 2);
+    bed.until(old::paused);
+    bed.startNewerTier("new", 2);
+    bed.install(bed.unplug(2, 2), 1);
+    bed.world.run(ofSeconds(1));
+    int commits = bed.commits;
+    old.resume();
+    bed.world.run(ofSeconds(5));
+    assertThat(bed.commits).isEqualTo(commits);
+  }
+
+  @Test
+  void theOlderTierDoesNotTakeTheSwitchesBack() {
+    bed.startNewerTier("new", 2);
+    bed.until(() -> takenOver() == SWITCHES);
+    bed.hosts.get("new-0").kill();
+    bed.hosts.get("new-1").kill();
+    assertThat(bed.waitFor(bed.plug(1, 2, 2), 1, ofSeconds(5)).installed()).isFalse();
+    assertThat(bed.status().lagging())
+        .hasSize(SWITCHES)
+        .extracting(LaggingSwitch::reason)
+        .containsOnly("holds the rules of a newer release");
+  }
+}
