@@ -22,6 +22,7 @@
     <module>input</module>
     <module>logical</module>
     <module>chassis</module>
+    <module>daemon</module>
     <module>client</module>
     <module>launcher</module>
     <module>load</module>

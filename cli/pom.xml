@@ -14,17 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tern</groupId>
-      <artifactId>tern-input</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.tern</groupId>
-      <artifactId>tern-logical</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.tern</groupId>
-      <artifactId>tern-chassis</artifactId>
+      <artifactId>tern-daemon</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -46,18 +36,6 @@
       <groupId>dev.tern</groupId>
       <artifactId>tern-check</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
     </dependency>
     <dependency>
       <groupId>tools.jackson.dataformat</groupId>

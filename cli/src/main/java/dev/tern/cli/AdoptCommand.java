@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
+import dev.tern.daemon.Converters;
 import dev.tern.model.Kind;
 import java.util.List;
 import java.util.Map;

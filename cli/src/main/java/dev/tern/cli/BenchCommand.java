@@ -6,6 +6,8 @@ import dev.tern.bench.Disturbance;
 import dev.tern.bench.Scenario;
 import dev.tern.bench.Scratch;
 import dev.tern.check.CheckOptions;
+import dev.tern.daemon.Converters;
+import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Json;

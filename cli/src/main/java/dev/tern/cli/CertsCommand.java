@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import dev.tern.daemon.ClusterOption;
+import dev.tern.daemon.Converters;
 import dev.tern.launcher.Authority;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;

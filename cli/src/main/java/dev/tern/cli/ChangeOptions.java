@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.client.TernClient;
+import dev.tern.daemon.ExitCode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.daemon.Converters;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;

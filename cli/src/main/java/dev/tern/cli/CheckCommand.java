@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.check.Check;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
+import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.load.CommittedOrder;
 import dev.tern.load.RecordFolder;

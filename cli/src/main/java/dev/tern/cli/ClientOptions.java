@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
+import dev.tern.daemon.Converters;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,10 @@ package dev.tern.cli;
 import dev.tern.chassis.ChassisController;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
+import dev.tern.daemon.ControllerCommand;
+import dev.tern.daemon.Daemon;
+import dev.tern.daemon.ExitCode;
+import dev.tern.daemon.HeapTarget;
 import dev.tern.input.InputController;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.Deployment;
@@ -69,7 +73,7 @@ public final class ControllerRehearsal {
 
   private void play() throws IOException, InterruptedException {
     System.setProperty("tern.notes", dir.resolve("notes").toString());
-    Tern.commandLine(new String[] {"input"}).parseArgs("input", "--help");
+    Daemon.commandLine().parseArgs("input", "--help");
     HeapTarget.start();
     ControllerCommand.describeProcess();
     var range =
@@ -82,7 +86,7 @@ public final class ControllerRehearsal {
         load(plain.access);
       }
       ClusterFile withTls = describe(dir.resolve(Deployment.TLS_FOLDER).toString());
-      issueCertificates();
+      Deployment.write(dir.resolve(Deployment.FILE), withTls);
       try (var secure = new Controllers(withTls);
           var client = new TernClient(secure.access)) {
         client.changeAndWait(List.of(Map.of("op", "put", "kind", "tenant", "name", "acme")));
@@ -125,15 +129,6 @@ public final class ControllerRehearsal {
       load.populate();
       load.run(() -> {});
       load.settle(LIMIT);
-    }
-  }
-
-  /** In a process of its own, since a controller lacks the library that issues certificates. */
-  private void issueCertificates() throws IOException, InterruptedException {
-    String tern = System.getProperty("tern.home") + "/bin/tern";
-    String file = dir.resolve(Deployment.FILE).toString();
-    if (new ProcessBuilder(tern, "certs", "--cluster", file).inheritIO().start().waitFor() != 0) {
-      throw new IllegalStateException("'tern certs' failed");
     }
   }
 

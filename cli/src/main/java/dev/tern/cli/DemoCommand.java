@@ -7,6 +7,7 @@ import dev.tern.bench.Scenario;
 import dev.tern.bench.Scratch;
 import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
+import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Tuning;

@@ -4,6 +4,7 @@ import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.Limits;
 import dev.tern.config.ResourceName;
+import dev.tern.daemon.Converters;
 import dev.tern.model.Kind;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;

@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.daemon.ExitCode;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

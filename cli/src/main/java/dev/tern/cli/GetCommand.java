@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
+import dev.tern.daemon.ExitCode;
 import dev.tern.model.Kind;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.client.ApiAccess;
+import dev.tern.daemon.Converters;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Role;
@@ -95,7 +96,7 @@ final class InitCommand implements Runnable {
             members(Role.LOGICAL, logical),
             members(Role.CHASSIS, chassis),
             new Tuning(tuning));
-    Deployment.requireDistinctPorts(cluster);
+    cluster.requireDistinctPorts();
     ApiAccess api = Deployment.access(cluster, token);
     Folders.create(dir.path());
     Deployment.write(file, cluster);

@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.daemon.ExitCode;
 import dev.tern.load.Load;
 import dev.tern.load.LoadOptions;
 import dev.tern.load.LoadSummary;

@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
+import dev.tern.daemon.Converters;
 import dev.tern.node.Json;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.consensus.disk.Backups;
+import dev.tern.daemon.ClusterOption;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;

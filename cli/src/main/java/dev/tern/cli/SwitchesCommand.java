@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.client.TernClient;
+import dev.tern.daemon.Hosts;
 import dev.tern.launcher.Cleanup;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Processes;

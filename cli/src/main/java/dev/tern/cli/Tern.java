@@ -1,9 +1,17 @@
 package dev.tern.cli;
 
+import dev.tern.client.RefusedException;
+import dev.tern.client.UnavailableException;
+import dev.tern.daemon.ControllerCommand;
+import dev.tern.daemon.Daemon;
+import dev.tern.daemon.ExitCode;
+import dev.tern.daemon.Failures;
+import dev.tern.launcher.Cleanup;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code tern} command: the list of its subcommands, and what they all share. */
@@ -92,15 +100,22 @@ public final class Tern {
   }
 
   private static CommandLine commandLine(List<Class<?>> commands) {
-    var tern = new CommandLine(new Tern());
-    commands.forEach(tern::addSubcommand);
-    return Converters.addTo(tern)
-        .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .setOverwrittenOptionsAllowed(true)
-        .setUsageHelpWidth(100)
-        .setParameterExceptionHandler(Failures::reportUsage)
-        .setExecutionExceptionHandler(Failures::report);
+    return Daemon.commandLine(new Tern(), commands).setExecutionExceptionHandler(Tern::report);
+  }
+
+  private static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    if (Cleanup.exiting()) {
+      return ExitCode.FAILED;
+    }
+    if (failure instanceof UnavailableException unavailable) {
+      Failures.tell(failure, command);
+      return unavailable.outcomeUnknown() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.UNAVAILABLE;
+    }
+    if (failure instanceof RefusedException) {
+      Failures.tell(failure, command);
+      return ExitCode.FAILED;
+    }
+    return Failures.report(failure, command, parsed);
   }
 
   public static void main(String[] args) {

@@ -10,13 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.HexFormat;
 
 /** Writes what a cluster starts from: its cluster file, operator token and certificates. */
 public final class Deployment {
   /** The cluster file's name in a folder that Tern lays out. */
-  public static final String FILE = "deployment.json";
+  public static final String FILE = ClusterFile.USUAL_NAME;
 
   public static final String TLS_FOLDER = "tls";
 
@@ -51,20 +50,6 @@ public final class Deployment {
   public static void requireOdd(int inputs) {
     if (inputs % 2 == 0) {
       throw new IllegalArgumentException("--inputs must be odd: 3 or 5, or 1 for a trial");
-    }
-  }
-
-  public static void requireDistinctPorts(ClusterFile cluster) {
-    var users = new HashMap<String, String>();
-    for (Member member : cluster.members()) {
-      for (int port = member.port(); port < member.port() + Member.PORTS; port++) {
-        String other = users.put(member.host() + ":" + port, member.name());
-        if (other != null) {
-          throw new IllegalArgumentException(
-              "%s and %s would share port %d; each node takes %d ports"
-                  .formatted(other, member.name(), port, Member.PORTS));
-        }
-      }
     }
   }
 

@@ -24,7 +24,7 @@ final class Installation {
     return home() + "/libexec/ovs-switch";
   }
 
-  /** The command line that runs {@code tern} with one of the JVM profiles in {@code jvm/}. */
+  /** The command line that runs a controller with one of the JVM profiles in {@code jvm/}. */
   static List<String> tern(String profile, List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<String>();
     command.add(System.getProperty("java.home") + "/bin/java");
@@ -35,8 +35,9 @@ final class Installation {
       command.add("-XX:SharedArchiveFile=" + cache);
     }
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/tern.jar")));
-    command.add("dev.tern.cli.Tern");
+    command.addAll(
+        List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/controller.jar")));
+    command.add("dev.tern.daemon.Daemon");
     command.addAll(arguments);
     return command;
   }

@@ -5,6 +5,7 @@ import static dev.tern.node.Suggestions.quote;
 import dev.tern.node.Member.Service;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +33,7 @@ public record ClusterFile(
     List<Member> chassis,
     Tuning tuning) {
   public static final int FORMAT = 1;
+  public static final String USUAL_NAME = "deployment.json";
 
   public ClusterFile {
     require(format == FORMAT, "format must be " + FORMAT);
@@ -75,6 +77,20 @@ public record ClusterFile(
             .readValue(file);
     require(cluster != null, file + " describes no cluster");
     return cluster;
+  }
+
+  public void requireDistinctPorts() {
+    var users = new HashMap<String, String>();
+    for (Member member : members()) {
+      for (int port = member.port(); port < member.port() + Member.PORTS; port++) {
+        String other = users.put(member.host() + ":" + port, member.name());
+        if (other != null) {
+          throw new IllegalArgumentException(
+              "%s and %s would share port %d; each node takes %d ports"
+                  .formatted(other, member.name(), port, Member.PORTS));
+        }
+      }
+    }
   }
 
   /** Every controller, layer by layer. */

@@ -36,6 +36,7 @@ class ArchitectureTest {
           entry("input", "node model stream config consensus confirm pipeline universal openflow"),
           entry("logical", "node model stream pipeline universal openflow"),
           entry("chassis", "node stream confirm universal openflow"),
+          entry("daemon", "node input logical chassis"),
           // The tools see a cluster only from outside, and the checker has no incremental code.
           entry("client", "node"),
           entry("launcher", "node client"),

@@ -1,11 +1,11 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.security.Security;
 
 /** Host names from the command line. */
-final class Hosts {
+public final class Hosts {
   private Hosts() {}
 
   /**
@@ -18,11 +18,11 @@ final class Hosts {
     Security.setProperty("networkaddress.cache.stale.ttl", "86400");
   }
 
-  static boolean isLoopback(String host) {
+  public static boolean isLoopback(String host) {
     return resolve(host).isLoopbackAddress();
   }
 
-  static String address(String host) {
+  public static String address(String host) {
     return resolve(host).getHostAddress();
   }
 

@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;

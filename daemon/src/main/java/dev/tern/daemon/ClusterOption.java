@@ -1,6 +1,5 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
-import dev.tern.launcher.Deployment;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Suggestions;
 import java.nio.file.Files;
@@ -12,19 +11,22 @@ import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 
 /** The {@code --cluster} option. */
-final class ClusterOption {
+public final class ClusterOption {
   @Option(
       names = "--cluster",
       required = true,
       paramLabel = "FILE",
       description = "The cluster file.")
-  Path file = Path.of(Deployment.FILE);
+  public Path file = Path.of(ClusterFile.USUAL_NAME);
 
   /** The file, with a relative {@code tls} folder taken from the file's own. */
-  ClusterFile read() {
+  public ClusterFile read() {
     if (Files.isDirectory(file) || Files.notExists(file)) {
       throw new IllegalArgumentException(
-          file + " is not a file; --cluster takes the " + Deployment.FILE + " from 'tern init'");
+          file
+              + " is not a file; --cluster takes the "
+              + ClusterFile.USUAL_NAME
+              + " from 'tern init'");
     }
     ClusterFile saved;
     try {
@@ -47,7 +49,7 @@ final class ClusterOption {
       String line = place == null || place.getLineNr() < 1 ? "" : ":" + place.getLineNr();
       throw new IllegalArgumentException(file + line + ": " + Failures.describe(e), e);
     }
-    Deployment.requireDistinctPorts(saved);
+    saved.requireDistinctPorts();
     String tls = saved.tls();
     return new ClusterFile(
         saved.format(),

@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import dev.tern.chassis.ChassisController;
 import dev.tern.input.InputController;
@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
 /**
  * The commands that run one controller in the foreground. A controller may be killed at any time.
  */
-abstract class ControllerCommand implements Callable<Integer> {
+public abstract class ControllerCommand implements Callable<Integer> {
   @Mixin ClusterOption clusterFile = new ClusterOption();
 
   @Option(names = "--name", required = true, description = "This node's name in the cluster file.")
@@ -75,7 +75,7 @@ abstract class ControllerCommand implements Callable<Integer> {
   }
 
   /** Not the library's whole set: its thread metrics stop every thread at each scrape. */
-  static void describeProcess() {
+  public static void describeProcess() {
     JvmMemoryMetrics.builder().register();
     JvmBufferPoolMetrics.builder().register();
     JvmGarbageCollectorMetrics.builder().register();
@@ -119,7 +119,7 @@ abstract class ControllerCommand implements Callable<Integer> {
   }
 
   @Command(name = "input", description = "Run an input controller.")
-  static final class Input extends ControllerCommand {
+  public static final class Input extends ControllerCommand {
     @Option(
         names = "--data",
         required = true,
@@ -145,7 +145,7 @@ abstract class ControllerCommand implements Callable<Integer> {
   }
 
   @Command(name = "logical", description = "Run a logical controller.")
-  static final class Logical extends ControllerCommand {
+  public static final class Logical extends ControllerCommand {
     Logical() {
       super(ClusterFile::logical);
     }
@@ -158,7 +158,7 @@ abstract class ControllerCommand implements Callable<Integer> {
   }
 
   @Command(name = "chassis", description = "Run a chassis controller.")
-  static final class Chassis extends ControllerCommand {
+  public static final class Chassis extends ControllerCommand {
     Chassis() {
       super(ClusterFile::chassis);
     }

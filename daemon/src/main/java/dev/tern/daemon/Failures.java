@@ -1,10 +1,6 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
-import dev.tern.client.RefusedException;
-import dev.tern.client.UnavailableException;
-import dev.tern.launcher.Cleanup;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
@@ -20,7 +16,7 @@ import tools.jackson.core.JacksonException;
  * IllegalArgumentException} for bad input and {@link IllegalStateException} for work that could not
  * be done. Unforeseen exceptions, and all with {@code TERN_DEBUG} set, also print their stack.
  */
-final class Failures {
+public final class Failures {
   private Failures() {}
 
   static int reportUsage(ParameterException failure, String[] args) {
@@ -35,23 +31,20 @@ final class Failures {
     return ExitCode.USAGE;
   }
 
-  static int report(Exception failure, CommandLine command, ParseResult parsed) {
-    if (Cleanup.exiting()) {
-      return ExitCode.FAILED;
-    }
-    PrintWriter err = command.getErr();
-    err.println("tern: " + describe(failure));
+  public static void tell(Exception failure, CommandLine command) {
+    command.getErr().println("tern: " + describe(failure));
     if (System.getenv("TERN_DEBUG") != null) {
-      failure.printStackTrace(err);
+      failure.printStackTrace(command.getErr());
     }
+  }
+
+  public static int report(Exception failure, CommandLine command, ParseResult parsed) {
+    tell(failure, command);
     return switch (failure) {
-      case UnavailableException e ->
-          e.outcomeUnknown() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.UNAVAILABLE;
       case IllegalArgumentException _, JacksonException _ -> ExitCode.USAGE;
-      case RefusedException _, IllegalStateException _, IOException _, UncheckedIOException _ ->
-          ExitCode.FAILED;
+      case IllegalStateException _, IOException _, UncheckedIOException _ -> ExitCode.FAILED;
       default -> {
-        failure.printStackTrace(err);
+        failure.printStackTrace(command.getErr());
         yield ExitCode.FAILED;
       }
     };

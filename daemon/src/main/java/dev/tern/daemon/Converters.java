@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import dev.tern.node.Durations;
 import java.net.URI;
@@ -9,9 +9,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.TypeConversionException;
 
 /** How the text of an argument becomes its value, for every command. */
-final class Converters {
+public final class Converters {
   /** Between the items of a list. */
-  static final String COMMA = "\\s*,\\s*";
+  public static final String COMMA = "\\s*,\\s*";
 
   private Converters() {}
 

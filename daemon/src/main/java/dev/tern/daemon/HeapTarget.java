@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import com.sun.management.GarbageCollectorMXBean;
 import com.sun.management.GcInfo;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
  * heap it may have before it collects. This moves its soft limit, which only says when to collect:
  * a burst still takes memory up to the hard limit, and never waits because of this class.
  */
-final class HeapTarget {
+public final class HeapTarget {
   private static final String SOFT_LIMIT = "SoftMaxHeapSize";
   private static final Duration PERIOD = Duration.ofMillis(500);
 
@@ -42,7 +42,7 @@ final class HeapTarget {
   private HeapTarget() {}
 
   /** Steers until the process ends, unless the operator has chosen a soft limit or a collector. */
-  static void start() {
+  public static void start() {
     Thread.ofPlatform().daemon().name("heap-target").start(HeapTarget::steer);
   }
 

@@ -1,4 +1,4 @@
-package dev.tern.cli;
+package dev.tern.daemon;
 
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
