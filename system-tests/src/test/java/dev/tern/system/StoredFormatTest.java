@@ -3,22 +3,34 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.TernClient;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Image;
 import dev.tern.consensus.disk.Backups;
 import dev.tern.consensus.disk.NoteFile;
+import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.input.InputController;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.node.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,8 +38,9 @@ import tools.jackson.databind.node.ObjectNode;
  * Files written by each release must stay readable. A data folder is that of a sole input
  * controller after both files in examples/ and a token: a snapshot, and log entries after it.
  * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
- * idempotency keys, which lie in the snapshot's parts. When a format changes, add a folder with
- * tools/make-fixture, and keep the others.
+ * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
+ * kind and field added. When a format changes, add a folder with tools/make-fixture, and keep the
+ * others.
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("system-tests/src/test/resources");
@@ -36,7 +49,7 @@ class StoredFormatTest {
   @TempDir Path data;
 
   @ParameterizedTest
-  @CsvSource({"1, data", "1, backup", "2, data", "2, backup"})
+  @CsvSource({"1, data", "1, backup", "2, data", "2, backup", "3, data", "3, backup"})
   void stillGivesTheSameResources(int format, String source) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
     try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
@@ -84,6 +97,59 @@ class StoredFormatTest {
         }
         client.change(List.of(Ledger.create("newer")));
       }
+    }
+  }
+
+  /** A member that has not raised its level must write what the older members read. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
+    var written = new ByteArrayOutputStream();
+    loaded(format).writeTo(written);
+    assertThat(written.toByteArray()).isEqualTo(image(format));
+  }
+
+  @Test
+  void seatsAndZonesAreKept() throws IOException {
+    var bindings =
+        loaded(3).resources().stream()
+            .map(resource -> resource instanceof Port port ? port.binding() : null)
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(bindings)
+        .anyMatch(at -> at.byNumber() && at.zone() == at.ofport())
+        .anyMatch(at -> at.seat() >= Port.Binding.FIRST_SEAT && at.zone() == at.ofport())
+        .anyMatch(at -> at.seat() >= Port.Binding.FIRST_SEAT && at.zone() == at.seat());
+  }
+
+  @Test
+  void theNewestFormatHasEveryKindAndField() throws IOException {
+    JsonNode schemas =
+        Json.MAPPER
+            .readTree(Cli.ROOT.resolve("input/src/main/resources/dev/tern/input/openapi.json"))
+            .at("/components/schemas");
+    JsonNode stored = Json.MAPPER.readTree(RESOURCES.resolve("format-3/expected.json"));
+    assertThat(stored.findValuesAsString("kind"))
+        .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
+    List<String> fields =
+        schemas
+            .propertyStream()
+            .filter(schema -> schema.getKey().endsWith("Fields"))
+            .flatMap(schema -> schema.getValue().path("properties").propertyNames().stream())
+            .toList();
+    assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
+  }
+
+  private static Image loaded(int format) throws IOException {
+    var machine = new ConfigMachine();
+    machine.load(new ByteArrayInputStream(image(format)));
+    return machine.capture();
+  }
+
+  private static byte[] image(int format) throws IOException {
+    Path backup = RESOURCES.resolve("format-" + format + "/backup");
+    try (InputStream image = SnapshotFile.check(backup).openImage()) {
+      return image.readAllBytes();
     }
   }
 
