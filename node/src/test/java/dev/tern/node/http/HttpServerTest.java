@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tern.node.Endpoint;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +45,7 @@ class HttpServerTest {
             }
             case "/soon" ->
                 request.thread().execute(() -> respond.accept(Response.text(200, "soon")));
+            case "/long" -> respond.accept(Response.of("text/plain", new byte[1 << 20]));
             case "/throw" -> throw new IllegalStateException("a secret");
             default ->
                 respond.accept(Response.text(200, request.path() + "=" + request.body().length));
@@ -52,6 +54,7 @@ class HttpServerTest {
 
         @Override
         public CompletableFuture<Optional<Response>> screen(Request head) {
+          head.lease().chargeTo(head.path().length(), false);
           return CompletableFuture.supplyAsync(
               () ->
                   Optional.of(Response.problem(401, "no token"))
@@ -164,6 +167,28 @@ class HttpServerTest {
     first.accept(Response.text(200, "done"));
     assertThat(answers(holder)).contains("done");
     assertThat(answers(send(post("/a", 60_000) + LAST))).contains("/a=60000");
+  }
+
+  @Test
+  void anUnreadAnswerGivesWayToAnotherCaller() throws Exception {
+    try (var stalled = new Socket()) {
+      stalled.setReceiveBufferSize(4096);
+      stalled.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()));
+      stalled.getOutputStream().write("GET /long HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(stalled.getInputStream().read()).isEqualTo('H');
+      assertThat(answers(send(post("/a", 60_000) + LAST))).contains("/a=60000");
+      assertThat(stalled.getInputStream().readAllBytes()).hasSizeLessThan(1 << 20);
+    }
+  }
+
+  @Test
+  void anUnfinishedBodyGivesWayToASmallerOne() throws Exception {
+    Socket stalled =
+        send("POST /long HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 100000\r\n\r\n");
+    assertThat(stalled.getInputStream().read()).isEqualTo('H');
+    assertThat(answers(send(post("/a", 60_000) + LAST))).contains("/a=60000");
+    stalled.getOutputStream().write(("x".repeat(100_000) + LAST).getBytes(UTF_8));
+    assertThat(answers(stalled)).containsSubsequence("1.1 429", "/last=0");
   }
 
   @Test
