@@ -49,14 +49,16 @@ final class Connections {
 
   static List<Rule> base() {
     Match unfiltered = FILTERED.is(0);
+    Match fragment = IP.with(Fragment.YES);
     Match invalid = Match.ANY.withCtState(TRACKED | INVALID, 0);
     Match allowed = IP.and(ALLOWED.is(1));
     var rules =
         new ArrayList<>(
             List.of(
-                Table.FILTER.rule(3, Register.UNTRACKED.is(1), Table.PASSED.call()),
-                Table.FILTER.rule(2, IP.and(Claim.UNPROVEN_REPLY.made()), TRACK),
-                Table.FILTER.rule(1, IP.with(Fragment.YES).and(unfiltered), Table.PASSED.call()),
+                Table.FILTER.rule(4, Register.UNTRACKED.is(1), Table.PASSED.call()),
+                Table.FILTER.rule(3, fragment.and(Claim.UNPROVEN_REPLY.made())),
+                Table.FILTER.rule(2, fragment.and(unfiltered), Table.PASSED.call()),
+                Table.FILTER.rule(1, fragment, Register.FRAGMENTED.set(1), TRACK),
                 Table.FILTER.rule(IP, TRACK),
                 Table.TRACKED.rule(
                     Match.ANY.withCtState(TRACKED, 0),
@@ -71,7 +73,7 @@ final class Connections {
                 Table.CONNECTION.rule(3, invalid.and(unfiltered), Table.PASSED.call()),
                 Table.CONNECTION.rule(2, invalid),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
-                Table.VERDICT.rule(2, allowed.and(Register.STORE.is(1)), JUDGED.set(1), store()),
+                store(allowed.and(Register.STORE.is(1))),
                 // Only a first fragment has ports. The tracker holds the others until it comes.
                 Table.VERDICT.rule(1, allowed.with(Fragment.YES), JUDGED.set(1), TRACK),
                 Table.VERDICT.rule(allowed, Table.PASSED.call())));
@@ -85,12 +87,23 @@ final class Connections {
     return rules;
   }
 
-  private static Action store() {
-    return Action.commit(
-        ZONE.slice(),
-        Table.TRACKED.id(),
-        Action.move(OWNER.slice().field(), Field.CT_MARK),
-        Action.move(IDENTITY.slice(), LABEL));
+  /**
+   * The switch caches the rest of the way for each state of the registers, so the port is erased.
+   */
+  private static Rule store(Match match) {
+    return Table.VERDICT.rule(
+        2,
+        match,
+        JUDGED.set(1),
+        Register.SERVICE_PORT.set(0),
+        Register.DIGIT.set(0),
+        Register.TALLY.set(0),
+        Register.TALLIES.set(0),
+        Action.commit(
+            ZONE.slice(),
+            Table.TRACKED.id(),
+            Action.move(OWNER.slice().field(), Field.CT_MARK),
+            Action.move(IDENTITY.slice(), LABEL)));
   }
 
   private static Rule orient(int inbound, int reply, int reversed) {

@@ -29,6 +29,7 @@ public enum Register {
   STORE(Field.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
   JUDGED(Field.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
   UNTRACKED(Field.REG4.slice(11, 1), "The port's connections are not tracked"),
+  FRAGMENTED(Field.REG4.slice(12, 1), "The packet came in fragments"),
   GROUP(Field.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(Field.REG6.all(), "The key of the remote port's group being tried"),
   SERVICE_PORT(Field.REG7.slice(0, 16), "The port number that the opener called"),

@@ -28,6 +28,9 @@ import java.util.stream.Stream;
  * <p>A switch that knows the opener holds the sender to that. One that does not goes by the
  * sender's {@link Claim}, and remembers it. A sender's switch that does not know tries the packet
  * in both parts, and leaves the choice to the receiver's.
+ *
+ * <p>A reassembled datagram has the ports of its first fragment and the claim of whichever came
+ * last, and a guest could take those from two datagrams. So no fragment vouches for a reply.
  */
 final class Roles {
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
@@ -56,6 +59,12 @@ final class Roles {
         Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, VERDICT),
         Table.ROLE.rule(6, sure.and(Claim.OPENER.made())),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
+        Table.ROLE.rule(
+            5,
+            in.and(UNKNOWN.is(1)).and(Claim.REPLY.made()).and(Register.FRAGMENTED.is(1)),
+            INGRESS.set(1),
+            JUDGE,
+            VERDICT),
         learn(4, in.and(Claim.OPENER.made()), 1),
         learn(4, in.and(Claim.REPLY.made()), 0),
         Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),

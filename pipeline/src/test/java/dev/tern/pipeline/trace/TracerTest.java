@@ -76,6 +76,20 @@ class TracerTest {
         .isEqualTo("it answers no connection that port detour knows");
   }
 
+  @Test
+  void aDatagramThatCouldOnlyBeAReplyIsRefusedInTheSendersName() {
+    saved.accept(
+        """
+        [{'op':'put','kind':'security_group','tenant':'t','name':'in','rules':[
+            {'direction':'ingress','protocol':'udp','port_min':9}]},
+         {'op':'patch','kind':'port','tenant':'t','name':'a','security_groups':['in']}]
+        """);
+    assertThat(trace("a", Probe.Protocol.UDP, "10.0.2.2", 64).reason())
+        .isEqualTo("no egress rule of the groups of port a (in) allows udp 80 to 10.0.2.2");
+    assertThat(trace("a", Probe.Protocol.ICMP, "10.0.1.1", 64).reason())
+        .isEqualTo("no egress rule of the groups of port a (in) allows icmp to 10.0.1.1");
+  }
+
   private Trace trace(String from, Probe.Protocol protocol, String to, int ttl) {
     var port =
         (Port) saved.machine.resource(Caller.OPERATOR, new ResourceName(Kind.PORT, "t", from));
