@@ -30,8 +30,8 @@ final class Twin {
   private static final int SERVING = 65;
   private static final int VERDICT = 66;
 
-  /** How far apart two healthy replicas may finish a large part. */
-  private static final int BULK_TICKS = 100;
+  /** How far apart two healthy replicas may finish a large part, when short of CPU. */
+  private static final int BULK_TICKS = 300;
 
   /** A group that this replica had reached, at each of the last ticks. */
   private static final class Past {

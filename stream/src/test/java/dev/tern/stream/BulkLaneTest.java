@@ -97,7 +97,7 @@ class BulkLaneTest implements BulkConsumer {
     return new SnapshotSource.Snapshot(at(head), Collections.emptyIterator());
   }
 
-  private class Output implements GroupOutput {
+  private static class Output implements GroupOutput {
     @Override
     public List<byte[]> recordsFor(Shard destination) {
       return List.of(new byte[1]);
