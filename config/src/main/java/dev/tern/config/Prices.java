@@ -54,15 +54,15 @@ public final class Prices {
     String heaviest = caller.tenant();
     long most = 0;
     long total = 0;
-    long toTry = 0;
+    long toApply = 0;
     for (Map.Entry<String, Bill> each : bills.entrySet()) {
       long work = each.getValue().total();
       heaviest = work > most ? each.getKey() : heaviest;
       most = Math.max(most, work);
       total += work;
-      toTry += each.getValue().toApply();
+      toApply += each.getValue().toApply();
     }
-    return new Work(heaviest, Math.max(Work.UNIT, total), toTry);
+    return new Work(heaviest, Math.max(Work.UNIT, total), toApply);
   }
 
   /** The work of compiling all that a tenant has, as a trace does. */

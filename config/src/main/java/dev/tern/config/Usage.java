@@ -11,10 +11,11 @@ import org.jspecify.annotations.Nullable;
  * see the reports in one order, but the state machine takes no notice of it.
  *
  * @param unwritten its saved {@link Work} that has yet to reach the switches
- * @param turn whether it has, or asks for, the turn for a large change
+ * @param turn the {@link Work#toApply} of the large change for which it has or asks for the turn,
+ *     or 0
  * @param spent what tenants have spent there since its last report
  */
-public record Usage(String node, long unwritten, boolean turn, List<Spent> spent) {
+public record Usage(String node, long unwritten, long turn, List<Spent> spent) {
   static final int TYPE = 10;
 
   /** One tenant's work, in all and in small requests. */
@@ -28,8 +29,9 @@ public record Usage(String node, long unwritten, boolean turn, List<Spent> spent
   void write(ByteBuf out) {
     Wire.writeString(out, node);
     Wire.writeVarLong(out, unwritten);
+    Wire.writeVarLong(out, turn);
     Wire.writeList(
-        out.writeBoolean(turn),
+        out,
         spent,
         (to, each) -> {
           Wire.writeString(to, each.tenant);
@@ -42,7 +44,7 @@ public record Usage(String node, long unwritten, boolean turn, List<Spent> spent
     return new Usage(
         Wire.readString(in),
         Wire.readVarLong(in),
-        in.readBoolean(),
+        Wire.readVarLong(in),
         Wire.readList(
             in,
             from ->

@@ -6,13 +6,13 @@ package dev.tern.config;
  *
  * @param tenant the one with the largest part in it, or empty if it concerns only switches
  * @param total to apply, compile, send and answer
- * @param toTry the part that a dry run costs too
+ * @param toApply the part that holds up every other change meanwhile. A dry run costs it too
  */
-public record Work(String tenant, long total, long toTry) {
+public record Work(String tenant, long total, long toApply) {
   /** What settings and metrics count in. Every request costs at least this. */
   public static final long UNIT = 4000;
 
-  /** A resource that is checked, saved and passed on. It holds up every other change meanwhile. */
+  /** A resource that is checked, saved and passed on. */
   static final long RESOURCE = 400;
 
   /** A rule or route in a resource, or a resource that is only looked at. */

@@ -29,6 +29,8 @@ public final class ExtremeTenant {
   private final int routes;
   private final boolean ranges;
   private final String stem;
+  private final boolean colliding;
+  private final boolean chosenAddresses;
 
   public ExtremeTenant(long seed, int mostPorts) {
     random = new SplittableRandom(seed);
@@ -40,7 +42,9 @@ public final class ExtremeTenant {
     memberships = oneOf(0, 1, groups);
     routes = oneOf(0, 1000);
     ranges = random.nextBoolean() && groups * entries < 5000;
-    stem = random.nextBoolean() ? "" : "x".repeat(110);
+    stem = random.nextBoolean() ? "" : "x".repeat(90);
+    colliding = random.nextInt(3) == 0;
+    chosenAddresses = random.nextBoolean();
   }
 
   public static Request switches() {
@@ -52,7 +56,7 @@ public final class ExtremeTenant {
     ops.addAll(each(3, i -> "put network t/n" + i));
     ops.addAll(each(subnets, i -> subnet(i, 10)));
     ops.addAll(each(groups, i -> group(i, 0)));
-    ops.addAll(each(ports, i -> port("p" + i, i)));
+    ops.addAll(each(ports, i -> port(name(i), i, chosenAddresses)));
     return new Request("create", ops);
   }
 
@@ -63,7 +67,8 @@ public final class ExtremeTenant {
     int salt = random.nextInt(1, 100);
     Request request =
         switch (random.nextInt(19)) {
-          case 0 -> repeat("create ports", n, i -> port("new" + salt + "-" + i, i + salt));
+          case 0 ->
+              repeat("create ports", n, i -> port(name(20_000 + 100 * salt + i), i + salt, false));
           case 1 -> repeat("delete ports", Math.min(n, ports), i -> "delete " + portName(i));
           case 2 -> patchPorts("migrate", n, i -> "switch: 'hv-" + (i + salt * 3) % SWITCHES + "'");
           case 3 -> patchPorts("unbind", n, _ -> "switch: null");
@@ -116,14 +121,21 @@ public final class ExtremeTenant {
   }
 
   private String portName(int i) {
-    return "port t/" + stem + "p" + i;
+    return "port t/" + name(i);
   }
 
-  private String port(String name, int place) {
-    return "put port t/%s%s {subnet: 's0', security_groups: %s%s}"
+  /** "Aa" and "BB" have the same {@link String#hashCode}. */
+  private String name(int i) {
+    String bits = Integer.toBinaryString(1 << 15 | i).substring(1);
+    return stem + (colliding ? bits.replace("0", "Aa").replace("1", "BB") : "p" + i);
+  }
+
+  /** Chosen addresses lie together, where allocation begins. */
+  private String port(String name, int place, boolean chosen) {
+    return "put port t/%s {subnet: 's0', %s security_groups: %s%s}"
         .formatted(
-            stem,
             name,
+            chosen ? "ip: '10.0.%d.%d',".formatted((place + 2) / 256, (place + 2) % 256) : "",
             firstGroups(memberships),
             switches == 0 ? "" : ", switch: 'hv-" + place % switches + "'");
   }
@@ -170,7 +182,7 @@ public final class ExtremeTenant {
 
   @Override
   public String toString() {
-    return "%d ports on %d switches, in %d of %d groups of %d %s; %d subnets, %d routes"
+    return "%d ports on %d switches, in %d of %d groups of %d %s; %d subnets, %d routes%s%s"
         .formatted(
             ports,
             switches,
@@ -179,6 +191,8 @@ public final class ExtremeTenant {
             entries,
             ranges ? "ranges" : "rules",
             subnets,
-            routes);
+            routes,
+            colliding ? ", colliding names" : "",
+            chosenAddresses ? ", chosen addresses" : "");
   }
 }

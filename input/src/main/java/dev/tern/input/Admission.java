@@ -109,7 +109,9 @@ final class Admission {
       cluster.strain();
       throw refusal(InputMetrics.STALE, "this input controller reads requests too late", 1);
     }
-    refuseLoad(cluster.waitFor(caller.isOperator() ? null : caller.tenant(), caller.isOperator()));
+    refuseLoad(
+        cluster.waitFor(
+            caller.isOperator() ? null : caller.tenant(), Work.UNIT, caller.isOperator()));
   }
 
   /**
@@ -119,12 +121,12 @@ final class Admission {
    */
   CompletableFuture<Result> admit(
       Access caller, Work work, Executor later, Supplier<CompletableFuture<Result>> save) {
-    refuseLoad(cluster.waitFor(work.tenant(), caller.isOperator()));
+    refuseLoad(cluster.waitFor(work.tenant(), work.total(), caller.isOperator()));
     if (tenants.isLarge(work.total())) {
       if (!caller.isOperator()) {
         refuseTenant(caller, tenants.waitFor(caller.tenant(), work.total()));
       }
-      return turn(work.tenant(), TICKS_FOR_TURN, later)
+      return turn(work, TICKS_FOR_TURN, later)
           .thenComposeAsync(_ -> saveLarge(caller, work, save), later);
     }
     spend(caller, work.total());
@@ -151,10 +153,10 @@ final class Admission {
             });
   }
 
-  private CompletableFuture<Boolean> turn(String tenant, int ticksLeft, Executor later) {
+  private CompletableFuture<Boolean> turn(Work work, int ticksLeft, Executor later) {
     CompletableFuture<Boolean> won =
-        turns.claim(tenant)
-            ? log.apply(new Usage(self, cluster.report(), true, List.of()))
+        turns.claim(work)
+            ? log.apply(new Usage(self, cluster.report(), work.toApply(), List.of()))
                 .whenComplete(
                     (_, failure) -> {
                       if (failure != null) {
@@ -168,15 +170,15 @@ final class Admission {
           if (yes) {
             return completedFuture(true);
           }
-          if (ticksLeft == 0 || turns.resting(tenant) > 0) {
+          if (ticksLeft == 0 || turns.resting(work.tenant()) > 0) {
             throw refusal(
                 InputMetrics.TURN,
                 "this change is large, and must wait its turn",
-                turns.refuse(tenant));
+                turns.refuse(work.tenant()));
           }
-          return completedFuture(tenant)
+          return completedFuture(work)
               .thenComposeAsync(
-                  _ -> turn(tenant, ticksLeft - 1, later),
+                  _ -> turn(work, ticksLeft - 1, later),
                   delayedExecutor(TICK_NANOS, NANOSECONDS, later));
         });
   }

@@ -125,7 +125,7 @@ record ChangeRoutes(
   }
 
   private CompletableFuture<Response> dryRun(Call call, List<Operation> ops, Work work) {
-    admission.spend(call.access(), work.toTry() + configuration.priceOfCompiling(call.access()));
+    admission.spend(call.access(), work.toApply() + configuration.priceOfCompiling(call.access()));
     return new DryRunAnswers(configuration, waits.installs(), ports, workers).answer(call, ops);
   }
 

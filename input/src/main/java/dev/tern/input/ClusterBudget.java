@@ -65,15 +65,16 @@ final class ClusterBudget {
    * Returns 0 if there is room, and otherwise the nanoseconds that the excess takes to drain.
    *
    * @param tenant null if it is not known yet, and then taken to be modest
+   * @param work at least a unit
    */
-  synchronized long waitFor(@Nullable String tenant, boolean operator) {
+  synchronized long waitFor(@Nullable String tenant, long work, boolean operator) {
     boolean strained = nanoTime.getAsLong() - strainedUntilNanos < 0;
     double here = unwritten + (strained ? unsaved / logWaitSeconds : 0);
     double least = strained ? Math.ceilDiv(floor, FLOOR_CUT * Work.UNIT) * Work.UNIT : floor;
     // Each controller is held to its own part of what drains, but the floor is for all together.
     double fullness = Math.min(here / (drainedLately + 1), (here + elsewhere) / least);
     if (fullness <= 1
-        || (isModest(tenant) && fullness <= (operator ? MODEST_OPERATOR : MODEST_TOKEN))) {
+        || (isModest(tenant, work) && fullness <= (operator ? MODEST_OPERATOR : MODEST_TOKEN))) {
       return 0;
     }
     if (strained) {
@@ -83,9 +84,10 @@ final class ClusterBudget {
     return 1 + (long) (Math.min(seconds, 10) * 1e9);
   }
 
-  private boolean isModest(@Nullable String tenant) {
+  private boolean isModest(@Nullable String tenant, long work) {
     return tenant == null
-        || byTenant.getLong(tenant) * Math.max(2L, byTenant.size()) <= unsaved + unwritten;
+        || (byTenant.getLong(tenant) + work - Work.UNIT) * Math.max(2L, byTenant.size())
+            <= unsaved + unwritten;
   }
 
   /** Whether most of what is under way here is still waiting for the log. */

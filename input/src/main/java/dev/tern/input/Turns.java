@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.config.Work;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -11,21 +12,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's budget for large changes. One is under way at a time, from its admission until the
- * switches have it, so each has the promised time to itself. While other changes are being made,
- * large ones get a small share of the time, by how long they really took.
+ * switches have it, so each has the promised time to itself. While other changes are being made, a
+ * rest follows each: by how long it really took, and by how much of it held up all the others.
  *
  * <p>A controller asks for the turn through the log, where the first to ask gets it. Nothing but
  * speed depends on their agreeing, so a silent holder simply loses the turn. Thread-safe.
  */
 final class Turns {
-  /** A turn is paid for over this many times its length. */
-  private static final int REST = 20;
+  /** A turn is paid for over this many times its length, at the least. */
+  private static final int REST = 4;
+
+  /** This is 500 resources a second, which keep the apply thread for under 1% of the time. */
+  private static final long APPLIED_PER_SECOND = 50 * Work.UNIT;
 
   /** How much of that may be outstanding when the next begins. */
   private static final long CREDIT_NANOS = SECONDS.toNanos(5);
 
-  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(20);
-  private static final long SILENCE_NANOS = SECONDS.toNanos(3);
+  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(40);
+
+  /** A holder is not heard while its own change is being applied, so this must outlast that. */
+  private static final long SILENCE_NANOS = SECONDS.toNanos(8);
 
   /** Longer than {@code Retry-After} is rounded up by, so that those who obey it come first. */
   private static final long HEAD_START_NANOS = SECONDS.toNanos(2);
@@ -38,13 +44,14 @@ final class Turns {
 
   private final Set<String> early = new HashSet<>();
   private @Nullable String holder;
+  private long toApply;
   private long sinceNanos;
   private long sinceGroup;
   private long heardNanos;
   private long paidNanos;
 
-  /** Whether a change here has the turn or asks for it. */
-  private boolean wanted;
+  /** The {@link Work#toApply} of the change here that has the turn or asks for it, or 0. */
+  private long wanted;
 
   Turns(String self, LongSupplier nanoTime) {
     this.self = self;
@@ -53,22 +60,22 @@ final class Turns {
   }
 
   /** Returns true if the caller should now ask through the log, and then call {@link #won}. */
-  synchronized boolean claim(String tenant) {
-    if (busy() || resting(tenant) > 0) {
+  synchronized boolean claim(Work work) {
+    if (busy() || resting(work.tenant()) > 0) {
       return false;
     }
-    wanted = true;
+    wanted = work.toApply();
     return true;
   }
 
   /** If true, the turn must {@link #end}. */
   synchronized boolean won() {
-    wanted = self.equals(holder);
-    return wanted;
+    wanted = self.equals(holder) ? wanted : 0;
+    return wanted > 0;
   }
 
   synchronized void end() {
-    wanted = false;
+    wanted = 0;
   }
 
   /** Notes a refusal, and returns the least nanoseconds until the tenant could get a turn. */
@@ -90,13 +97,14 @@ final class Turns {
   }
 
   synchronized boolean busy() {
-    return wanted || held();
+    return wanted > 0 || held();
   }
 
   /** Takes a controller's report, in the order of the log, which stands at {@code atGroup}. */
-  synchronized void heard(String node, boolean wants, long atGroup) {
+  synchronized void heard(String node, long wants, long atGroup) {
     long now = nanoTime.getAsLong();
-    if (wants && !held()) {
+    if (wants > 0 && !held()) {
+      toApply = wants;
       holder = node;
       sinceNanos = now;
       sinceGroup = atGroup;
@@ -105,22 +113,24 @@ final class Turns {
     }
     if (node.equals(holder)) {
       heardNanos = now;
-      if (!wants) {
+      if (wants == 0) {
         holder = null;
         boolean othersWaited = atGroup > sinceGroup + 1;
-        long rest = othersWaited ? Math.min(REST * (now - sinceNanos), LONGEST_REST_NANOS) : 0;
+        long rest =
+            Math.max(REST * (now - sinceNanos), SECONDS.toNanos(1) * toApply / APPLIED_PER_SECOND);
+        rest = othersWaited ? Math.min(rest, LONGEST_REST_NANOS) : 0;
         paidNanos = sinceNanos + Math.max(0, paidNanos - sinceNanos) + rest;
       }
     }
   }
 
-  synchronized boolean wanted() {
+  synchronized long wanted() {
     return wanted;
   }
 
   /** Whether the others must be told that the turn is kept, or that it is over. */
   synchronized boolean needsReport() {
-    return wanted || (held() && self.equals(holder));
+    return wanted > 0 || (held() && self.equals(holder));
   }
 
   private boolean held() {

@@ -35,7 +35,7 @@ class ClusterBudgetTest {
   private boolean fullAt(long nanos, Reporter... reporters) {
     now = nanos;
     budget.update(new ChassisProgress(List.of(reporters)).written(), false);
-    return budget.waitFor("t", false) > 0;
+    return budget.waitFor("t", Work.UNIT, false) > 0;
   }
 
   @Test
@@ -98,11 +98,11 @@ class ClusterBudgetTest {
   void aFewCostlyChangesFillItAndOnlyTheirTenantIsRefusedWhoeverAsks() {
     save("calm", 10, 1);
     save("t", 3, 40);
-    assertThat(budget.waitFor("t", true)).isPositive();
-    assertThat(budget.waitFor("calm", true)).isZero();
-    assertThat(budget.waitFor("calm", false)).isZero();
-    assertThat(budget.waitFor("t", false)).isPositive();
-    assertThat(budget.waitFor("calm", false)).isZero();
+    assertThat(budget.waitFor("t", Work.UNIT, true)).isPositive();
+    assertThat(budget.waitFor("calm", Work.UNIT, true)).isZero();
+    assertThat(budget.waitFor("calm", Work.UNIT, false)).isZero();
+    assertThat(budget.waitFor("t", Work.UNIT, false)).isPositive();
+    assertThat(budget.waitFor("new", 100 * Work.UNIT, false)).isPositive();
   }
 
   @Test
@@ -120,6 +120,6 @@ class ClusterBudgetTest {
     save("t", 90, 1);
     now = 3 * SECOND;
     budget.update(0, true);
-    assertThat(budget.waitFor("t", false)).isZero();
+    assertThat(budget.waitFor("t", Work.UNIT, false)).isZero();
   }
 }

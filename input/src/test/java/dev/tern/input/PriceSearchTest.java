@@ -44,6 +44,11 @@ class PriceSearchTest {
   private static final double BYTES_PER_WORK = 10;
 
   private static final double NANOS_PER_WORK = 20;
+
+  /** What loading a class may take. */
+  private static final long NOISE_NANOS = 2_000_000;
+
+  private static final long NOISE_BYTES = 200_000;
   private static final double FAR_MORE = 5;
 
   /** Costs are in times the price. */
@@ -106,8 +111,8 @@ class PriceSearchTest {
           new Finding(
               where,
               writes / price,
-              bytes / BYTES_PER_WORK / price,
-              nanos / NANOS_PER_WORK / price);
+              (bytes - NOISE_BYTES) / BYTES_PER_WORK / price,
+              (nanos - NOISE_NANOS) / NANOS_PER_WORK / price);
       keep("writes", request, found, Finding::writes);
       keep("memory", request, found, Finding::memory);
       keep("time", request, found, Finding::time);
