@@ -71,12 +71,13 @@ CPU time of the apply thread in a tenant of 16,000 ports or 240,000 rules, where
 | | 0.2.0 | now |
 | --- | --- | --- |
 | a refused delete of a subnet or group in use, which sorted every referrer to name one | 2.4, 1.9 ms | 0.08, 0.12 ms |
+| one change with 16,000 names chosen to have one hash | 6,900 ms | 114 ms, as with any names |
 | a port that gets the last free address, or finds none | 0.37 ms | the same |
 | an empty patch of 240 groups of 1,000 rules | 69 ms | the same, and priced |
 | a refused move of a subnet | 66 ms | 98 ms, and priced |
 
-The search for an address is bounded by the tenant's ports and was left. Reading the code also showed two hash tables whose
-keys a tenant chooses, which would make one change quadratic: names, which now have an order, and MACs, whose hash is now seeded.
+The search for an address is bounded by the tenant's ports and was left. Colliding names are now kept in a tree. Tenants
+choose MACs too, so their hash is now seeded; that case was not reproduced.
 
 ## The apply thread's speed
 
