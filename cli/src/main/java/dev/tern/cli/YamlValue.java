@@ -38,7 +38,8 @@ record YamlValue(String file, int line, Node node, int depth) {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final Set<String> NUMBERS =
       Set.of("ofport", "port_min", "port_max", "if_revision", "revision", "quota");
-  private static final Set<String> FLAGS = Set.of("filtered", "enabled", "cascade");
+  private static final Set<String> FLAGS =
+      Set.of("filtered", "enabled", "cascade", "up", "by_number");
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
