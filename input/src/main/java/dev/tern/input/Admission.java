@@ -103,6 +103,13 @@ final class Admission {
     }
   }
 
+  /** Refuses a long body before it is read, if its tenant would have to wait to pay for it. */
+  void screenBody(Access caller, long bytes) {
+    if (!caller.isOperator()) {
+      refuseTenant(caller, tenants.waitFor(caller.tenant(), Work.ofBody(bytes)));
+    }
+  }
+
   /** Refuses a change before its body is parsed, if no price could get it in. */
   void screen(Access caller, long unreadNanos) {
     if (unreadNanos > STALE_NANOS) {

@@ -57,7 +57,11 @@ final class Api implements RequestHandler {
 
   @Override
   public CompletableFuture<Optional<Response>> screen(Request head) {
+    String declared = head.header("Content-Length");
+    long bytes =
+        declared == null ? Room.FREE_BYTES : Math.min(Long.parseLong(declared), Integer.MAX_VALUE);
     return identify(head)
+        .thenAccept(who -> admission.screenBody(who.access, bytes))
         .thenApply(_ -> Optional.<Response>empty())
         .exceptionally(cause -> Optional.of(Responses.failure(cause)));
   }

@@ -3,10 +3,12 @@ package dev.tern.input;
 import static dev.tern.input.CheckedApi.body;
 import static dev.tern.input.CheckedApi.put;
 import static dev.tern.input.CheckedApi.strings;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.CheckedApi.Reply;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -196,6 +198,16 @@ class TenantAccessTest {
       Reply refused = greedy.send("PUT", "/v1/tenants/greedy/networks/b", "");
       refused.expect(429);
       assertThat(refused.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThan(1);
+      try (var socket = new Socket(api.base().getHost(), api.base().getPort())) {
+        socket.setSoTimeout(30_000);
+        String head =
+            "POST /v1/changes HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer ";
+        socket.getOutputStream().write((head + greedy.token() + "\r\n\r\n").getBytes(UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12))
+            .as("a refusal before the body is sent")
+            .asString(UTF_8)
+            .endsWith("429");
+      }
       api.get("/v1/tenants/greedy/networks/b").expect(404);
       api.as(api.issueToken("calm")).send("PUT", "/v1/tenants/calm/networks/b", "").ok();
     }

@@ -22,7 +22,7 @@ public final class Room {
           429, "too many long requests and unread answers are under way; finish some, and retry");
 
   /** Up to this much is not counted. The limit on connections bounds it. */
-  static final int FREE_BYTES = 8 << 10;
+  public static final int FREE_BYTES = 8 << 10;
 
   private static final int SHARES = 4;
   private static final int TRUSTED = Integer.MIN_VALUE;
