@@ -36,7 +36,7 @@ resources:
     rules:
       - {direction: ingress, protocol: tcp, port_min: 5432, port_max: 5432, remote_group: app}
 
-  # Tern picks each port's ip, mac and ofport unless they are given.
+  # Tern picks each port's ip, mac and iface_id unless they are given.
   - {kind: port, name: web-1, subnet: web, switch: hv-0, security_groups: [web]}
   - {kind: port, name: web-2, subnet: web, switch: hv-1, security_groups: [web]}
   - {kind: port, name: app-1, subnet: app, switch: hv-1, security_groups: [app]}

@@ -70,7 +70,7 @@ final class DrainCommand implements Callable<Integer> {
       output.print(
           Map.of("switches", drained),
           out -> {
-            Table table = new Table("PORT", "FROM", "TO", "OFPORT");
+            Table table = new Table("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
             for (Drained each : drained) {
               each.changes.forEach(
                   answer ->
@@ -84,7 +84,8 @@ final class DrainCommand implements Callable<Integer> {
                                           + port.path("name").asString(),
                                       each.name,
                                       port.path("switch").asString("-"),
-                                      port.path("ofport").asString("-"))));
+                                      port.path("ofport").asString("-"),
+                                      port.path("iface_id").asString("-"))));
             }
             table.print(out);
             for (Drained each : drained) {
