@@ -14,7 +14,6 @@ import json
 import os
 import sys
 import tempfile
-import time
 import traceback
 
 import machine
@@ -141,11 +140,11 @@ class Rack:
     def say(self, sender, size):
         machine.say(self._ends[sender], size)
 
-    def leaks(self, pairs, seconds):
+    def leaks(self, pairs):
         """Speaks from each pair's first end, and says for each if its second end heard."""
         for sender, _ in pairs:
             self.say(sender, 100)
-        time.sleep(seconds)
+        self.settle()  # The stack may first have to ask for a MAC.
         self.settle()
         return [machine.hears(self._ends[receiver]) for _, receiver in pairs]
 

@@ -40,7 +40,7 @@ record Connection(Rack rack, String name, int client, int server) {
   /** Speaks on all of them at once, and returns those on which anything arrived. */
   static List<Way> leaking(List<Way> ways) {
     var pairs = ways.stream().map(way -> List.of(way.from, way.to)).toList();
-    JsonNode heard = ways.getFirst().rack.call("leaks", pairs, Site.SILENCE_SECONDS);
+    JsonNode heard = ways.getFirst().rack.call("leaks", pairs);
     return IntStream.range(0, ways.size())
         .filter(i -> heard.get(i).asBoolean())
         .mapToObj(ways::get)

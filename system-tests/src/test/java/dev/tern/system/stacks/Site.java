@@ -27,7 +27,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   /** How long a packet may take, before it counts as lost. */
   static final double PATIENCE_SECONDS = Rack.KERNEL ? 15 : 10;
 
-  /** How long to listen for a packet that should not come. */
+  /** How long to try a connection that should be refused. */
   static final double SILENCE_SECONDS = Rack.KERNEL ? 1 : 0.2;
 
   private final List<Vm> vms = new ArrayList<>();

@@ -1,0 +1,122 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Pause;
+import dev.tern.system.Rack;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** One tenant does its worst to a hypervisor, hv-0, and another goes about its business there. */
+@RealStacks
+class NoisyNeighbourTest {
+  private static final int ANSWERS_A_SECOND = 1_000;
+  private static final String GATEWAY_MAC = "02:74:72:00:00:00";
+
+  @RegisterExtension static final Site site = new Site();
+
+  private Vm bully;
+  private Vm client;
+  private Vm server;
+
+  @BeforeEach
+  void makeTenants() {
+    site.tenant("loud");
+    site.tenant("quiet");
+    bully = site.vm("loud", "bully", "10.0.1.2", "hv-0", ALL_OUT);
+    client = site.vm("quiet", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    server = site.vm("quiet", "server", "10.0.1.3", "hv-1", ALL_IN);
+  }
+
+  private void assertQuietTenantWorks() {
+    client.run("ip neighbour flush dev eth0");
+    assertThat(client.pings(client.port().gateway(), 56)).isTrue();
+    for (String protocol : List.of("tcp", "udp")) {
+      assertThat(client.connect(protocol, server, 80).backwards().carries(100)).isTrue();
+    }
+  }
+
+  @Test
+  void aPortGetsOnlyItsShareOfTheConnectionTableAndItsConnectionsGoWithIt() {
+    int table = site.rack().call("connection_table", "hv-0").asInt();
+    Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
+
+    int opened = bully.hoard(accomplice, 7, table / 100 + 100);
+    assertQuietTenantWorks();
+    assertThat(opened)
+        .as("connections, in a table of %d", table)
+        .isBetween(table / 200, table / 100);
+
+    site.deleteTenant("loud");
+    Site.await(
+        "the tenant's connections are gone",
+        () -> !site.rack().appctl("hv-0", "dpctl/dump-conntrack").contains("dport=7)"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ARP_REQUEST", "PING"})
+  void aFloodOfWhatTheSwitchAnswersStopsNoOtherTenant(Kind kind) {
+    String mac = kind == Kind.PING ? GATEWAY_MAC : Datagram.BROADCAST;
+    var gateway = new End(mac, bully.port().gateway(), 0);
+    List<byte[]> frames =
+        IntStream.range(1, 200)
+            .mapToObj(id -> new Datagram(kind, bully.port().end(id), gateway, Datagram.TTL).bytes())
+            .toList();
+    long lookUps = slowPathLookUps();
+    long began = System.nanoTime();
+    bully.floodDuring(frames, () -> Pause.sleep(Duration.ofSeconds(1)));
+    double seconds = (System.nanoTime() - began) / 1e9;
+    assertThat((double) slowPathLookUps() - lookUps)
+        .as("packets that reached the slow path in %.1f s", seconds)
+        .isLessThan(ANSWERS_A_SECOND * (seconds + 2));
+
+    bully.floodDuring(frames, this::assertQuietTenantWorksWithNothingCached);
+    assertThat(bully.pings(gateway.ip(), 56)).isTrue();
+  }
+
+  /** The kernel queues every port's cache misses together, so there only cached flows are safe. */
+  @Test
+  void aFloodOfNewFlowsStopsNoOtherTenant() {
+    List<byte[]> frames =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> new End(GATEWAY_MAC, "10.0.2." + i % 256, i + 1))
+            .map(to -> new Datagram(Kind.UDP, bully.port().end(9), to, 2 + to.port() / 256).bytes())
+            .toList();
+    Connection cached = client.connect("tcp", server, 22);
+    assertThat(cached.ways()).allMatch(way -> way.carries(100));
+    bully.floodDuring(
+        frames,
+        () -> {
+          for (int i = 0; i < 20; i++) {
+            assertThat(cached.ways()).allMatch(way -> way.carries(100));
+          }
+          if (!Rack.KERNEL) {
+            assertQuietTenantWorksWithNothingCached();
+          }
+        });
+    assertQuietTenantWorks();
+  }
+
+  private void assertQuietTenantWorksWithNothingCached() {
+    for (int i = 0; i < 5; i++) {
+      site.forgetCachedVerdicts();
+      assertQuietTenantWorks();
+    }
+  }
+
+  private static long slowPathLookUps() {
+    return Long.parseLong(
+        site.rack().appctl("hv-0", "coverage/read-counter", "xlate_actions").strip());
+  }
+}
