@@ -41,6 +41,9 @@ commit marks the old entry with its direction reversed. The commit has to be for
 One effect remains: the tracker may reject a new TCP connection whose addresses and ports all equal
 those of an inherited one, until that expires. This was not measured. It can only drop packets.
 
+That effect later killed every busy connection of a port that moved away and back. Each binding now has
+[a zone of its own](connections.md).
+
 ## Telling the receiver where a routed packet came from
 
 A remote group must not match the same address on another of the tenant's networks, so the receiver
