@@ -84,7 +84,7 @@ class SwitchCachesTest {
     var frame = ByteBuffer.wrap(Arrays.copyOf(whole.bytes(), UDP_AT + payload));
     frame.putShort(IP_AT + 2, (short) (UDP_AT - IP_AT + payload));
     frame.putShort(IP_AT + 6, (short) (first ? 0x2000 : payload / 8));
-    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, 2 * payload << 16); // No checksum.
+    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, (2 * payload) << 16); // No checksum.
     int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();
     return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
   }
