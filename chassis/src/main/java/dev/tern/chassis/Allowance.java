@@ -24,6 +24,7 @@ final class Allowance {
 
   private final Pace pace;
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
+  private final SequencedSet<SwitchControl> takeovers = new LinkedHashSet<>();
   private final SequencedSet<SwitchControl> unchecked = new LinkedHashSet<>();
   private int resyncs;
   private long newestClaim;
@@ -99,12 +100,17 @@ final class Allowance {
     return take(control, hasRoomForCheck(), unchecked);
   }
 
+  /** The same for a switch of an older release, which goes on serving it meanwhile. */
+  boolean takeTakeover(SwitchControl control) {
+    return take(control, waiting.isEmpty() && hasRoom(), takeovers);
+  }
+
   /**
-   * The same for taking a switch from an older release. That stops its changes until this replica
-   * has come as far, so a replica that is behind one of its claims makes no more.
+   * A claim stops the switch's changes until this replica has come as far, so a replica that is
+   * behind one of its claims makes no more.
    */
   boolean takeClaim(SwitchControl control, long head) {
-    return head >= newestClaim && takeResync(control);
+    return head >= newestClaim && takeTakeover(control);
   }
 
   void claimed(long group) {
@@ -134,6 +140,9 @@ final class Allowance {
   @Nullable SwitchControl nextInLine() {
     if (!waiting.isEmpty()) {
       return hasRoom() ? waiting.removeFirst() : null;
+    }
+    if (!takeovers.isEmpty() && hasRoom()) {
+      return takeovers.removeFirst();
     }
     return !unchecked.isEmpty() && hasRoomForCheck() ? unchecked.removeFirst() : null;
   }

@@ -528,8 +528,8 @@ final class SwitchControl implements Session.Listener {
    * bundle that stops them. It comes second, so a switch that refuses our rules stays in service.
    */
   private void takeOver(Version held) {
-    if (!contested && held.group() <= head()) {
-      resync(false);
+    if (!contested && held.group() <= head() && fleet.allowance().takeTakeover(this)) {
+      compareTable(false);
     } else if (contested && fleet.allowance().takeClaim(this, head())) {
       start(new Job.Advance(held, held.withRules(fleet.rulesVersion()), List.of(), 0, 0), 0, true);
     }

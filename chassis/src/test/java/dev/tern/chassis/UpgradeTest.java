@@ -8,6 +8,7 @@ import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.node.sim.SimHost;
+import dev.tern.openflow.EncodedRule;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,23 @@ class UpgradeTest {
     assertThat(bed.status().lagging())
         .singleElement()
         .matches(entry -> entry.key() == 2 && entry.reason().startsWith("refused"));
+  }
+
+  @Test
+  void aResyncThatChangesWaitForGoesBeforeTheRemainingTakeovers() {
+    bed.startNewerTier("new", 2);
+    bed.until(() -> takenOver() >= 8);
+    ModelSwitch early =
+        bed.machines.stream()
+            .filter(each -> each.version().rules() > Bed.RULES)
+            .findFirst()
+            .orElseThrow();
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    EncodedRule lost = early.rules().iterator().next();
+    early.deleteByHand(lost);
+    bed.until(() -> early.rules().contains(lost));
+    assertThat(takenOver()).isLessThan(SWITCHES / 2);
   }
 
   @Test
