@@ -37,5 +37,7 @@ Eight such tenants at once, for 10 s, against a ninth on the same controller:
 | leave dry runs of 6 MB unread | 256 MB | 31 / 277 | 38 / 274 | 63 MiB |
 | wait for dead switches with answers of 6 MB | 256 MB | not measured | 9 / 300 | 63 MiB |
 | send 8 MB changes again and again | 256 MB | 47 / 1,826 | 47 / 1,901 | |
+| the same, refused from the head while the tenant is in debt | 256 MB | 10 / 394 | 5 / 381 | |
 
-The ninth tenant got no error in any of these.
+The ninth tenant got no error in any of these. A second run of the waits, at a load average near 100, gave reads of 71 / 2,869 ms;
+even its calm changes then took up to 654 ms.

@@ -93,6 +93,12 @@ choose MACs too, so their hash is now seeded; that case was not reproduced.
 So this work costs 5% at most, which is about what two copies of one build differ by. Ids and seats cost a third. The guess that
 `Lookahead` would win that back was wrong: with their tables added it gave 17.6 and 17.8 µs, against 17.5 and 18.1, and was not kept.
 
+## Listing every port
+
+`tern get ports` made a request for each of 3,000 tenants. With one list across tenants, and no regular expression or flush for each
+row, 60,000 ports took 3.2 s in place of 4.2, and `tern get all` 4.4 s in place of 8.3. On that busy machine the command took 1.1 s to
+start. The server's part is 0.7 s; the rest is the client's parsing and collecting, which was left.
+
 ## Conditions
 
 An ETag is the cluster's id, the revision, and a digest of what was printed. Revisions count all changes, so a name that is made
