@@ -26,20 +26,7 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
     List<View> views = accepted.resources();
     if (Workers.few(views)) {
       call.request().lease().hold(0);
-      boolean slow = ports.mustLookUp(views);
-      return standing.thenApplyAsync(
-          stands -> {
-            List<View> shown = ports.show(views, slow);
-            return tagged(
-                Responses.object(
-                    json -> {
-                      writeHead(json, call, group, stands);
-                      Responses.writeList(json, "resources", shown);
-                    }),
-                call,
-                shown);
-          },
-          slow ? workers.bulk(call) : call.request().thread());
+      return standing.thenCompose(stands -> printFew(call, group, stands, views));
     }
     return CompletableFuture.supplyAsync(
             () -> {
@@ -56,6 +43,24 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
                     Responses.object(json -> writeHead(json, call, group, stands)),
                     kept.getAndSet(NO_RESOURCES)),
             workers.bulk(call));
+  }
+
+  private CompletableFuture<Response> printFew(
+      Call call, long group, Standing stands, List<View> views) {
+    boolean slow = ports.mustLookUp(views);
+    return CompletableFuture.supplyAsync(
+        () -> {
+          List<View> shown = ports.show(views, slow);
+          return tagged(
+              Responses.object(
+                  json -> {
+                    writeHead(json, call, group, stands);
+                    Responses.writeList(json, "resources", shown);
+                  }),
+              call,
+              shown);
+        },
+        slow ? workers.bulk(call) : call.request().thread());
   }
 
   /** A write to a resource's own URL gets the ETag that a read of it would. */

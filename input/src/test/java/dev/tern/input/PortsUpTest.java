@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -77,6 +78,8 @@ class PortsUpTest {
 
     var reading = inputs.api(2).start("GET", "/v1/tenants/acme/ports/a?wait=up&timeout=60s", "");
     var writing = api.start("PATCH", "/v1/tenants/acme/ports/a?wait=up&timeout=60s", "{}");
+    api.get("/v1/tenants/acme/ports/a?wait=up&timeout=300ms").ok();
+    assertThat(List.of(reading, writing)).noneMatch(CompletableFuture::isDone);
     chassis.plugAll();
     assertThat(reading.join().ok().get("up").asBoolean()).isTrue();
     assertThat(writing.join().ok().findValuesAsString("up")).containsExactly("true", "true");
