@@ -102,4 +102,7 @@ Most seeds now hold parts of a few rules, and pause the builders at random. `too
 - A group's only member on a shard still costs the group's records each time that it comes back. Keeping unused groups
   in the chassis layer has no bound, and a cache there would make the stream depend on the receiver.
 - A takeover, even a needless one, reads every inherited table, and a switch's updates wait meanwhile. With tables
-  of 320,000 rules, eight moves took 14 s with one and 5.6 s without.
+  of 320,000 rules, eight moves took 14 s with one and 5.6 s without. Large tables have since been checked one at a
+  time; that was not timed.
+- The targets at full size were not measured here. In `tern bench --scenario bully --scale 0.25` the logical and chassis
+  layers stayed within 8 groups of the input layer, with no reload, but saving a change took seconds on the starved machine.
