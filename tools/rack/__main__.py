@@ -18,6 +18,7 @@ import traceback
 
 import machine
 import noise
+import threads
 from host import Host, wait_for
 from hypervisor import CONNECTION_TABLE, OPENFLOW, OVSDB, Hypervisor, tunnel_ip
 from relay import relay
@@ -29,6 +30,7 @@ class Rack:
         self._underlay.ip("link add lan up type bridge")
         self._hypervisors, self._machines, self._taps, self._ends = {}, {}, {}, []
         self._floods = {}
+        self._interrupts = threads.named("ksoftirqd", "/proc") if kernel else []
         for number in range(count):
             name = f"hv-{number}"
             hypervisor = Hypervisor(os.path.join(folder, name), number, count, kernel, self._underlay)
@@ -68,9 +70,9 @@ class Rack:
         return self._hypervisors[hypervisor].connection_table()
 
     def settle(self):
-        """Waits until no packet is on its way. It crosses two switches at most, so two looks suffice."""
-        hosts = list(self._hypervisors.values())
-        if not wait_for(lambda: not any(host.busy() for host in hosts * 2), 120):
+        """Waits until no packet is on its way. The thread that is handed one wakes at once."""
+        watched = self._interrupts + [each for host in self._hypervisors.values() for each in host.forwarders()]
+        if not wait_for(lambda: threads.all_asleep(watched), 120):
             raise RuntimeError("the switches never came to rest")
 
     # Taps, whose frames the test writes and reads

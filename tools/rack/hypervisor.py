@@ -8,6 +8,7 @@ import socket
 import struct
 import time
 
+import threads
 from host import Host, wait_for
 
 OPENFLOW, OVSDB = 6653, 6640
@@ -115,17 +116,10 @@ class Hypervisor(Host):
         """How many connections it can track."""
         return int(self.run("cat", CONNECTION_TABLE) if self.kernel else self.control("dpctl/ct-get-maxconns"))
 
-    def busy(self):
-        """Whether a thread of the switch has work. One that was handed a packet has, at once."""
-        tasks = f"/proc/{self.daemons['ovs-vswitchd'].pid}/task"
-        try:
-            for task in os.listdir(tasks):
-                with open(f"{tasks}/{task}/stat", "rb", buffering=0) as stat:
-                    if stat.read(200).rpartition(b") ")[2][:1] in b"RD":
-                        return True
-        except (FileNotFoundError, ProcessLookupError):
-            return True
-        return False
+    def forwarders(self):
+        """The /proc folders of the threads that handle packets."""
+        process = f"/proc/{self.daemons['ovs-vswitchd'].pid}"
+        return threads.named("handler", process + "/task") if self.kernel else [process]
 
     def tap(self, device):
         """Makes a tap, as QEMU does, and returns the machine's end of it."""

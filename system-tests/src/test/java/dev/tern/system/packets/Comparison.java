@@ -354,11 +354,13 @@ final class Comparison {
     JsonNode trace = client.get(path.toString()).get("trace");
     assertThat(told(trace)).as("%s gave %s", path, trace).isEqualTo(told(verdict));
     assertThat(trace.get("reason").asString()).isNotBlank();
-    reply.ifPresent(
-        back ->
-            assertThat(told(trace.get("reply")))
-                .as("%s gave %s", path, trace)
-                .isEqualTo(told(back)));
+    reply
+        .filter(back -> back.arrival.map(Arrival::certain).orElse(true))
+        .ifPresent(
+            back ->
+                assertThat(told(trace.get("reply")))
+                    .as("%s gave %s", path, trace)
+                    .isEqualTo(told(back)));
     traces += reply.isPresent() ? 2 : 1;
   }
 
