@@ -7,6 +7,7 @@ import static dev.tern.config.Work.RESOURCE;
 import static dev.tern.config.Work.SENT;
 
 import dev.tern.config.Operation.Verb;
+import dev.tern.model.Extent;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ final class Bill {
   }
 
   private final RuleCounts counts;
+  private final Function<Resource, ? extends Extent> extents;
   private final Catalog catalog;
   private final Footprint before;
   private final Map<String, Filters> groups = new HashMap<>(4);
@@ -65,8 +68,13 @@ final class Bill {
   /** How many times all the tenant's rules are written: once to delete them, twice to replace. */
   private int wholes;
 
-  Bill(RuleCounts counts, Catalog catalog, Footprint before) {
+  Bill(
+      RuleCounts counts,
+      Function<Resource, ? extends Extent> extents,
+      Catalog catalog,
+      Footprint before) {
     this.counts = counts;
+    this.extents = extents;
     this.catalog = catalog;
     this.before = before;
   }
@@ -136,7 +144,7 @@ final class Bill {
       case SUBNET -> subnet(op, (Subnet) old, again);
       case ROUTER -> router(op, (Router) old);
       case SECURITY_GROUP -> group(op, (SecurityGroup) old);
-      default -> {}
+      case SWITCH, TENANT, NETWORK, PORT -> {}
     }
   }
 
@@ -210,7 +218,7 @@ final class Bill {
     toApply += ((old == null ? 0 : 2L * old.rules().size()) + entries.size()) * ENTRY;
     if (sets(op, Field.RULES)) {
       Filters group = group(op.target());
-      long has = entries.stream().mapToInt(this::rules).sum();
+      long has = counts.group(entries.stream().mapToInt(this::rules).sum());
       group.rewritten = group.rules + has;
       group.rules = Math.max(group.rules, has);
     }
@@ -221,7 +229,7 @@ final class Bill {
   }
 
   private int rules(Fields entry) {
-    return counts.allow(
+    return counts.entry(
         entry.getOr(Field.PORT_MIN, 0), entry.getOr(Field.PORT_MAX, SecurityGroup.Rule.LAST_PORT));
   }
 
@@ -247,7 +255,7 @@ final class Bill {
         _ -> {
           var group = new Filters();
           if (catalog.find(name) instanceof SecurityGroup saved) {
-            group.rules = counts.allow(saved);
+            group.rules = extents.apply(saved).mostEnforced();
             group.hosts = before.hostsOf(saved.key());
           }
           return group;

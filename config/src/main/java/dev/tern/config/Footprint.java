@@ -1,66 +1,55 @@
 package dev.tern.config;
 
+import dev.tern.model.Extent;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
-import dev.tern.model.RuleCounts;
-import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** Where one tenant's rules lie, as far as the price of a change depends on it. Immutable. */
 final class Footprint {
   final int resources;
-  private final RuleCounts counts;
   private final Int2IntMap portsOnSwitch = new Int2IntOpenHashMap(4);
   private final Int2IntMap portsInSubnet = new Int2IntOpenHashMap(2);
   private final Int2IntMap hostsOfGroup = new Int2IntOpenHashMap(2);
   private int boundPorts;
   private long entries;
   private long shared;
+  private long local;
   private long filters;
   private long placedFilters;
 
-  Footprint(RuleCounts counts, List<Resource> owned) {
-    this.counts = counts;
+  Footprint(Function<Resource, ? extends Extent> extents, List<Resource> owned) {
     resources = owned.size();
     var hosts = new LongOpenHashSet();
     for (Resource resource : owned) {
       if (resource instanceof Port port) {
         portsInSubnet.mergeInt(port.subnet(), 1, Integer::sum);
-        if (port.binding() != null) {
-          boundPorts++;
-          portsOnSwitch.mergeInt(port.binding().switchKey(), 1, Integer::sum);
-          for (int group : port.securityGroups()) {
-            if (hosts.add((long) group << Integer.SIZE | port.binding().switchKey())) {
-              hostsOfGroup.mergeInt(group, 1, Integer::sum);
-            }
+      }
+      for (Extent.Site site : extents.apply(resource).sites()) {
+        boundPorts++;
+        portsOnSwitch.mergeInt(site.switchKey(), 1, Integer::sum);
+        // Also where a group is not enforced: it may be by now.
+        for (int group : site.groups()) {
+          if (hosts.add((long) group << Integer.SIZE | site.switchKey())) {
+            hostsOfGroup.mergeInt(group, 1, Integer::sum);
           }
         }
       }
     }
-    shared = (long) boundPorts * counts.portShared();
-    owned.forEach(this::countRules);
+    owned.forEach(resource -> countRules(resource.key(), extents.apply(resource)));
   }
 
-  private void countRules(Resource resource) {
-    switch (resource) {
-      case Subnet _ -> shared += counts.subnet();
-      case Router router -> {
-        entries += router.routes().size();
-        shared += (long) router.routes().size() * counts.route();
-      }
-      case SecurityGroup group -> {
-        long rules = counts.allow(group);
-        entries += group.rules().size();
-        filters += rules;
-        placedFilters += rules * hostsOf(group.key());
-      }
-      default -> {}
-    }
+  private void countRules(int key, Extent extent) {
+    long enforced = extent.mostEnforced();
+    entries += extent.entries();
+    shared += extent.mostShared();
+    local += (long) extent.mostLocal() * extent.sites().size();
+    filters += enforced;
+    placedFilters += enforced * hostsOf(key);
   }
 
   int switches() {
@@ -96,12 +85,11 @@ final class Footprint {
 
   /** The work of compiling every rule. */
   long toCompile() {
-    return (shared + (long) boundPorts * counts.portLocal() + filters) * Work.COMPILED
-        + placedFilters;
+    return (shared + local + filters) * Work.COMPILED + placedFilters;
   }
 
   /** The work of writing every rule to its switches. */
   long toWrite() {
-    return shared * switches() + (long) boundPorts * counts.portLocal() + placedFilters;
+    return shared * switches() + local + placedFilters;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.Operation.Verb;
+import dev.tern.model.Extent;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -28,12 +30,16 @@ public final class Prices {
 
   private final Map<Integer, Measured> measured = new ConcurrentHashMap<>();
   private final RuleCounts counts;
+  private final Function<Resource, ? extends Extent> extents;
   private final Footprint nothing;
   private final LongSupplier nanoTime;
 
-  public Prices(RuleCounts counts, LongSupplier nanoTime) {
+  /** The counts price what operations ask for, and the extents what is saved. */
+  public Prices(
+      RuleCounts counts, Function<Resource, ? extends Extent> extents, LongSupplier nanoTime) {
     this.counts = counts;
-    this.nothing = new Footprint(counts, List.of());
+    this.extents = extents;
+    this.nothing = new Footprint(extents, List.of());
     this.nanoTime = nanoTime;
   }
 
@@ -83,7 +89,7 @@ public final class Prices {
         _ -> {
           Resource saved = catalog.find(ResourceName.ofTenant(tenant));
           return new Bill(
-              counts, catalog, saved == null ? nothing : footprint(catalog, saved.key()));
+              counts, extents, catalog, saved == null ? nothing : footprint(catalog, saved.key()));
         });
   }
 
@@ -92,7 +98,7 @@ public final class Prices {
     int ports = catalog.count(tenant, Kind.PORT);
     Measured known = measured.get(tenant);
     if (known == null || now - known.untilNanos > 0 || ports > known.ports + known.ports / 8 + 8) {
-      var footprint = new Footprint(counts, catalog.resourcesOf(tenant));
+      var footprint = new Footprint(extents, catalog.resourcesOf(tenant));
       long fresh = FRESH_NANOS + footprint.resources * FRESH_NANOS_PER_RESOURCE;
       known = new Measured(footprint, ports, now + fresh);
       measured.put(tenant, known);

@@ -17,9 +17,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The work of installing one change, over all its tenants, in rules. It is never less than the
- * rules that the change adds to switches and removes from them, and is weighted to follow the time
- * taken. Replicas must agree on it, so the sums may change only with a new {@link Command}.
+ * The work of installing one change, over all its tenants, in weighted rules. Like {@link
+ * RuleEstimate} it is frozen, since stored logs must replay to the same refusals: the sums may
+ * change only with a new {@link Command}.
  */
 final class RewriteEstimate {
   /** A security group's rule travels as a record for each switch. */

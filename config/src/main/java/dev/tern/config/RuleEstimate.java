@@ -10,7 +10,11 @@ import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import java.util.Collection;
 
-/** A running upper bound on the rules that one tenant compiles to. */
+/**
+ * A running count of one tenant's rules, which {@link Limits} bound. It is frozen: stored logs must
+ * replay to the same refusals, so it must not follow the pipeline. It leaves out one rule that a
+ * group with ingress UDP ports has. {@link Prices} go by the pipeline itself.
+ */
 public final class RuleEstimate {
   private static final int SHARED_PER_PORT = 2;
   private static final int LOCAL_PER_PORT = 4;

@@ -17,6 +17,7 @@ import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RefusedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.http.Conditions;
+import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.RuleCensus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,7 +34,7 @@ final class Configuration {
   private final ReplicatedLog<Result> log;
   private final Catalogs catalogs;
   private final DryRuns dryRuns;
-  private final Prices prices = new Prices(RuleCensus.take(), System::nanoTime);
+  private final Prices prices = new Prices(RuleCensus.COUNTS, Pipeline::recipe, System::nanoTime);
 
   Configuration(
       ConfigMachine machine, ReplicatedLog<Result> log, Catalogs catalogs, DryRuns dryRuns) {

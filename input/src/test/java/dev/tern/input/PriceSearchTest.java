@@ -16,6 +16,7 @@ import dev.tern.config.Prices;
 import dev.tern.config.ResourceName;
 import dev.tern.config.Work;
 import dev.tern.model.Resource;
+import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RuleCensus;
 import dev.tern.pipeline.TenantRules;
@@ -85,7 +86,7 @@ class PriceSearchTest {
       Request request = i == 0 ? tenant.create() : tenant.next();
       List<Operation> ops = request.parsed();
       double price =
-          new Prices(RuleCensus.take(), () -> 0)
+          new Prices(RuleCensus.COUNTS, Pipeline::recipe, () -> 0)
               .ofChange(catalog, machine.accessOf(Caller.OPERATOR), ops)
               .total();
       List<byte[]> command = submit(ops, "k" + i);

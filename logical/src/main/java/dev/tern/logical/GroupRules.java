@@ -12,7 +12,6 @@ import java.util.List;
 final class GroupRules {
   private static final int REMEMBERED_FROM_ENTRIES = 32;
   private static final long REMEMBERED_BYTES = 16 << 20;
-  private static final int MOST_RULES_FOR_A_RANGE = 7;
 
   private final Recent<SecurityGroup, List<byte[]>> recent =
       new Recent<>(
@@ -20,11 +19,7 @@ final class GroupRules {
 
   /** At most how many records the group has. */
   static int cost(SecurityGroup group) {
-    int cost = 0;
-    for (SecurityGroup.Rule rule : group.rules()) {
-      cost += rule.allPorts() || rule.portMin() == rule.portMax() ? 1 : MOST_RULES_FOR_A_RANGE;
-    }
-    return cost;
+    return Pipeline.recipe(group).mostEnforced();
   }
 
   List<byte[]> of(SecurityGroup group) {
@@ -40,7 +35,7 @@ final class GroupRules {
   }
 
   private static List<byte[]> compile(SecurityGroup group) {
-    return Pipeline.allowRules(group).keySet().stream()
+    return Pipeline.recipe(group).enforcedRules().keySet().stream()
         .map(rule -> new GroupRuleAdd(group.tenant(), group.key(), rule).encode())
         .toList();
   }

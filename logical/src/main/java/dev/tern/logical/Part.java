@@ -5,6 +5,7 @@ import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Digests;
 import dev.tern.node.Shard;
+import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -63,7 +64,7 @@ final class Part {
       after = are;
       long rules = 0;
       for (int i = 0; i < were.size(); i++) {
-        rules += Placed.cost(were.get(i).resource()) + Placed.cost(are.get(i).resource());
+        rules += Placed.cost(were.get(i).recipe()) + Placed.cost(are.get(i).recipe());
       }
       rewritesSpan = rules > 0;
       cost += rules;
@@ -105,10 +106,11 @@ final class Part {
   long bytes() {
     long bytes = (long) MEMBERSHIP_BYTES * memberships.size() + (image == null ? 0 : image.bytes());
     for (Placed each : before) {
-      bytes += MEMBERSHIP_BYTES + Placed.bytes(each.resource());
+      bytes += MEMBERSHIP_BYTES + Placed.bytes(each.recipe());
     }
     for (GroupEdit edit : edits) {
-      bytes += Placed.bytes(edit.before) + (long) Integer.BYTES * edit.hosts.length;
+      bytes +=
+          Placed.bytes(Pipeline.recipe(edit.before)) + (long) Integer.BYTES * edit.hosts.length;
     }
     return bytes + (long) MEMBERSHIP_BYTES * (after.size() + introductions.size());
   }

@@ -1,11 +1,12 @@
 package dev.tern.logical;
 
-import dev.tern.model.Port;
+import dev.tern.model.Extent.Site;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
 import dev.tern.node.Shard;
+import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.Recipe;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -55,18 +56,18 @@ final class TenantImage {
 
   /** About how many rules it has, without those of security groups. */
   long cost() {
-    return Arrays.stream(resources).mapToLong(Placed::cost).sum();
+    return Arrays.stream(resources).map(Pipeline::recipe).mapToLong(Placed::cost).sum();
   }
 
   long bytes() {
-    return Arrays.stream(resources).mapToLong(Placed::bytes).sum();
+    return Arrays.stream(resources).map(Pipeline::recipe).mapToLong(Placed::bytes).sum();
   }
 
   /** The rules of the whole span, and what is particular to the chosen switches. */
   Iterator<Routed> records(IntPredicate chosen, GroupRules groups) {
     Resource[] sorted = resources.clone();
     Arrays.sort(sorted, REFERRED_TO_FIRST);
-    var reading = new Reading(chosen, groups);
+    var reading = new Reading(chosen, groups, Facts.among(Arrays.asList(sorted)));
     List<Supplier<Iterator<Routed>>> rulesFirst =
         List.of(
             () ->
@@ -82,42 +83,39 @@ final class TenantImage {
 
     private final IntPredicate chosen;
     private final GroupRules groupRules;
-    private final Map<Integer, Integer> networkOfSubnet = new HashMap<>();
+    private final Facts facts;
     private final Map<Integer, SecurityGroup> groups = new HashMap<>();
     private final Set<Hosted> hosted = new HashSet<>();
     private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
 
-    Reading(IntPredicate chosen, GroupRules groupRules) {
+    Reading(IntPredicate chosen, GroupRules groupRules, Facts facts) {
       this.chosen = chosen;
       this.groupRules = groupRules;
+      this.facts = facts;
     }
 
     List<Routed> rulesOf(Resource resource) {
       List<Routed> records = new ArrayList<>();
-      switch (resource) {
-        case Port port -> addPort(port, records);
-        case SecurityGroup group -> groups.put(group.key(), group);
-        default -> {
-          if (resource instanceof Subnet subnet) {
-            networkOfSubnet.put(subnet.key(), subnet.network());
-          }
-          add(new Placed(resource, Resource.NO_KEY).rules(), records);
+      if (resource instanceof SecurityGroup group) {
+        groups.put(group.key(), group);
+      }
+      Recipe recipe = Pipeline.recipe(resource);
+      List<Recipe.Fact> read = facts.readBy(recipe);
+      add(recipe.spanRules(read), records);
+      for (Site site : recipe.sites()) {
+        if (chosen.test(site.switchKey())) {
+          add(recipe.localRules(site, read), records);
+          addMemberships(site, records);
         }
       }
       return records;
     }
 
-    private void addPort(Port port, List<Routed> records) {
-      int network = Objects.requireNonNull(networkOfSubnet.get(port.subnet()));
-      add(Pipeline.spanRules(port, network), records);
-      Port.Binding binding = port.binding();
-      if (binding == null || !chosen.test(binding.switchKey())) {
-        return;
-      }
-      int home = binding.switchKey();
+    /** A group's rules come with its first member in each shard. */
+    private void addMemberships(Site site, List<Routed> records) {
+      int home = site.switchKey();
       memberships.add(new ChassisRecord.SpanJoin(tenant, home));
-      add(Pipeline.localRules(port, network), records);
-      for (int group : Pipeline.enforcedGroups(port)) {
+      for (int group : site.enforced()) {
         memberships.add(new ChassisRecord.Enforce(tenant, home, group));
         if (hosted.add(new Hosted(group, Shard.of(home, chassisShards)))) {
           for (byte[] record : groupRules.of(Objects.requireNonNull(groups.get(group)))) {

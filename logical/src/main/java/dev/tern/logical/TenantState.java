@@ -1,19 +1,19 @@
 package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Extent.Site;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Subnet;
 import dev.tern.node.Shard;
+import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.Recipe;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Objects;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * are cheaper to build again than to keep. Records may be stored in any order, and references
  * resolve once a whole group is in.
  */
-final class TenantState {
+final class TenantState implements Facts {
   /** Told when a switch gains its first, or loses its last, reason to hold something. */
   interface Flips {
     Flips IGNORED = new Flips() {};
@@ -42,14 +42,14 @@ final class TenantState {
 
   private final int key;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
-  private final Int2ObjectMap<IntSet> portsOfSubnet = new Int2ObjectOpenHashMap<>(2);
+  private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
   private final Int2ObjectMap<Hosts> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
   private final Tally span = new Tally();
-  private final int[] portsInShard;
+  private final int[] sitesInShard;
 
   TenantState(int key, int chassisShards) {
     this.key = key;
-    this.portsInShard = new int[chassisShards];
+    this.sitesInShard = new int[chassisShards];
   }
 
   /** Tells resources apart within a tenant, and orders them by kind and then by key. */
@@ -66,32 +66,40 @@ final class TenantState {
     long id = id(record.kind(), record.key());
     Resource now = record instanceof ConfigRecord.Put(Resource resource) ? resource : null;
     Resource before = now == null ? resources.remove(id) : resources.put(id, now);
-    if (before instanceof Port port) {
-      IntSet siblings = portsOfSubnet.get(port.subnet());
-      siblings.remove(port.key());
-      if (siblings.isEmpty()) {
-        portsOfSubnet.remove(port.subnet());
-      }
-      count(port, -1, flips);
+    if (before != null) {
+      index(id, Pipeline.recipe(before), -1, flips);
     }
-    if (now instanceof Port port) {
-      portsOfSubnet.computeIfAbsent(port.subnet(), _ -> new IntOpenHashSet(2)).add(port.key());
-      count(port, 1, flips);
+    if (now != null) {
+      index(id, Pipeline.recipe(now), 1, flips);
     }
   }
 
-  private void count(Port port, int step, Flips flips) {
-    Port.Binding binding = port.binding();
-    if (binding == null) {
-      return;
+  private void index(long id, Recipe recipe, int step, Flips flips) {
+    for (Recipe.Source source : recipe.reads()) {
+      long read = id(source.kind(), source.key());
+      LongSet others = readers.computeIfAbsent(read, _ -> new LongOpenHashSet(2));
+      if (step > 0) {
+        others.add(id);
+      } else {
+        others.remove(id);
+      }
+      if (others.isEmpty()) {
+        readers.remove(read);
+      }
     }
-    int home = binding.switchKey();
-    int shard = Shard.of(home, portsInShard.length);
-    portsInShard[shard] += step;
+    for (Site site : recipe.sites()) {
+      count(site, step, flips);
+    }
+  }
+
+  private void count(Site site, int step, Flips flips) {
+    int home = site.switchKey();
+    int shard = Shard.of(home, sitesInShard.length);
+    sitesInShard[shard] += step;
     if (span.add(home, step)) {
       flips.span(home);
     }
-    for (int group : Pipeline.enforcedGroups(port)) {
+    for (int group : site.enforced()) {
       Hosts hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Hosts());
       if (hosts.switches.add(home, step)) {
         flips.host(group, home);
@@ -113,14 +121,15 @@ final class TenantState {
     return resources.get(id);
   }
 
-  int networkOf(Port port) {
-    var subnet = (Subnet) get(id(Kind.SUBNET, port.subnet()));
-    return Objects.requireNonNull(subnet, "a port's subnet is missing").network();
+  @Override
+  public Recipe.@Nullable Fact offeredBy(Recipe.Source source) {
+    Resource resource = get(id(source.kind(), source.key()));
+    return resource == null ? null : Pipeline.recipe(resource).offers();
   }
 
-  /** In no particular order. */
-  IntSet portsOf(int subnet) {
-    return portsOfSubnet.getOrDefault(subnet, IntSet.of());
+  /** The ids of those whose rules read a resource's fact, in no particular order. */
+  LongSet readersOf(long id) {
+    return readers.getOrDefault(id, LongSet.of());
   }
 
   Hosts hostsOf(int group) {
@@ -133,11 +142,11 @@ final class TenantState {
   }
 
   boolean reaches(int chassisShard) {
-    return portsInShard[chassisShard] > 0;
+    return sitesInShard[chassisShard] > 0;
   }
 
   /** Copies references and nothing more, so it is quick. */
   TenantImage image() {
-    return new TenantImage(key, portsInShard.length, resources.values().toArray(new Resource[0]));
+    return new TenantImage(key, sitesInShard.length, resources.values().toArray(new Resource[0]));
   }
 }

@@ -2,11 +2,11 @@ package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
 import dev.tern.node.Shard;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.Recipe;
 import dev.tern.universal.ChassisRecord;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -83,16 +84,16 @@ final class TenantUpdate implements TenantState.Flips {
   /** Notes what a record will affect, before any is stored. */
   private void note(ConfigRecord record) {
     long id = TenantState.id(record.kind(), record.key());
+    Resource before = state.get(id);
     if (record.kind() == Kind.SECURITY_GROUP) {
-      groupsBefore.put(record.key(), state.get(id));
+      groupsBefore.put(record.key(), before);
       flipsOf(record.key());
-      return;
     }
     touched.add(id);
-    if (record instanceof ConfigRecord.Put(Subnet now)
-        && state.get(id) instanceof Subnet before
-        && before.network() != now.network()) {
-      state.portsOf(now.key()).forEach(port -> touched.add(TenantState.id(Kind.PORT, port)));
+    if (before != null
+        && record instanceof ConfigRecord.Put(Resource now)
+        && !Objects.equals(Pipeline.recipe(before).offers(), Pipeline.recipe(now).offers())) {
+      touched.addAll(state.readersOf(id));
     }
   }
 
@@ -108,8 +109,8 @@ final class TenantUpdate implements TenantState.Flips {
     var placed = new ArrayList<Placed>(ids.length);
     for (long id : ids) {
       Resource resource = state.get(id);
-      int network = resource instanceof Port port ? state.networkOf(port) : Resource.NO_KEY;
-      placed.add(new Placed(resource, network));
+      Recipe recipe = resource == null ? Pipeline.NO_RULES : Pipeline.recipe(resource);
+      placed.add(new Placed(recipe, state.readBy(recipe)));
     }
     return placed;
   }

@@ -7,17 +7,22 @@ import dev.tern.config.Group;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.RuleEstimate;
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Extent;
 import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
 import dev.tern.node.Shard;
 import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RandomTenants;
+import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Saved;
 import dev.tern.pipeline.Table;
+import dev.tern.pipeline.TenantRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -159,18 +164,57 @@ class IncrementalCompilerTest {
     for (List<Resource> resources : byTenant.values()) {
       var rules = PlainCompiler.compile(resources);
       rules.span().forEach(switchKey -> tables.get(switchKey).addAll(rules.on(switchKey)));
-      List<Integer> sizes = rules.span().stream().map(key -> estimated(rules.on(key))).toList();
-      RuleEstimate estimate = RuleEstimate.of(resources);
-      assertThat(sizes).allMatch(size -> size <= estimate.perSwitch());
-      assertThat(sizes.stream().mapToLong(size -> size).sum())
-          .isLessThanOrEqualTo(estimate.inAll());
+      checkTheMeasureOfWork(resources);
+      checkTheFrozenEstimate(resources, rules);
     }
     return tables;
   }
 
-  /** Stored logs fix the estimate, which is older than the rule that a group may have in GROUP. */
-  private static int estimated(List<EncodedRule> rules) {
-    return (int) rules.stream().filter(rule -> rule.table() != Table.GROUP.id()).count();
+  private static void checkTheMeasureOfWork(List<Resource> resources) {
+    Facts facts = Facts.among(resources);
+    for (Resource resource : resources) {
+      Recipe recipe = Pipeline.recipe(resource);
+      List<Recipe.Fact> read = facts.readBy(recipe);
+      assertThat(recipe.spanRules(read)).hasSizeLessThanOrEqualTo(recipe.mostShared());
+      assertThat(recipe.enforcedRules()).hasSizeLessThanOrEqualTo(recipe.mostEnforced());
+      for (Extent.Site site : recipe.sites()) {
+        assertThat(recipe.localRules(site, read)).hasSizeLessThanOrEqualTo(recipe.mostLocal());
+      }
+    }
+  }
+
+  /**
+   * It is short by exactly one rule for each group with ingress UDP ports, where that is enforced.
+   */
+  private static void checkTheFrozenEstimate(List<Resource> resources, TenantRules rules) {
+    Set<Integer> shortGroups = new HashSet<>();
+    Map<Integer, Set<Integer>> enforced = new HashMap<>();
+    for (Resource resource : resources) {
+      if (resource instanceof SecurityGroup group
+          && group.rules().stream().anyMatch(IncrementalCompilerTest::ingressUdpPorts)) {
+        shortGroups.add(group.key());
+      }
+      for (Extent.Site site : Pipeline.recipe(resource).sites()) {
+        enforced.computeIfAbsent(site.switchKey(), _ -> new HashSet<>()).addAll(site.enforced());
+      }
+    }
+    RuleEstimate estimate = RuleEstimate.of(resources);
+    long inAll = 0;
+    for (int key : rules.span()) {
+      long leftOut = enforced.get(key).stream().filter(shortGroups::contains).count();
+      List<EncodedRule> table = rules.on(key);
+      assertThat(table.stream().filter(rule -> rule.table() == Table.GROUP.id()).count())
+          .isEqualTo(leftOut);
+      assertThat(table.size() - leftOut).isLessThanOrEqualTo(estimate.perSwitch());
+      inAll += table.size() - leftOut;
+    }
+    assertThat(inAll).isLessThanOrEqualTo(estimate.inAll());
+  }
+
+  private static boolean ingressUdpPorts(SecurityGroup.Rule rule) {
+    return rule.direction() == SecurityGroup.Direction.INGRESS
+        && rule.protocol() == SecurityGroup.Protocol.UDP
+        && !rule.allPorts();
   }
 
   private static List<ByteBuffer> bytes(Iterator<byte[]> records) {

@@ -1,29 +1,34 @@
 package dev.tern.model;
 
 /**
- * How many rules each kind of resource compiles to.
+ * How many rules each kind of resource compiles to, for pricing what is not yet a resource.
  *
  * @param base on every switch
  * @param portShared for a bound port, on every switch of its tenant
  * @param portLocal for a bound port, on its own switch
  * @param onePort for an entry of a security group that names one port, or all
  * @param anyRange for one that names a range, at the most
+ * @param perGroup what a group may have once, besides the rules of its entries
  */
 public record RuleCounts(
-    int base, int portShared, int portLocal, int subnet, int route, int onePort, int anyRange) {
+    int base,
+    int portShared,
+    int portLocal,
+    int subnet,
+    int route,
+    int onePort,
+    int anyRange,
+    int perGroup) {
 
   /** For an entry of a security group, on each switch with a member. */
-  public int allow(int portMin, int portMax) {
+  public int entry(int portMin, int portMax) {
     return portMin == 0 && portMax == SecurityGroup.Rule.LAST_PORT
         ? onePort
         : Math.min(anyRange, (portMax - portMin + 1) * onePort);
   }
 
-  public int allow(SecurityGroup group) {
-    int rules = 0;
-    for (SecurityGroup.Rule rule : group.rules()) {
-      rules += allow(rule.portMin(), rule.portMax());
-    }
-    return rules;
+  /** For a whole security group, given the sum for its entries. */
+  public int group(int forEntries) {
+    return forEntries == 0 ? 0 : forEntries + perGroup;
   }
 }

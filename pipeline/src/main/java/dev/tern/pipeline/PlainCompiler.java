@@ -1,17 +1,14 @@
 package dev.tern.pipeline;
 
-import dev.tern.model.Port;
+import dev.tern.model.Extent.Site;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
-import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -37,52 +34,33 @@ public final class PlainCompiler {
   public static SortedSet<Integer> compile(
       Collection<? extends Resource> resources, BiConsumer<UniversalRule, Cause> out) {
     SortedSet<Integer> span = new TreeSet<>();
-    Map<Integer, Integer> networkOfSubnet = new HashMap<>();
     Map<Integer, SortedSet<Integer>> hostsOfGroup = new HashMap<>();
     for (Resource resource : resources) {
-      if (resource instanceof Subnet subnet) {
-        networkOfSubnet.put(subnet.key(), subnet.network());
-      } else if (resource instanceof Port port && port.binding() != null) {
-        int home = port.binding().switchKey();
-        span.add(home);
-        for (int group : Pipeline.enforcedGroups(port)) {
-          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(home);
+      for (Site site : Pipeline.recipe(resource).sites()) {
+        span.add(site.switchKey());
+        for (int group : site.enforced()) {
+          hostsOfGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(site.switchKey());
         }
       }
     }
+    Facts facts = Facts.among(resources);
     for (Resource resource : resources) {
-      switch (resource) {
-        case Port port -> {
-          int network = Objects.requireNonNull(networkOfSubnet.get(port.subnet()), "no subnet");
-          Cause cause = new Cause(port, 0);
-          Pipeline.spanRules(port, network).forEach(rule -> out.accept(rule, cause));
-          Pipeline.localRules(port, network).forEach(rule -> out.accept(rule, cause));
+      Recipe recipe = Pipeline.recipe(resource);
+      List<Recipe.Fact> read = facts.readBy(recipe);
+      List<UniversalRule> shared = recipe.spanRules(read);
+      for (int i = 0; i < shared.size(); i++) {
+        out.accept(shared.get(i), new Cause(resource, recipe.entryOf(i)));
+      }
+      for (Site site : recipe.sites()) {
+        recipe.localRules(site, read).forEach(rule -> out.accept(rule, new Cause(resource, 0)));
+      }
+      for (var rule : recipe.enforcedRules().entrySet()) {
+        Cause cause = new Cause(resource, rule.getValue());
+        for (int host : hostsOfGroup.getOrDefault(resource.key(), Collections.emptySortedSet())) {
+          out.accept(new UniversalRule.Local(resource.tenant(), host, rule.getKey()), cause);
         }
-        case Subnet subnet ->
-            Pipeline.spanRules(subnet).forEach(rule -> out.accept(rule, new Cause(subnet, 0)));
-        case Router router -> {
-          List<UniversalRule> routes = Pipeline.spanRules(router);
-          for (int entry = 0; entry < routes.size(); entry++) {
-            out.accept(routes.get(entry), new Cause(router, entry));
-          }
-        }
-        case SecurityGroup group ->
-            compileGroup(group, hostsOfGroup.getOrDefault(group.key(), new TreeSet<>()), out);
-        default -> {}
       }
     }
     return span;
-  }
-
-  private static void compileGroup(
-      SecurityGroup group, SortedSet<Integer> hosts, BiConsumer<UniversalRule, Cause> out) {
-    Pipeline.allowRules(group)
-        .forEach(
-            (rule, entry) -> {
-              Cause cause = new Cause(group, entry);
-              for (int host : hosts) {
-                out.accept(new UniversalRule.Local(group.tenant(), host, rule), cause);
-              }
-            });
   }
 }

@@ -34,25 +34,34 @@ public final class RuleCensus {
           true,
           "");
 
+  public static final RuleCounts COUNTS = take();
+
   private RuleCensus() {}
 
-  public static RuleCounts take() {
+  private static RuleCounts take() {
     var subnet = new Subnet(KEY, KEY, "", 0, KEY, RANGE, RANGE.base() + 1, KEY);
     var router = new Router(KEY, KEY, "", 0, List.of(new Router.Route(RANGE, 1)));
+    Recipe port = Pipeline.recipe(PORT);
+    List<Recipe.Fact> facts = Facts.among(List.of(subnet)).readBy(port);
+    int onePort = compile(Protocol.TCP, 1, 1);
     return new RuleCounts(
         Pipeline.BASE.size(),
-        Pipeline.spanRules(PORT, KEY).size(),
-        Pipeline.localRules(PORT, KEY).size(),
-        Pipeline.spanRules(subnet).size(),
-        Pipeline.spanRules(router).size(),
-        compile(1, 1),
-        compile(1, SecurityGroup.Rule.LAST_PORT - 1)); // Neither end is aligned to anything.
+        port.spanRules(facts).size(),
+        port.localRules(port.sites().getFirst(), facts).size(),
+        Pipeline.recipe(subnet).spanRules(List.of()).size(),
+        Pipeline.recipe(router).spanRules(List.of()).size(),
+        onePort,
+        // Neither end is aligned to anything.
+        compile(Protocol.TCP, 1, SecurityGroup.Rule.LAST_PORT - 1),
+        compile(Protocol.UDP, 1, 1) - onePort);
   }
 
-  private static int compile(int portMin, int portMax) {
+  private static int compile(Protocol protocol, int portMin, int portMax) {
     var rule =
         new SecurityGroup.Rule(
-            Direction.INGRESS, Protocol.TCP, portMin, portMax, RANGE, Resource.NO_KEY);
-    return Pipeline.allowRules(new SecurityGroup(KEY, KEY, "", 0, List.of(rule))).size();
+            Direction.INGRESS, protocol, portMin, portMax, RANGE, Resource.NO_KEY);
+    return Pipeline.recipe(new SecurityGroup(KEY, KEY, "", 0, List.of(rule)))
+        .enforcedRules()
+        .size();
   }
 }

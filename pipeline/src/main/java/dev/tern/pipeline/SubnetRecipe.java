@@ -1,0 +1,27 @@
+package dev.tern.pipeline;
+
+import dev.tern.model.Subnet;
+import dev.tern.universal.UniversalRule;
+import java.util.List;
+
+/** Without a router a subnet has no rules, and nothing answers at its gateway. */
+record SubnetRecipe(Subnet subnet) implements Recipe {
+  record OnNetwork(int key) implements Fact {}
+
+  @Override
+  public Fact offers() {
+    return new OnNetwork(subnet.network());
+  }
+
+  @Override
+  public List<UniversalRule> spanRules(List<Fact> facts) {
+    return subnet.routed()
+        ? Pipeline.shared(subnet.tenant(), Routing.attachment(subnet).stream())
+        : List.of();
+  }
+
+  @Override
+  public int mostShared() {
+    return RuleCensus.COUNTS.subnet();
+  }
+}

@@ -1,0 +1,75 @@
+package dev.tern.pipeline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Catalog;
+import dev.tern.config.Prices;
+import dev.tern.config.RuleEstimate;
+import dev.tern.model.Extent;
+import dev.tern.model.Resource;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** The two counts of a tenant's rules: one follows the pipeline, and one must never move. */
+class RuleBoundsTest {
+  /** Every resource has as many rules as it can have. */
+  private static final String TENANT =
+      """
+      [{'op':'put','kind':'tenant','name':'t'},
+       {'op':'put','kind':'network','tenant':'t','name':'n'},
+       {'op':'put','kind':'router','tenant':'t','name':'r',
+        'routes':[{'destination':'0.0.0.0/0','nexthop':'10.0.0.9'}]},
+       {'op':'put','kind':'subnet','tenant':'t','name':'s','network':'n','cidr':'10.0.0.0/24',
+        'router':'r'},
+       {'op':'put','kind':'security_group','tenant':'t','name':'g','rules':[
+        {'direction':'egress'},
+        {'direction':'ingress','protocol':'udp','port_min':53,'port_max':53},
+        {'direction':'ingress','protocol':'udp','port_min':1,'port_max':65534}]},
+       {'op':'put','kind':'port','tenant':'t','name':'a','subnet':'s','switch':'hv-0',
+        'security_groups':['g']},
+       {'op':'put','kind':'port','tenant':'t','name':'b','subnet':'s','switch':'hv-1',
+        'security_groups':['g']}]""";
+
+  private final Saved saved = new Saved();
+  private final List<Resource> resources;
+
+  RuleBoundsTest() {
+    saved.accept(Saved.putSwitches(2));
+    saved.accept(TENANT);
+    resources = saved.resourcesOf("t");
+  }
+
+  @Test
+  void theMeasureOfWorkCountsEveryRule() {
+    assertThat(price(Pipeline::recipe)).isEqualTo(price(this::built));
+  }
+
+  private long price(Function<Resource, ? extends Extent> extents) {
+    return new Prices(RuleCensus.COUNTS, extents, () -> 0)
+        .ofCompiling(Catalog.of(saved.machine.capture()), resources.getFirst().tenant());
+  }
+
+  /** An extent that is found by building the rules. */
+  private record Built(List<Site> sites, int mostShared, int mostLocal, int mostEnforced)
+      implements Extent {}
+
+  private Extent built(Resource resource) {
+    Recipe recipe = Pipeline.recipe(resource);
+    List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
+    return new Built(
+        recipe.sites(),
+        recipe.spanRules(read).size(),
+        recipe.sites().stream().mapToInt(site -> recipe.localRules(site, read).size()).sum(),
+        recipe.enforcedRules().size());
+  }
+
+  /** Stored logs were accepted and refused by these figures. */
+  @Test
+  void theFrozenEstimateKeepsItsValues() {
+    RuleEstimate estimate = RuleEstimate.of(resources);
+
+    assertThat(estimate.perSwitch()).isEqualTo(52);
+    assertThat(estimate.inAll()).isEqualTo(96);
+  }
+}
