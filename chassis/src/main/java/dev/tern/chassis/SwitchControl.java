@@ -45,6 +45,7 @@ import org.slf4j.LoggerFactory;
 final class SwitchControl implements Session.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
   private static final Job READ = new Job.Read();
+  private static final long WATCH_LONGER_NANOS = SECONDS.toNanos(10);
 
   final int key;
   private final Fleet fleet;
@@ -65,6 +66,7 @@ final class SwitchControl implements Session.Listener {
   private boolean displaced;
   private boolean silent;
   private boolean watching;
+  private long dutyChangedAt;
   private String disconnection = "connecting";
 
   private Author author = Author.UNKNOWN;
@@ -351,6 +353,7 @@ final class SwitchControl implements Session.Listener {
     boolean before = duty.driving();
     duty.review(key, able, fleet.twin(), this::mayHandBack);
     if (duty.driving() != before) {
+      dutyChangedAt = fleet.now();
       // The twin has written since, or will.
       author = Author.UNKNOWN;
       floor.askAfresh();
@@ -364,10 +367,13 @@ final class SwitchControl implements Session.Listener {
   }
 
   /**
-   * Only the driver watches, since a switch tells any other connection each rule of each bundle.
+   * Only the driver watches, since a switch tells any other connection each rule of each bundle. It
+   * goes on for a while after, so that twins which trade a switch need not check it each time.
    */
   private void watch() {
-    boolean wanted = duty.driving() && author != Author.UNKNOWN && !author.anotherRelease();
+    boolean keeps = duty.driving() || fleet.now() - dutyChangedAt < WATCH_LONGER_NANOS;
+    boolean starts = duty.driving() && author != Author.UNKNOWN;
+    boolean wanted = (watching ? keeps : starts) && !author.anotherRelease();
     if (connected && watching != wanted) {
       watching = wanted;
       trust.blinked(fleet.now());

@@ -64,8 +64,10 @@ final class Trust {
 
   /** Another replica answers for the table, which it checks before it vouches for it. */
   void leftToOthers(boolean connected) {
-    level = connected ? Level.INHERITED : Level.BLIND;
-    checking = false;
+    if (!connected || !vouches()) {
+      level = connected ? Level.INHERITED : Level.BLIND;
+      checking = false;
+    }
   }
 
   /** Another replica is writing, and so has checked the table and watches it. */

@@ -7,6 +7,9 @@ import dev.tern.confirm.Change;
 import dev.tern.confirm.Pending;
 import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,18 +24,30 @@ class RandomFaultsTest {
 
   @Test
   void promisesHoldAndEveryChangeIsInstalledOnceFaultsStop() {
-    Seeds.play(60, seed -> new Story(seed, 5, false).run());
+    Seeds.play(60, seed -> new Story(seed, 5, Twist.NONE).run());
   }
 
   /** Bundles go in chunks, and grow bulky while they wait in line. */
   @Test
   void theSameHoldsForBulkyBundles() {
-    Seeds.play(12, seed -> new Story(seed, 400, false).run());
+    Seeds.play(12, seed -> new Story(seed, 400, Twist.NONE).run());
   }
 
   @Test
   void theSameHoldsWhileANewerReleaseTakesOver() {
-    Seeds.play(30, seed -> new Story(seed, 5, true).run());
+    Seeds.play(30, seed -> new Story(seed, 5, Twist.UPGRADE).run());
+  }
+
+  /** With no routine audits, only monitors and the checks after their gaps can find these. */
+  @Test
+  void everyEditByHandIsRepairedOnceFaultsStop() {
+    Seeds.play(40, seed -> new Story(seed, 5, Twist.EDITS).run());
+  }
+
+  private enum Twist {
+    NONE,
+    UPGRADE,
+    EDITS
   }
 
   private static final class Story {
@@ -40,15 +55,27 @@ class RandomFaultsTest {
     private final Random random;
     private final int mostPolicies;
     private final List<CompletableFuture<Pending>> waits = new ArrayList<>();
-    private final boolean upgrades;
+    private final Twist twist;
     private boolean secondTier;
 
-    Story(long seed, int mostPolicies, boolean upgrades) {
-      this.upgrades = upgrades;
+    Story(long seed, int mostPolicies, Twist twist) {
+      this.twist = twist;
       this.mostPolicies = mostPolicies;
       long places = seed % 4 == 0 ? 1 : 32; // With one, switches wait in line.
-      bed = new Bed(seed, 5, Map.of("chassis_audit_period_ms", 500L, "chassis_bundles", places));
+      bed =
+          new Bed(
+              seed,
+              5,
+              Map.of(
+                  "chassis_audit_period_ms",
+                  twist == Twist.EDITS ? 86_400_000L : 500L,
+                  "chassis_bundles",
+                  places));
       random = bed.world.random();
+      if (twist == Twist.EDITS) {
+        bed.machines.forEach(
+            machine -> machine.afterCommit(_ -> {})); // An edited table is no prefix.
+      }
       bed.world.maxDelay(Duration.ofNanos(100_000L << random.nextInt(8)));
       bed.machines.forEach(machine -> machine.bundleIdleLimit(Duration.ofMillis(60)));
     }
@@ -57,13 +84,15 @@ class RandomFaultsTest {
       for (int step = 0; step < 150; step++) {
         if (random.nextInt(4) == 0) {
           fault();
+        } else if (twist == Twist.EDITS && random.nextInt(8) == 0) {
+          edit(pick(bed.cloud.liveSwitches()));
         } else {
           change();
         }
         bed.world.run(Duration.ofNanos(random.nextLong(100_000L << random.nextInt(12))));
       }
       mend();
-      if (upgrades && secondTier) {
+      if (twist == Twist.UPGRADE && secondTier) {
         bed.hosts.get("chassis-0").kill();
         bed.hosts.get("chassis-1").kill();
       }
@@ -93,7 +122,19 @@ class RandomFaultsTest {
       }
       long group = bed.commit();
       int[] tenant = {1 + random.nextInt(TENANTS)};
-      waits.add(bed.await(new Change(group, tenant, written), Duration.ofMinutes(5)));
+      if (twist != Twist.EDITS) {
+        waits.add(bed.await(new Change(group, tenant, written), Duration.ofMinutes(5)));
+      }
+    }
+
+    private void edit(int switchKey) {
+      ModelSwitch machine = bed.machine(switchKey);
+      List<EncodedRule> held = machine.saveByHand();
+      if (held.isEmpty() || random.nextBoolean()) {
+        machine.addByHand(Rule.of(pick(List.of(0, 250)), random.nextInt(9), Match.ANY).encode());
+      } else {
+        machine.deleteByHand(pick(held));
+      }
     }
 
     private void fault() {
@@ -117,7 +158,7 @@ class RandomFaultsTest {
         case 10 -> {
           if (!secondTier && random.nextInt(3) == 0) {
             secondTier = true;
-            if (upgrades) {
+            if (twist == Twist.UPGRADE) {
               bed.startNewerTier("upgraded", 2 + random.nextInt(2));
             } else {
               bed.startTier("resized", 3);

@@ -123,6 +123,31 @@ class WrongSwitchTest {
   }
 
   @Test
+  void twinsThatTradeASwitchCheckItOnceAndStillFindEveryEdit() {
+    bed.world.run(ofSeconds(11)); // The standby may have driven it at the start.
+    bed.install(bed.plug(1, 2, 9), 1);
+    bed.world.run(ofMillis(100));
+    int dumps = machine.fullDumps();
+    for (int round = 0; round < 3; round++) {
+      bed.hosts.get("chassis-0").pause();
+      bed.install(bed.plug(1, 2, 3 + round), 1);
+      bed.world.run(ofMillis(200));
+      bed.hosts.get("chassis-0").resume();
+      bed.world.run(ofSeconds(3));
+      assertThat(bed.served("chassis-1", false)).isZero();
+    }
+    assertThat(machine.fullDumps()).isEqualTo(dumps + 1);
+    for (int wait : new int[] {0, 11}) {
+      bed.world.run(ofSeconds(wait));
+      bed.install(bed.plug(1, 2, 10 + wait), 1);
+      bed.hosts.get("chassis-0").pause();
+      expectRepair(Edit.MODIFY, ofMillis(200));
+      bed.hosts.get("chassis-0").resume();
+      bed.world.run(ofSeconds(3));
+    }
+  }
+
+  @Test
   void theBundlesOfASecondTierAreNotTakenForEdits() {
     bed.startTier("resized", 3);
     bed.world.run(ofSeconds(2));

@@ -80,6 +80,18 @@ class CheckTest {
   }
 
   @Test
+  void anOlderReleasesRulesAreExcusedOnlyUntilTheTakeover() throws IOException {
+    String older = "table=9,priority=1 actions=drop";
+    bundleTo(1).add().add(older);
+    run.options.upgraded = true;
+    assertThat(broken()).containsExactly(Promise.DELIVERED);
+    bundleTo(3).del().add(IdealRun.match(older));
+    assertThat(broken()).isEmpty();
+    bundleTo(5).add().add(older);
+    assertThat(broken()).containsExactly(Promise.PREFIX);
+  }
+
+  @Test
   void aWrongActionIsFound() throws IOException {
     List<String> added = bundleTo(LAST).add();
     added.set(0, IdealRun.match(added.getFirst()) + " actions=output:99");

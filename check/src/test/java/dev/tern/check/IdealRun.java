@@ -40,6 +40,7 @@ final class IdealRun {
   record Boot(long timeUs, boolean boot) {}
 
   final List<Map<String, Object>> groups = new ArrayList<>();
+  final CheckOptions options = new CheckOptions();
   final List<Exchange> exchanges = new ArrayList<>();
   final List<List<Object>> logs = new ArrayList<>();
 
@@ -122,7 +123,7 @@ final class IdealRun {
       List<String> lines = logs.get(i).stream().map(Json.MAPPER::writeValueAsString).toList();
       files.put("hv-" + i, Files.write(dir.resolve("hv-" + i + ".jsonl"), lines));
     }
-    return Check.run(dir, files, new CheckOptions(), _ -> {});
+    return Check.run(dir, files, options, _ -> {});
   }
 
   private static void write(RecordFolder folder, Path file, List<?> lines) throws IOException {

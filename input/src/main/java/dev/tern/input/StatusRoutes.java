@@ -147,7 +147,7 @@ record StatusRoutes(
   /** No news of a switch is good news only while its chassis shard is heard. */
   private List<Lagging> lagging(InstallStatus heard, long committed) {
     var byKey = new TreeMap<Integer, Lagging>();
-    var unknown = "unknown: no chassis controller of its shard is heard and has the latest groups";
+    var unknown = "unknown: no chassis controller speaks for it";
     switches()
         .filter(node -> !heard.knows(node.key()))
         .forEach(
