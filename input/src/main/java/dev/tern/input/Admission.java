@@ -22,15 +22,25 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether there is room for a request's {@link Work}, before the log has it: in its
- * tenant's budget, and in the cluster's. Where there is none, it throws an {@link ApiException}
- * with a 429. One thread calls {@link #update}, and any calls the rest.
+ * tenant's budget, and in the cluster's. Where there is none, it answers with a 429, or throws one
+ * in an {@link ApiException}. One thread calls {@link #update}, and any calls the rest.
  */
 final class Admission {
   /** How often to call {@link #update}. */
   static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final Response LOG_FULL =
+      Response.problem(429, "too many changes are waiting to be saved");
+  private static final Response BACKLOGGED =
+      Response.problem(429, "too many saved changes have yet to reach the switches");
+  private static final Response NOT_ITS_TURN =
+      Response.problem(429, "this change is large, and must wait its turn");
+  private static final Response STALE =
+      Response.problem(429, "this input controller reads requests too late");
 
   /** A change that lay unread for this long may not be installed within the promised time. */
   private static final long STALE_NANOS = SECONDS.toNanos(2);
@@ -80,7 +90,10 @@ final class Admission {
   /** Runs a tenant's request, and charges it the call's units, its body and its answer. */
   CompletableFuture<Response> serve(
       Access tenant, int units, int bodyBytes, Supplier<CompletableFuture<Response>> request) {
-    refuseTenant(tenant, tenants.enter(tenant.tenant()));
+    long waitNanos = tenants.enter(tenant.tenant());
+    if (waitNanos > 0) {
+      return completedFuture(overBudget(tenant, waitNanos));
+    }
     return completedFuture(request)
         .thenCompose(Supplier::get)
         .whenComplete(
@@ -110,15 +123,20 @@ final class Admission {
     }
   }
 
-  /** Refuses a change before its body is parsed, if no price could get it in. */
-  void screen(Access caller, long unreadNanos) {
+  /**
+   * The answer for a change that no price could get in, or null. A flood is refused here, so this
+   * throws nothing and costs little more than reading the request.
+   *
+   * @param tenant whose resources it names, or null if that is not known yet
+   */
+  @Nullable Response screen(Access caller, @Nullable String tenant, long unreadNanos) {
     if (unreadNanos > STALE_NANOS) {
       cluster.strain();
-      throw refusal(InputMetrics.STALE, "this input controller reads requests too late", 1);
+      return refusal(InputMetrics.STALE, STALE, 1);
     }
-    refuseLoad(
-        cluster.waitFor(
-            caller.isOperator() ? null : caller.tenant(), Work.UNIT, caller.isOperator()));
+    boolean operator = caller.isOperator();
+    long waitNanos = cluster.waitFor(operator ? tenant : caller.tenant(), Work.UNIT, operator);
+    return waitNanos == 0 ? null : overloaded(waitNanos);
   }
 
   /**
@@ -128,7 +146,10 @@ final class Admission {
    */
   CompletableFuture<Result> admit(
       Access caller, Work work, Executor later, Supplier<CompletableFuture<Result>> save) {
-    refuseLoad(cluster.waitFor(work.tenant(), work.total(), caller.isOperator()));
+    long waitNanos = cluster.waitFor(work.tenant(), work.total(), caller.isOperator());
+    if (waitNanos > 0) {
+      throw new ApiException(overloaded(waitNanos));
+    }
     if (tenants.isLarge(work.total())) {
       if (!caller.isOperator()) {
         refuseTenant(caller, tenants.waitFor(caller.tenant(), work.total()));
@@ -178,10 +199,8 @@ final class Admission {
             return completedFuture(true);
           }
           if (ticksLeft == 0 || turns.resting(work.tenant()) > 0) {
-            throw refusal(
-                InputMetrics.TURN,
-                "this change is large, and must wait its turn",
-                turns.refuse(work.tenant()));
+            throw new ApiException(
+                refusal(InputMetrics.TURN, NOT_ITS_TURN, turns.refuse(work.tenant())));
           }
           return completedFuture(work)
               .thenComposeAsync(
@@ -250,28 +269,24 @@ final class Admission {
 
   private static void refuseTenant(Access tenant, long waitNanos) {
     if (waitNanos > 0) {
-      throw refusal(
-          InputMetrics.RATE_LIMITED,
-          "tenant " + tenant.tenant() + " is over its budget",
-          waitNanos);
+      throw new ApiException(overBudget(tenant, waitNanos));
     }
   }
 
-  private void refuseLoad(long waitNanos) {
-    if (waitNanos > 0) {
-      throw cluster.waitsForLog()
-          ? refusal(InputMetrics.LOG_FULL, "too many changes are waiting to be saved", waitNanos)
-          : refusal(
-              InputMetrics.BACKLOGGED,
-              "too many saved changes have yet to reach the switches",
-              waitNanos);
-    }
+  private static Response overBudget(Access tenant, long waitNanos) {
+    var problem = Response.problem(429, "tenant " + tenant.tenant() + " is over its budget");
+    return refusal(InputMetrics.RATE_LIMITED, problem, waitNanos);
   }
 
-  private static ApiException refusal(CounterDataPoint cause, String reason, long waitNanos) {
+  private Response overloaded(long waitNanos) {
+    return cluster.waitsForLog()
+        ? refusal(InputMetrics.LOG_FULL, LOG_FULL, waitNanos)
+        : refusal(InputMetrics.BACKLOGGED, BACKLOGGED, waitNanos);
+  }
+
+  private static Response refusal(CounterDataPoint cause, Response problem, long waitNanos) {
     cause.inc();
-    long seconds = Math.ceilDiv(waitNanos, SECONDS.toNanos(1));
-    return new ApiException(
-        Response.problem(429, reason).withHeader("Retry-After", Long.toString(seconds)));
+    return problem.withHeader(
+        "Retry-After", Long.toString(Math.ceilDiv(waitNanos, SECONDS.toNanos(1))));
   }
 }

@@ -69,13 +69,23 @@ record ChangeRoutes(
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
     // A node that is not ready lets the log say so: a 503 sends the client to another.
-    if (!dryRun && configuration.ready()) {
-      admission.screen(call.access(), call.request().unreadNanos());
+    boolean screened = !dryRun && configuration.ready();
+    Response refusal =
+        screened ? admission.screen(call.access(), null, call.request().unreadNanos()) : null;
+    if (refusal != null) {
+      return completedFuture(refusal);
     }
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
           List<Operation> ops = parser.apply(bytes);
+          Response forTenant =
+              screened && ops.size() == 1
+                  ? admission.screen(call.access(), ops.getFirst().target().owner(), 0)
+                  : null;
+          if (forTenant != null) {
+            return completedFuture(forTenant);
+          }
           Work work = configuration.price(call.access(), ops);
           return dryRun ? dryRun(call, ops, work) : save(call, ops, work);
         };

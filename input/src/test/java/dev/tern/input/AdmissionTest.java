@@ -1,7 +1,6 @@
 package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tern.config.Access;
 import dev.tern.config.Result;
@@ -109,10 +108,8 @@ class AdmissionTest {
   @Test
   void aChangeThatLayUnreadIsRefusedAndLimitsTheQueueAtOnce() {
     var caller = new Access(1, "t1");
-    admission.screen(caller, 1900 * MILLI);
-    assertThatExceptionOfType(ApiException.class)
-        .isThrownBy(() -> admission.screen(caller, 2100 * MILLI))
-        .matches(refusal -> refusal.response().status() == 429);
+    assertThat(admission.screen(caller, null, 1900 * MILLI)).isNull();
+    assertThat(admission.screen(caller, null, 2100 * MILLI).status()).isEqualTo(429);
     var flood = new Caller(1, 10_000);
     run(1000, 0, flood);
     assertThat(log).hasSizeLessThan(1000);
@@ -145,7 +142,6 @@ class AdmissionTest {
     var access = new Access(caller.key, "t" + caller.key);
     for (long i = dueNow(caller.perSecond); i > 0; i--) {
       try {
-        admission.screen(access, 0);
         admission.admit(
             access, new Work(access.tenant(), Work.UNIT, 0), Runnable::run, () -> propose(caller));
       } catch (ApiException _) {

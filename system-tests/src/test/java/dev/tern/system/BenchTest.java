@@ -31,6 +31,16 @@ class BenchTest {
     assertThat(report.at("/recovery/rules_written").asLong()).isZero();
   }
 
+  @Test
+  void bulliesAreRefusedAndWhatTheyGetSavedIsInstalled() {
+    JsonNode report = bench("--scenario=bully", "--duration=4s", "--logical=1", "--chassis=1");
+
+    assertThat(report.at("/bullying/answers/toggler/200").asLong()).isPositive();
+    assertThat(report.at("/bullying/answers").findValues("429")).isNotEmpty();
+    assertThat(report.at("/bullying/reloads").asLong(-1)).isZero();
+    assertThat(report.at("/bullying/died")).isEmpty();
+  }
+
   private JsonNode bench(String... options) {
     var command = new ArrayList<>(List.of("bench", "--dir=" + dir, "--output=json", "--small"));
     command.addAll(List.of("--scale=0.003", "--warm-up=0s"));
