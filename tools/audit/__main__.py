@@ -11,6 +11,7 @@ import time
 import traceback
 from pathlib import Path
 
+import record
 from cluster import Cluster
 from judge import judge
 from run import run
@@ -58,7 +59,9 @@ def main():
             traceback.print_exc()  # The judge reports the run as unfinished, and judges what there is.
         say("judging")
         # The faults include outages that the bound does not cover, and only the audit knows when they were.
-        second = subprocess.Popen(cluster.command("check", "--fetch", "--max-delay", "120s"),
+        # Nor does the checker know of edits by hand.
+        logs = cluster.logs_but({line.switch for line in record.read(folder / "audit.jsonl", "edit")["edit"]})
+        second = subprocess.Popen(cluster.command("check", "--fetch", "--max-delay", "120s", "--logs", logs),
                                   stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         outcome = judge(folder)
         print("\nThe load:", (folder / "load.txt").read_text().rpartition(" changes saved\n")[2], sep="\n")

@@ -13,9 +13,23 @@ UNKNOWN = (NO_ANSWER, 504)
 TRY_AGAIN = (NOT_SENT, 429, 503, *UNKNOWN)
 
 
-class Reply(namedtuple("Reply", "node start end status body")):
+def over_budget(call):
+    return call.status == 429 and "over its budget" in call.detail
+
+
+def must_queue(call):
+    """A 429 that the request itself earned, and not the cluster's load."""
+    return over_budget(call) or call.status == 429 and "wait its turn" in call.detail
+
+
+class Reply(namedtuple("Reply", "node start end status body tag retry_after")):
+    @property
+    def detail(self):
+        return self.body["detail"]
+
     def fields(self):
-        return {"node": self.node, "start": self.start, "end": self.end, "status": self.status}
+        refusal = {"retry_after": self.retry_after, "detail": self.detail} if self.status == 429 else {}
+        return {"node": self.node, "start": self.start, "end": self.end, "status": self.status, **refusal}
 
 
 class Api:
@@ -43,11 +57,12 @@ class Api:
         link.connect()
         return link
 
-    def call(self, node, method, path, body=None, key=None, token=None, timeout=1.5):
-        headers = {"Authorization": "Bearer " + (token or self.token)}
+    def call(self, node, method, path, body=None, key=None, token=None, timeout=1.5, headers=()):
+        headers = {"Authorization": "Bearer " + (token or self.token), **dict(headers)}
         if key:
             headers["Idempotency-Key"] = key
         start, status, link, text, is_json = now(), NOT_SENT, None, b"", False
+        tag = retry_after = None
         try:
             try:
                 link = self.idle[node].pop()
@@ -59,6 +74,7 @@ class Api:
             response = link.getresponse()
             text = response.read()
             status, is_json = response.status, "json" in response.getheader("content-type", "")
+            tag, retry_after = response.getheader("etag"), response.getheader("retry-after")
             if link.sock:
                 self.idle[node].append(link)
         except (OSError, http.client.HTTPException):
@@ -67,4 +83,5 @@ class Api:
         end = now()
         if status in TRY_AGAIN and status != 429:
             self.failed_at[node] = end
-        return Reply(node, start, end, status, json.loads(text) if is_json and text else text.decode())
+        body = json.loads(text) if is_json and text else text.decode()
+        return Reply(node, start, end, status, body, tag, retry_after)

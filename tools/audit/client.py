@@ -7,7 +7,7 @@ import zlib
 from collections import namedtuple
 
 import registers
-from api import TRY_AGAIN, Api
+from api import TRY_AGAIN, Api, must_queue
 from record import SECOND, now
 
 PATIENCE = 120 * SECOND
@@ -20,7 +20,15 @@ def digest(value):
     return zlib.crc32(json.dumps(value, sort_keys=True).encode())
 
 
-class Register(namedtuple("Register", "name tenants ports switches")):
+def next_number():
+    with NUMBERS.get_lock():
+        NUMBERS.value += 1
+        return NUMBERS.value
+
+
+class Register(namedtuple("Register", "name tenants ports switches patient ballasts", defaults=(False, ()))):
+    """A patient one's changes are large or over budget, so they obey Retry-After and wait their turn."""
+
     def scatter(self, rng):
         return [rng.choices(self.switches, k=self.ports) for _ in range(self.tenants)]
 
@@ -29,18 +37,18 @@ class Client:
     def __init__(self, manifest, record):
         self.api = Api(manifest)
         self.record = record
+        self.cached = {}
 
     def draft(self, register, places, style, before=(), after=(), if_revision=None, bind=True):
         """Numbers and records a change. Its `style` tells the judge how it will be sent."""
-        with NUMBERS.get_lock():
-            NUMBERS.value += 1
-            number = NUMBERS.value
-        ops = registers.ops(register.name, number, places, bind)
+        number = next_number()
+        ballast = register.ballasts[number % len(register.ballasts)] if register.ballasts else None
+        ops = registers.ops(register.name, number, places, bind, ballast)
         if if_revision is not None:
             ops[-1]["if_revision"] = if_revision
         ops = [*before, *ops, *after]
         self.record.add("change", number=number, register=register.name, places=places, style=style,
-                        if_revision=if_revision, ops=len(ops))
+                        if_revision=if_revision, ops=len(ops), ballast=ballast, patient=register.patient)
         return Change(number, register, json.dumps({"ops": ops}))
 
     def send(self, change, node, query="", key_of=None, token=None, timeout=2.5):
@@ -57,7 +65,7 @@ class Client:
         self.record.add("send", number=change.number, **reply.fields(), **answer)
         return reply
 
-    def insist(self, attempt, rng):
+    def insist(self, attempt, rng, patient=False):
         """Makes an attempt at one node after another, until one gives a final answer."""
         node, deadline = None, now() + PATIENCE
         while True:
@@ -65,7 +73,7 @@ class Client:
             reply = attempt(node)
             if reply.status not in TRY_AGAIN or now() > deadline:
                 return reply
-            time.sleep(0.1)
+            time.sleep(int(reply.retry_after) if patient and must_queue(reply) else 0.1)
 
     def require(self, rng, method, path, body=None):
         """The body of a call that the run cannot do without."""
@@ -75,14 +83,19 @@ class Client:
             raise RuntimeError(f"{method} {path}: {reply}")
         return reply.body
 
-    def save(self, change, rng, query=""):
-        return self.insist(lambda node: self.send(change, node, query), rng)
+    def save(self, change, rng, query="", token=None):
+        return self.insist(lambda node: self.send(change, node, query, token=token), rng, change.register.patient)
 
     def read(self, register, node, rng, timeout=1.5):
         index = rng.randrange(register.tenants)
         path = f"/v1/tenants/{registers.tenant_name(register.name, index)}/ports"
-        reply = self.api.call(node, "GET", path, timeout=timeout)
-        items = reply.body["items"] if reply.status == 200 else []
+        known = self.cached.get(path) if rng.random() < 0.5 else None
+        reply = self.api.call(node, "GET", path, timeout=timeout, headers=known and {"If-None-Match": known.tag} or ())
+        if reply.status == 200 and reply.tag:
+            self.cached[path] = reply
+        elif reply.status == 304:
+            reply = reply._replace(body=known.body)
+        items = reply.body["items"] if reply.status in (200, 304) else []
         self.record.add("read", register=register.name, tenant=index, **reply.fields(),
                         ports=[[port["name"], port["ip"], port["mac"], port.get("switch")] for port in items],
                         revisions=sorted({port["revision"] for port in items}))

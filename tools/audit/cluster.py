@@ -65,6 +65,20 @@ class Cluster:
         pid = self.pids()[node]
         return lambda number: os.kill(pid, number)
 
+    def signal_switch(self, name, number):
+        node = next(node for node in self.manifest()["nodes"] if node["name"] == name)
+        if node["log"] in command_line(node["pid"]):
+            os.kill(node["pid"], number)
+
+    def logs_but(self, names):
+        """A folder with the logs of all other switches."""
+        folder = self.memory / "chosen"
+        folder.mkdir()
+        for node in self.manifest()["nodes"]:
+            if node["role"] == "switch" and node["name"] not in names:
+                os.link(node["log"], folder / f"{node['name']}.jsonl")
+        return folder
+
     def forget_note(self, node):
         """What a reboot does."""
         for note in (self.memory / "notes").glob(node + "_*"):

@@ -4,6 +4,8 @@ import copy
 import json
 
 import registers
+import views
+from api import over_budget
 from record import SECOND
 
 OF_RECORD, OF_LOG = [], []
@@ -124,6 +126,157 @@ def skip_an_event(history, arrivals):
     [page for page in history.lines["events"] if page.events][-1].events.pop()
 
 
+def view_of(history, how):
+    return middle(view for view in history.lines["view"] if view.how == how and view.status == 200 and view.seen)
+
+
+def view_the_past(history, how):
+    """Moves a view to after the next two changes to its register."""
+    view = view_of(history, how)
+    later = [change for change in history.order[view.register] if change.acks and change.sends[0].start > view.end]
+    view.start, view.end = later[1].acks[0].end + 1, later[1].acks[0].end + 2
+
+
+for way in views.WEIGHTS:
+    def stale(history, arrivals, how=way):
+        view_the_past(history, how)
+    stale.__name__ = f"a stale view: {way}"
+    breaks("views", OF_RECORD)(stale)
+
+
+@breaks("linearizable", OF_RECORD)
+def say_a_changed_list_is_the_same(history, arrivals):
+    read = middle(read for read in history.lines["read"] if read.status == 304 and read.register == "busy0")
+    read.start = read.end = history.lines["end"][0].time
+
+
+def lock_call(history, status, wanted):
+    return middle(call for call in history.lines["lock call"] if call.status == status and not call.dry and wanted(call))
+
+
+def has_one_tag(call):
+    return call.header and call.bases != "*" and len(call.bases) == 1 and not call.weak
+
+
+@breaks("conditions", OF_RECORD)
+def let_two_writers_win(history, arrivals):
+    winner = lock_call(history, 200, lambda call: call.header == "If-Match" and has_one_tag(call) and call.number)
+    second = copy.copy(winner)
+    second.number, second.seen = 10**9, None
+    history.lines["lock call"].append(second)
+    for page in history.lines["groups"]:
+        for entry in page.groups:
+            if winner.number in entry[-2]:
+                entry[-2].append(second.number)
+
+
+@breaks("conditions", OF_RECORD)
+def create_what_exists(history, arrivals):
+    winner = lock_call(history, 200, lambda call: call.header == "If-Match" and call.method == "PUT")
+    for call in history.lines["lock call"]:
+        if call.number == winner.number:
+            call.header, call.bases, call.weak = "If-None-Match", "*", False
+
+
+@breaks("conditions", OF_RECORD)
+def refuse_a_write_that_was_applied(history, arrivals):
+    lock_call(history, 200, lambda call: call.number).status = 412
+
+
+@breaks("conditions", OF_RECORD)
+def say_an_old_tag_is_current(history, arrivals):
+    call = lock_call(history, 304, has_one_tag)
+    call.start = call.end = history.lines["end"][0].time
+
+
+@breaks("conditions", OF_RECORD)
+def reuse_a_tag(history, arrivals):
+    first = lock_call(history, 200, lambda call: call.seen)
+    lock_call(history, 200, lambda call: call.lock == first.lock and call.seen not in (None, first.seen)).tag = first.tag
+
+
+@breaks("dry-runs", OF_RECORD)
+def leave_a_ghost(history, arrivals):
+    middle(line for line in history.lines["rehearsal"] if line.ports).ports.append(["ghost-1", "10.0.255.1"])
+
+
+@breaks("dry-runs", OF_RECORD)
+def use_up_an_address(history, arrivals):
+    first, second = [line for line in history.lines["rehearsal"] if line.what == "real"][:2]
+    first.ports[0][1] = second.ports[0][1]
+
+
+@breaks("refusals", OF_RECORD)
+def omit_retry_after(history, arrivals):
+    middle(send for send in history.lines["send"]
+           if send.status == 429 and not history.changes[send.number].patient).retry_after = None
+
+
+@breaks("refusals", OF_RECORD)
+def refuse_again_when_told_to_return(history, arrivals):
+    refused, again = middle(change.sends for change in history.order["obedient"]
+                            if len(change.sends) == 2 and over_budget(change.sends[0]))
+    again.status, again.detail, again.retry_after = 429, refused.detail, refused.retry_after
+
+
+@breaks("not-applied", OF_RECORD)
+def apply_a_throttled_change(history, arrivals):
+    send = middle(history.order["limited"]).sends[0]
+    send.status, send.group, send.detail, send.retry_after = 429, None, "", "1"
+
+
+@breaks("installed", OF_RECORD)
+def say_a_large_change_is_installed_early(history, arrivals):
+    change = middle(change for change in history.order["bulky"] if change.ballast and change.acks)
+    change.acks[0].installed = True
+    arrivals[min(change.affected)][change.group] = change.acks[0].end + 1
+
+
+@breaks("installed", OF_RECORD)
+def forget_a_wrong_table(history, arrivals):
+    window = middle(history.windows("spoilt"))
+    middle(ask for ask in history.lines["ask"] if window.start <= ask.start <= ask.end <= window.end and ask.status == 200
+           and history.changes[ask.number].register == "roaming").installed = True
+
+
+def quick_repair(history):
+    return [wrong for wrong in history.lines["wrong"] if wrong.how != "restart" and wrong.end - wrong.start < SECOND][0]
+
+
+@breaks("repairs", OF_RECORD)
+def repair_late_and_say_nothing(history, arrivals):
+    wrong = quick_repair(history)
+    wrong.end = wrong.start + 5 * SECOND
+    for line in history.lines["status"]:
+        line.listed = []
+
+
+@breaks("repairs", OF_RECORD)
+def never_repair(history, arrivals):
+    wrong = quick_repair(history)
+    wrong.end = float("inf")
+    for line in history.lines["status"]:
+        line.listed = [*getattr(line, "listed", []), wrong.switch]
+
+
+@breaks("status", OF_RECORD)
+def call_a_dead_switch_good(history, arrivals):
+    window = middle(history.windows("silent"))
+    middle(line for line in history.lines["status"]
+           if line.status == 200 and window.start + 2 * SECOND < line.start < line.end < window.end).listed = []
+
+
+@breaks("status", OF_RECORD)
+def call_a_group_installed_early(history, arrivals):
+    middle(line for line in history.lines["status"] if line.status == 200).installed = max(history.groups)
+
+
+@breaks("status", OF_RECORD)
+def trace_rules_that_no_switch_has(history, arrivals):
+    view = middle(view for view in history.lines["view"] if view.installed and view.change and view.change.ends_group)
+    arrivals[view.change.places[view.tenant][0]][view.change.group] = view.end + 1
+
+
 def edit_a_bundle(lines, edit):
     index = middle(i for i, line in enumerate(lines) if "eth_dst=0a:00:" in line.partition('"add"')[2]
                    and "eth_dst=0a:00:" in line.partition('"add"')[0])
@@ -149,7 +302,7 @@ def go_back(lines):
 
 @breaks("never-flushed", OF_LOG)
 def remove_a_base_rule(lines):
-    edit_a_bundle(lines, lambda bundle: bundle["del"].append("table=30,priority=0"))
+    edit_a_bundle(lines, lambda bundle: bundle["del"].append("table=10,priority=0"))
 
 
 @breaks("delivered", OF_LOG)

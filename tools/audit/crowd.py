@@ -6,10 +6,14 @@ import threading
 import traceback
 from functools import partial
 
+import dry_runs
+import locks
 import registers
 import users
+import views
 from client import Client, Register
-from feeds import Events, Order
+from edits import Editor
+from feeds import Events, Order, poll_status, probe_machine
 
 
 class Crew:
@@ -51,20 +55,31 @@ class Crowd:
         self.client, self.rng = client, random.Random(seed)
         self.writers = Crew(manifest, client.record, f"{seed} writers")
         self.watchers = Crew(manifest, client.record, f"{seed} watchers")
-        some = lambda count: self.rng.sample(switches, count)
+        # Only these are edited by hand, and only the others are paused or restarted.
+        self.edited = self.rng.sample(switches, 8)
+        self.untouched = [name for name in switches if name not in self.edited]
+        self.editor = Editor(manifest, client.record)
+        some = lambda count: self.rng.sample(self.untouched, count)
         # Three tenants, so that a change crosses logical shards. The wide one makes large bundles.
-        self.busy = [Register(f"busy{i}", 3, 3, some(8)) for i in range(10)]
-        self.wide = Register("wide", 12, 12, some(12))
+        self.busy = [Register(f"busy{i}", 3, 3, some(8) if i < 9 else self.edited[2:]) for i in range(10)]
+        self.wide = Register("wide", 12, 12, some(12), patient=True)
+        # Its parts come in the bulk lane, to switches that small changes are written to meanwhile.
+        self.bulky = Register("bulky", 2, 3, self.busy[2].switches[:3] + self.busy[3].switches[:3],
+                              patient=True, ballasts=(0, 400, 400, 400, 1000))
+        self.obedient = Register("obedient", 1, 4, some(4), patient=True)
         self.limited = Register("limited", 1, 4, some(4))
         self.roaming = Register("roaming", 3, 3, some(4))
         # These give every switch some rules that must never move.
         self.still = [Register(f"still{i}", 1, 12, switches[i:i + 12]) for i in range(0, len(switches), 12)]
+        self.all = [*self.busy, self.wide, self.bulky, self.roaming, self.limited, self.obedient, *self.still]
 
     def found(self):
         order = Order(self.client.api.inputs)
         self.watchers.add([(partial(order.turn, node=node), 0.02) for node in self.client.api.inputs])
         self.client.require(self.rng, "PUT", "/v1/tenants/audit-tokens", {"kind": "tenant"})
-        for register in [*self.busy, self.wide, self.roaming, self.limited, *self.still]:
+        self.client.require(self.rng, "PUT", f"/v1/tenants/{locks.TENANT}", {"kind": "tenant"})
+        self.client.require(self.rng, "POST", "/v1/changes", {"ops": dry_runs.FOUNDING_OPS})
+        for register in self.all:
             places = [register.switches] if register.tenants == 1 else register.scatter(self.rng)
             change = self.client.draft(register, places, "insistent",
                                        before=registers.founding_ops(register.name, register.tenants))
@@ -82,6 +97,8 @@ class Crowd:
         self.watchers.add([(Events("operator", first).turn, 0.002)])
         self.watchers.add([(Events(register.name, first, *self.token_of(register)).turn, 0.01)
                            for register in (busy[0], busy[1], self.roaming)])
+        self.watchers.add([(partial(poll_status, node=node), 0.15) for node in inputs])
+        self.watchers.add([(probe_machine, 0.05)])
         for _ in range(2):
             self.writers.add([(partial(users.write, choices=busy), 0.15)] * 8
                              + [(partial(users.write, choices=[self.wide]), 2), (users.repeat, 0.05)])
@@ -90,10 +107,18 @@ class Crowd:
                             (partial(users.write_over_rate, register=self.limited,
                                      token=self.token_of(self.limited)[0]), 0.03)])
         self.writers.add([(partial(users.read, choices=[*busy, self.wide], node=node), 0.02) for node in inputs] * 2)
+        self.writers.add([(partial(users.write, choices=[self.bulky]), 1.5)] * 2
+                         + [(partial(users.write_obediently, register=self.obedient,
+                                     token=self.token_of(self.obedient)[0]), 0.05)])
+        self.writers.add([(partial(views.look, choices=busy, node=node), 0.05) for node in inputs]
+                         + [(dry_runs.Rehearser().turn, 0.2)])
+        self.writers.add([(locks.race, 0.1), (locks.write, 0.05), (locks.write, 0.05)]
+                         + [(partial(locks.read, node=node), 0.05) for node in inputs])
+        self.writers.add([(partial(self.editor.turn, switch=name), 1.5) for name in self.edited[2:]])
         self.writers.add([(users.cycle_token, 0.1)]
                          + [(partial(users.use_revoked, node=node), 0.05) for node in inputs])
 
     def read_everything(self):
-        for register in [*self.busy, self.wide, self.roaming, self.limited, *self.still]:
+        for register in self.all:
             for node in self.client.api.inputs:
                 self.client.read(register, node, self.rng)

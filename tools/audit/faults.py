@@ -4,6 +4,8 @@
     minority    these input controllers have no majority, and must decide nothing
     unproven    the same, because one of the two has lost data
     stalled     these switches are paused or dead
+    silent      the same, and certainly so from the window's start to its end
+    spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
 """
 
@@ -21,6 +23,9 @@ from users import WAIT
 
 # Longer than the bound on delay, so that waiting for the node's return would break it.
 PAST_THE_BOUND = 11
+# What an input, a logical and a chassis controller may each lose alone. `isolate_leader` has the rest.
+LOST_ROLES = [["logical", "chassis", "logical+chassis"], ["input", "chassis", "input+chassis"],
+              ["input", "logical", "chassis"]]
 
 
 class Faults:
@@ -39,6 +44,8 @@ class Faults:
             (self.each_layer, either(["cut-in", "cut-out"]), either(["leader", "follower"])),
             (self.each_layer, "slow", "leader", 5),
             (self.pause_each_layer, "leader"), (self.pause_each_layer, "follower"),
+            *[(self.lose_roles, *roles) for roles in zip(*(self.rng.sample(lost, 3) for lost in LOST_ROLES))],
+            (self.edit_unseen,),
             (self.isolate_leader,), (self.lose_majority,), (self.kill_all, "input"),
             (self.kill_all, "input", "logical", "chassis"),
             (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
@@ -111,6 +118,47 @@ class Faults:
         with self.window("minority", [leader]):
             time.sleep(PAST_THE_BOUND)
         self.chaos("mend", leader, chassis)
+
+    def lose_roles(self, *lost):
+        """One controller in each layer loses some roles and keeps the rest. Meanwhile switches restart empty."""
+        nodes = self.one_of_each(self.rng.choice(["leader", "follower"]))
+        for node, roles in zip(nodes, lost):
+            others = [other for other in self.cluster.names(*roles.split("+")) if other != node]
+            self.chaos("cut", node, *[f"--from={other}" for other in others])
+        names = self.rng.sample(self.crowd.untouched, 9)
+        with self.window("stalled", names):
+            self.chaos("kill", *names, "--for", "1ms")
+        time.sleep(PAST_THE_BOUND)
+        self.chaos("mend", *nodes)
+
+    def edit_unseen(self):
+        """Two switches are edited while no controller reaches them, and one then refuses to be repaired."""
+        names, chassis = self.crowd.edited[:2], self.cluster.names("chassis")
+        stubborn, inputs = names[0], self.client.api.inputs
+        places = [[stubborn, *switches[1:]] for switches in self.crowd.roaming.scatter(self.rng)]
+        old = self.rewrite_roaming(places)
+
+        def known(node):
+            reply = self.client.api.call(node, "GET", "/v1/status")
+            return reply.status == 200 and any(
+                switch["name"] == stubborn and switch["reason"].startswith(("its table was edited", "refused"))
+                for switch in reply.body["lagging_switches"])
+
+        with self.window("stalled", [stubborn]):
+            with self.outage():
+                self.chaos("cut-switches", *chassis)
+                for name in names:
+                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+                self.cluster.signal_switch(stubborn, signal.SIGUSR1)
+                time.sleep(3)
+                self.chaos("mend", *chassis)
+            try:
+                await_true(f"word of {stubborn}'s table", lambda: all(map(known, inputs)), 15)
+                with self.window("spoilt", [stubborn]):
+                    for node in inputs:
+                        self.client.ask_installed(*old, node)
+            finally:
+                self.cluster.signal_switch(stubborn, signal.SIGUSR2)
 
     def lose_majority(self):
         survivor, *others = self.rng.sample(self.client.api.inputs, 3)
@@ -206,8 +254,9 @@ class Faults:
         with self.window("stalled", names):
             self.chaos("pause", *names[:3])
             self.chaos("kill", *names[3:])
-            self.chaos("kill", *self.one_of_each("leader"), "--for", "1s")
-            time.sleep(3)
+            with self.window("silent", names):
+                self.chaos("kill", *self.one_of_each("leader"), "--for", "1s")
+                time.sleep(3)
             self.chaos("mend", *names)
 
     def rewrite_roaming(self, places, **extra):

@@ -1,7 +1,8 @@
-"""Copies the committed order from each input controller, and follows event feeds."""
+"""Copies the committed order from each input controller, follows event feeds, and watches the status."""
 
 import time
 
+import locks
 import registers
 from client import digest
 from record import SECOND, now
@@ -20,7 +21,8 @@ class Order:
         if reply.status == GONE:
             self.next[node] = max(self.next.values())
         elif reply.status == 200 and reply.body["groups"]:
-            groups = [[group["group"], digest(group["changes"]), len(group["changes"]), own_changes(group)]
+            groups = [[group["group"], digest(group["changes"]), len(group["changes"]),
+                       locks.writes_in(group), own_changes(group)]
                       for group in reply.body["groups"]]
             client.record.add("groups", node=node, groups=groups)
             self.next[node] = groups[-1][0] + 1
@@ -29,6 +31,23 @@ class Order:
 def own_changes(group):
     numbered = ((registers.change_in(change["ops"]), len(change["ops"])) for change in group["changes"])
     return [change for change in numbered if change[0]]
+
+
+def poll_status(client, rng, node):
+    reply, said = client.api.call(node, "GET", "/v1/status"), {}
+    if reply.status == 200:
+        listed = [switch["name"] for switch in reply.body["lagging_switches"]]
+        said = {"committed": reply.body["committed"], "installed": reply.body["installed"], "listed": listed}
+    client.record.add("status", **reply.fields(), **said)
+
+
+def probe_machine(client, rng):
+    """How short of cores the machine is, so that a late change can be told from a starved one."""
+    start = now()
+    time.sleep(0.1)
+    with open("/proc/loadavg") as file:
+        runnable = int(file.read().split()[3].partition("/")[0])
+    client.record.add("machine", time=start, runnable=runnable, overslept=now() - start - SECOND // 10)
 
 
 def identity(event):

@@ -1,6 +1,7 @@
 """The record, indexed: each change with its attempts, and each register's changes in committed order."""
 
 from collections import defaultdict
+from statistics import mean
 
 from registers import span
 
@@ -43,6 +44,14 @@ class History:
         """The last fault to begin before a time, for messages."""
         begun = [window for window in self.windows("fault") if window.start <= time]
         return f"[{(time - begun[-1].start) / 1e6:.2f} s into {begun[-1].nodes[0]}]" if begun else "[before any fault]"
+
+    def strain(self, start, end):
+        """How short of cores the machine was, for messages. It excuses nothing."""
+        probes = [probe for probe in self.lines["machine"] if start <= probe.time <= end]
+        if not probes:
+            return ""
+        return (f"[{mean(probe.runnable for probe in probes):.0f} threads for {self.setup.cores} cores; "
+                f"a sleep ended up to {max(probe.overslept for probe in probes) / 1000:.0f} ms late]")
 
 
 def find_affected(changes):

@@ -5,8 +5,11 @@ import os
 
 import corruptions
 import judge_answers
+import judge_conditions
+import judge_status
 import judge_tables
 import judge_timing
+import judge_views
 import record
 from history import History
 from verdicts import FAILED, INCOMPLETE, PASSED, Verdicts
@@ -21,12 +24,15 @@ def replay(switch, corrupt=None):
             lines = list(lines)
             corrupt(lines)
         done = judge_tables.Replay(history, switch, timelines[switch]).run(lines)
-    return done.verdicts, done.arrivals
+    return done.verdicts, done.arrivals, done.wrongs
 
 
 def judge_record(history, verdicts):
     judge_answers.judge(history, verdicts)
+    judge_views.judge(history, verdicts)
+    judge_conditions.judge(history, verdicts)
     judge_timing.judge(history, arrivals, verdicts)
+    judge_status.judge(history, arrivals, verdicts)
     return verdicts
 
 
@@ -50,14 +56,15 @@ def judge(folder):
     timelines, arrivals, verdicts = judge_tables.timelines(history), {}, Verdicts()
     cores = len(os.sched_getaffinity(0))
     with multiprocessing.Pool(cores) as pool:
-        for switch, (found, times) in zip(history.setup.logs, pool.imap(replay, history.setup.logs, 4)):
+        for switch, (found, times, wrongs) in zip(history.setup.logs, pool.imap(replay, history.setup.logs, 4)):
             verdicts.merge(found)
             arrivals[switch] = times
+            history.lines["wrong"] += wrongs
     judge_record(history, verdicts)
     print("\n".join(verdicts.lines()), flush=True)
 
     every = corruptions.OF_RECORD + corruptions.OF_LOG
-    with multiprocessing.Pool(min(cores, 8), maxtasksperchild=1) as pool:
+    with multiprocessing.Pool(min(cores, 16), maxtasksperchild=1) as pool:
         counts = pool.map(violations_after, range(len(every)), 1)
     missed, untried = [], []
     for index, ((promise, corrupt), count) in enumerate(zip(every, counts)):

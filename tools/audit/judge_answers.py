@@ -1,11 +1,12 @@
 """Judges what the API said, against itself and the committed order."""
 
+import re
 from bisect import bisect_left
 from collections import Counter, defaultdict
 from itertools import accumulate
 
 import registers
-from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN
+from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, over_budget
 from record import SECOND
 
 # docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
@@ -14,7 +15,7 @@ LONGEST_WAIT = 9 * SECOND
 
 
 def judge(history, verdicts):
-    for part in (evidence, outcomes, retries, linearizability, tokens, minorities, events):
+    for part in (evidence, outcomes, retries, refusals, linearizability, tokens, minorities, events):
         part(history, verdicts)
 
 
@@ -30,6 +31,10 @@ def evidence(history, verdicts):
         verdicts.check("evidence", "faults", not died, died, "died in", window.nodes)
     verdicts.notes["evidence"].append(f"{len(lines['shipped'])} running nodes were sent a snapshot; "
                                       f"{len(lines['transfer'])} other transfers were interrupted")
+    verdicts.notes["evidence"].append("the machine: " + history.strain(0, float("inf")))
+    for deck in lines["deck"]:
+        if deck.unplayed:
+            verdicts.notes["evidence"].append("no time was left for: " + "; ".join(deck.unplayed))
     seen = set()
     for page in lines["groups"]:
         for number, *content in page.groups:
@@ -81,6 +86,24 @@ def retries(history, verdicts):
             verdicts.check("idempotent", "keys reused for other operations", final[0].status == 409, final[0])
 
 
+def refusals(history, verdicts):
+    """That a 429 applies nothing is judged with the other outcomes."""
+    causes = defaultdict(list)
+    for kind in ("send", "read", "view", "token", "lock call"):
+        for call in history.lines[kind]:
+            if call.status == 429:
+                verdicts.check("refusals", "429s with a Retry-After",
+                               str(call.retry_after).isdigit() and int(call.retry_after) > 0, call)
+                causes[re.sub(r"\d+", "N", call.detail)].append(call.retry_after or "0")
+    verdicts.notes["refusals"] += [f"{len(waits):,} said, with waits of up to {max(waits, key=float)} s: {cause}"
+                                   for cause, waits in sorted(causes.items())]
+    for change in history.changes.values():
+        for refused, again in zip(change.sends, change.sends[1:]):
+            if change.register == "obedient" and over_budget(refused) and again.status not in (NOT_SENT, 503, *UNKNOWN):
+                verdicts.check("refusals", "returns to another node, when told, of a tenant over its budget",
+                               not over_budget(again), refused, again, history.during(again.end))
+
+
 def linearizability(history, verdicts):
     """The order is known, so each call has a place in it, which must not precede that of any finished call."""
     calls = defaultdict(list)
@@ -97,7 +120,8 @@ def linearizability(history, verdicts):
                     and revisions.setdefault(change.number, read.revisions[0]) == read.revisions[0])
             verdicts.check("linearizable", "reads of a committed change", real, read)
             if change.group:
-                calls[read.register].append((read.start, read.end, change.index, "reads", read))
+                calls[read.register].append((read.start, read.end, change.index,
+                                             "304s" if read.status == 304 else "reads", read))
     for register, changes in history.order.items():
         for change in changes:
             end = min((ack.end for ack in change.acks), default=float("inf"))
@@ -141,7 +165,7 @@ def minorities(history, verdicts):
              and all(other.start >= change.sends[0].end for other in change.sends[1:])]
     for promise, state in (("no-majority", "minority"), ("safe-return", "unproven")):
         for window in history.windows(state):
-            for call in fresh + history.lines["read"]:
+            for call in fresh + history.lines["read"] + history.lines["view"]:
                 if call.node not in window.nodes or not window.start <= call.start <= call.end <= window.end:
                     continue
                 what = "changes" if call.kind == "send" else "reads"

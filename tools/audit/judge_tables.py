@@ -2,7 +2,9 @@
 
 import json
 from collections import defaultdict
+from types import SimpleNamespace
 
+import edits
 import registers
 from client import digest
 from verdicts import Verdicts
@@ -19,13 +21,17 @@ def timelines(history):
 
 
 class Replay:
-    """After `run`, `arrivals` says when the switch first stood at or past each group of its timeline."""
+    """After `run`, `arrivals` says when the switch first stood at or past each group of its timeline,
+    and `wrongs` when a restart or an edit by hand had left its table wrong.
+    """
 
     def __init__(self, history, switch, timeline):
         self.history, self.switch, self.timeline = history, switch, timeline
         self.verdicts, self.arrivals = Verdicts(), {}
         self.last_group = max(history.groups)
         self.highest, self.base_rules, self.due, self.position = 0, None, {}, 0
+        self.edits = [edit for edit in history.lines["edit"] if edit.switch == switch]
+        self.wrongs, self.wrong, self.lacking = [], None, False
         self.empty()
 
     def empty(self):
@@ -37,6 +43,16 @@ class Replay:
             entry = json.loads(line)
             if entry.get("boot"):
                 self.empty()
+                self.lacking = False
+                if self.base_rules and self.switch != self.history.setup.spare:
+                    self.spoil("restart", entry["time_us"])
+            elif edit := next((edit for edit in self.edits if edits.made(edit, entry)), None):
+                self.edits.remove(edit)
+                self.write(entry)
+                self.lacking |= edit.how != "stray"
+                if not self.is_right():
+                    self.spoil(edit.how, entry["time_us"])
+                self.lacking &= bool(self.wrong)
             else:
                 self.apply(entry)
         for index, change in enumerate(self.timeline):
@@ -49,14 +65,19 @@ class Replay:
                                     digest(sorted(self.table.values())) == wanted.digest, self.switch)
         return self
 
-    def apply(self, bundle):
-        check, group, time = self.verdicts.check, bundle["to"], bundle["time_us"]
-        where = (self.switch, "at", time, "from", bundle["from"], "to", group)
-        check("forward-only", "bundles" if self.version or not self.highest else "first bundles after a restart",
-              bundle["from"] == self.version and group >= self.highest, *where, "after", self.version, self.highest)
-        if group > self.last_group or group == self.version and (bundle["del"] or bundle["add"]):
-            check("prefix", "bundles of no new committed group", False, *where)
-        self.version, self.highest = group, max(group, self.highest)
+    def spoil(self, how, time):
+        if not self.wrong:
+            self.wrong = SimpleNamespace(switch=self.switch, how=how, start=time, end=float("inf"))
+            self.wrongs.append(self.wrong)
+
+    def is_right(self):
+        return (self.version >= self.highest and edits.STRAY_MATCH not in self.table
+                and self.base_rules.items() <= self.table.items()
+                and all(sorted(self.held[register].values()) == self.wanted(register)
+                        for register in {*self.held, *self.due}))
+
+    def write(self, bundle):
+        self.version = bundle["to"]
         for match in bundle["del"]:
             self.table.pop(match, None)
             if fact := registers.fact(match):
@@ -66,17 +87,32 @@ class Replay:
             self.table[match] = rule
             if fact := registers.fact(rule):
                 self.rules_of(fact)[match] = fact
+
+    def apply(self, bundle):
+        """One of Tern's bundles. Only an edit by hand that it has yet to repair excuses a wrong table."""
+        check, group, time = self.verdicts.check, bundle["to"], bundle["time_us"]
+        where = (self.switch, "at", time, "from", bundle["from"], "to", group)
+        check("forward-only", "bundles" if self.version or not self.highest else "first bundles after a restart",
+              bundle["from"] == self.version and group >= self.highest, *where, "after", self.version, self.highest)
+        if group > self.last_group or group == self.version and (bundle["del"] or bundle["add"]) and not self.wrong:
+            check("prefix", "bundles of no new committed group", False, *where)
+        self.highest = max(group, self.highest)
+        self.write(bundle)
         if self.base_rules is None:
-            self.base_rules = set(self.table)  # The first fill precedes every tenant.
+            self.base_rules = dict(self.table)  # The first fill precedes every tenant.
         if self.switch != self.history.setup.spare:
-            kept = self.base_rules.isdisjoint(bundle["del"]) if bundle["from"] else self.base_rules <= self.table.keys()
+            base = self.base_rules.keys()
+            kept = base.isdisjoint(bundle["del"]) if bundle["from"] else base <= self.table.keys()
             check("never-flushed", "bundles", kept, *where, "lost base rules")
         while self.position < len(self.timeline) and self.timeline[self.position].group <= group:
             change = self.timeline[self.position]
             self.due[change.register], self.arrivals[change.group] = change, time
             self.unjudged.add(change.register)
             self.position += 1
-        while self.unjudged:
+        if self.wrong and self.is_right():
+            self.wrong.end, self.wrong, self.lacking = time, None, False
+        # A first fill is whole, whatever went before.
+        while self.unjudged and not (self.lacking and bundle["from"]):
             self.compare(self.unjudged.pop(), time, where)
 
     def rules_of(self, fact):
@@ -85,10 +121,13 @@ class Replay:
         self.unjudged.add(register)
         return self.held[register]
 
+    def wanted(self, register):
+        change = self.due.get(register)
+        return registers.facts(change, self.switch, self.history.setup.tunnel_ips) if change else []
+
     def compare(self, register, time, where):
         change, held = self.due.get(register), sorted(self.held[register].values())
-        tunnel_ips = self.history.setup.tunnel_ips
-        wanted = registers.facts(change.number, change.places, self.switch, tunnel_ips) if change else []
+        wanted = self.wanted(register)
         if held == wanted and not (change and change.sends and time < change.sends[0].start):
             self.verdicts.check("prefix", "registers compared after a bundle", True)
             return

@@ -1,9 +1,14 @@
 """Judges when changes reached the switches: against the bound, and against each word that they had."""
 
+from bisect import bisect_right
+
+from api import must_queue
 from record import SECOND
+from registers import BALLAST_GROUPS
 
 BOUND = 10 * SECOND
 NEVER = float("inf")
+BULK_LANE = 2048
 
 
 def judge(history, arrivals, verdicts):
@@ -14,11 +19,13 @@ def judge(history, arrivals, verdicts):
 
 def delays(history, arrivals, verdicts):
     outages, stalls, faults = (history.windows(state) for state in ("outage", "stalled", "fault"))
-    worst = {}
+    worst, turns = {}, []
     for change in history.changes.values():
         if change.style != "insistent" or not change.sends:
             continue
-        start = change.sends[0].start
+        # A patient change's time runs from when it was last told to return for its turn or its budget.
+        told = [send.end + int(send.retry_after) * SECOND for send in change.sends if change.patient and must_queue(send)]
+        start = max(told, default=change.sends[0].start)
         end = min((send.end for send in change.sends if send.status in (200, 412)), default=NEVER)
         if change.group:
             overlaps = lambda window, time: window.start < time and start < window.end
@@ -29,13 +36,18 @@ def delays(history, arrivals, verdicts):
         for outage in outages:
             if outage.start < min(end, start + BOUND) and start < outage.end:
                 start, case = outage.end, "changes during a larger outage, timed from its end"
+        if told:
+            case += ", once it was their turn"
+            turns.append(max(told) - change.sends[0].start)
         refusals = [send.end for send in change.sends if send.status == 429 and start < send.end < end]
         verdicts.check("bounded-delay", case, end - start <= BOUND, "change", change.number, "took",
                        (end - start) / SECOND, "s, or", (end - max(refusals, default=start)) / SECOND,
-                       "s from the last of", len(refusals), "429s", history.during(start))
+                       "s from the last of", len(refusals), "429s", history.during(start),
+                       end - start > BOUND and history.strain(start, end))
         worst[case] = max(worst.get(case, (0, 0)), (end - start, start))
     for case, (delay, start) in sorted(worst.items()):
         verdicts.notes["bounded-delay"].append(f"worst of {case}: {delay / SECOND:.2f} s {history.during(start)}")
+    verdicts.notes["bounded-delay"].append(f"the longest wait for a turn: {max(turns, default=0) / SECOND:.1f} s")
 
 
 def words(history):
@@ -53,8 +65,26 @@ def words(history):
                 yield "events", by_revision[revision], page, installed
 
 
+def beside_large(history, arrivals):
+    """By number: the large changes, and those that were saved after one and before it had reached its switches."""
+    result, small = {}, sorted(history.committed(), key=lambda change: change.group)
+    groups = [change.group for change in small]
+    arrived = lambda change: max((arrivals[switch].get(change.group, NEVER) for switch in change.affected), default=0)
+    for before, large in zip(history.order["bulky"], history.order["bulky"][1:]):
+        if (before.ballast + large.ballast) * len(BALLAST_GROUPS) > BULK_LANE:
+            result[large.number] = ", of a large change"
+            first = bisect_right(groups, large.group)
+            for change in small[first:first + 200]:
+                if arrived(change) < arrived(large):
+                    result.setdefault(change.number, ", of a change that passed a large one")
+                elif change.acks and change.acks[0].start < arrived(large) and change.affected & large.affected:
+                    result.setdefault(change.number, ", of a change behind a large one")
+    return result
+
+
 def claims(history, arrivals, verdicts):
     stalls, again = history.windows("stalled"), history.windows("registered again")
+    spoilt, beside = history.windows("spoilt"), beside_large(history, arrivals)
     for source, change, line, installed in words(history):
         if not change.group:
             continue
@@ -66,8 +96,13 @@ def claims(history, arrivals, verdicts):
             affected = affected & {*change.places[0], *before.places[0]}
         lacking = {switch for switch in affected if arrivals[switch].get(change.group, NEVER) > line.end}
         within = lambda windows: any(w.start <= line.end <= w.end and lacking & set(w.nodes) for w in windows)
+        if source == "group queries" and any(w.start <= line.start <= line.end <= w.end and affected & set(w.nodes)
+                                             for w in spoilt):
+            verdicts.check("installed", "denied for an old change to a table that is known to be wrong",
+                           not installed, line, history.during(line.end))
         if installed:
-            verdicts.check("installed", source + " that said so", not lacking, sorted(lacking), "lacked change",
+            source += beside.get(change.number, "")
+            verdicts.check("installed", "said so: " + source, not lacking, sorted(lacking), "lacked change",
                            change.number, "of group", change.group, "at", line.node, line.end, history.during(line.end))
         elif within(again):
             verdicts.check("installed", "rightly denied for a paused switch that was registered again", True)

@@ -23,11 +23,12 @@ class Record:
         os.write(self.file, json.dumps({"kind": kind, **fields}).encode() + b"\n")
 
 
-def read(path):
-    """The lines of each kind, in the order written."""
+def read(path, kind=""):
+    """The lines of each kind, or of one, in the order written."""
     lines = defaultdict(list)
     with open(path) as file:
         for text in file:
-            line = SimpleNamespace(**json.loads(text))
-            lines[line.kind].append(line)
+            if text.startswith('{"kind": "' + kind):
+                line = SimpleNamespace(**json.loads(text))
+                lines[line.kind].append(line)
     return lines

@@ -1,5 +1,6 @@
 """One run: a new cluster, `tern load`, the audit's users, and faults. It leaves the evidence."""
 
+import os
 import random
 import subprocess
 import time
@@ -31,9 +32,10 @@ def run(cluster, options, program, say):
     client = Client(manifest, record)
     switches = list_switches(client, rng)
     *names, spare = cluster.names("switch")
-    record.add("setup", spare=spare, tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
-               logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
     crowd = Crowd(client, manifest, names, options.seed)
+    record.add("setup", spare=spare, edited=crowd.edited, cores=os.cpu_count(),
+               tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
+               logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
     crowd.found()
     # The load takes every switch that is registered when it starts, and must not get the spare.
     client.require(rng, "DELETE", f"/v1/switches/{spare}")
@@ -60,6 +62,7 @@ def run(cluster, options, program, say):
             say(f"fault {played}: {name} ({len(deck)} left in the deck)")
             faults.play(name, fault)
             time.sleep(1)
+        record.add("deck", unplayed=[name for name, _ in deck] if played < len(faults.deck(options.only)) else [])
         if time.monotonic() < end:
             record.add("trouble", text="the load ended early: " + output.read_text()[-500:])
         say("settling")
@@ -80,7 +83,7 @@ def settle(client, crowd, rng, switches):
         status = client.require(rng, "GET", "/v1/status")
         return status["installed"] >= status["committed"]
     await_true("the last group to be installed", installed, 60)
-    for name in rng.sample(switches, min(len(switches), COMPARED_TABLES)):
+    for name in {*crowd.edited, *rng.sample(switches, min(len(switches), COMPARED_TABLES))}:
         rules = client.require(rng, "GET", f"/v1/switches/{name}/rules")["rules"]
         client.record.add("table", switch=name, digest=digest(sorted(rules)))
     time.sleep(3)

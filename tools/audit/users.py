@@ -80,6 +80,12 @@ def write_over_rate(client, rng, register, token):
     client.send(change._replace(body=change.body + " " * 80_000), client.api.pick(rng), token=token)
 
 
+def write_obediently(client, rng, register, token):
+    """The only client of its tenant. It spends the budget, and comes back when it is told to."""
+    change = client.draft(register, [register.switches], "insistent", bind=False)
+    client.save(change._replace(body=change.body + " " * rng.choice([0, 80_000, 80_000, 600_000])), rng, token=token)
+
+
 def use_token(client, rng, token, node, expect):
     network = json.dumps({"ops": [{"op": "put", "kind": "network", "tenant": "audit-tokens", "name": "x"}]})
     call = rng.choice([("GET", "/v1/tenants/audit-tokens"), ("POST", "/v1/changes", network)])
