@@ -55,20 +55,16 @@ class Cluster:
     def controllers(self):
         return self.names("input", "logical", "chassis")
 
-    def pids(self):
-        """Of the controllers that run. A pid counts only while its command line names this cluster."""
+    def pids(self, switch=None):
+        """Of the controllers that run, and one switch. A pid counts only while its command line names this cluster."""
         return {node["name"]: node["pid"] for node in self.manifest()["nodes"]
-                if node["role"] != "switch" and str(self.folder) in command_line(node["pid"])}
+                if (node["role"] != "switch" or node["name"] == switch)
+                and (node.get("log") or str(self.folder)) in command_line(node["pid"])}
 
     def signaller(self, node):
         """For faults that cannot wait for `tern chaos` to start."""
-        pid = self.pids()[node]
+        pid = self.pids(node)[node]
         return lambda number: os.kill(pid, number)
-
-    def signal_switch(self, name, number):
-        node = next(node for node in self.manifest()["nodes"] if node["name"] == name)
-        if node["log"] in command_line(node["pid"]):
-            os.kill(node["pid"], number)
 
     def logs_but(self, names):
         """A folder with the logs of all other switches."""

@@ -3,8 +3,8 @@
     outage      more has failed than the bound on delay allows for
     minority    these input controllers have no majority, and must decide nothing
     unproven    the same, because one of the two has lost data
-    stalled     these switches are paused or dead
-    silent      the same, and certainly so from the window's start to its end
+    stalled     these switches are paused, dead or refusing rules
+    silent      these switches are paused or dead, from the window's start to its end
     spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
 """
@@ -45,7 +45,7 @@ class Faults:
             (self.each_layer, "slow", "leader", 5),
             (self.pause_each_layer, "leader"), (self.pause_each_layer, "follower"),
             *[(self.lose_roles, *roles) for roles in zip(*(self.rng.sample(lost, 3) for lost in LOST_ROLES))],
-            (self.edit_unseen,),
+            (self.edit_unseen,), (self.refuse_repair,),
             (self.isolate_leader,), (self.lose_majority,), (self.kill_all, "input"),
             (self.kill_all, "input", "logical", "chassis"),
             (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
@@ -132,33 +132,42 @@ class Faults:
         self.chaos("mend", *nodes)
 
     def edit_unseen(self):
-        """Two switches are edited while no controller reaches them, and one then refuses to be repaired."""
-        names, chassis = self.crowd.edited[:2], self.cluster.names("chassis")
-        stubborn, inputs = names[0], self.client.api.inputs
-        places = [[stubborn, *switches[1:]] for switches in self.crowd.roaming.scatter(self.rng)]
-        old = self.rewrite_roaming(places)
+        """Switches are edited while no controller reaches them."""
+        chassis = self.cluster.names("chassis")
+        with self.outage():
+            self.chaos("cut-switches", *chassis)
+            for name in self.crowd.edited[:2]:
+                self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+            time.sleep(3)
+            self.chaos("mend", *chassis)
+
+    def refuse_repair(self):
+        """A switch reports an edit and then refuses all rules. The controllers stop for the moment between."""
+        name, inputs = self.crowd.edited[0], self.client.api.inputs
+        old = self.rewrite_roaming([[name, *switches[1:]] for switches in self.crowd.roaming.scatter(self.rng)])
+        *chassis, switch = [self.cluster.signaller(node) for node in (*self.cluster.names("chassis"), name)]
 
         def known(node):
             reply = self.client.api.call(node, "GET", "/v1/status")
             return reply.status == 200 and any(
-                switch["name"] == stubborn and switch["reason"].startswith(("its table was edited", "refused"))
-                for switch in reply.body["lagging_switches"])
+                listed["name"] == name and listed["reason"].startswith(("its table was edited", "refused"))
+                for listed in reply.body["lagging_switches"])
 
-        with self.window("stalled", [stubborn]):
-            with self.outage():
-                self.chaos("cut-switches", *chassis)
-                for name in names:
-                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
-                self.cluster.signal_switch(stubborn, signal.SIGUSR1)
-                time.sleep(3)
-                self.chaos("mend", *chassis)
+        with self.window("stalled", [name]):
+            for send in chassis:
+                send(signal.SIGSTOP)
             try:
-                await_true(f"word of {stubborn}'s table", lambda: all(map(known, inputs)), 15)
-                with self.window("spoilt", [stubborn]):
-                    for node in inputs:
-                        self.client.ask_installed(*old, node)
+                self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+                switch(signal.SIGUSR1)
             finally:
-                self.cluster.signal_switch(stubborn, signal.SIGUSR2)
+                for send in chassis:
+                    send(signal.SIGCONT)
+            time.sleep(2)
+            await_true(f"word of {name}'s table", lambda: all(map(known, inputs)), 15)
+            with self.window("spoilt", [name]):
+                for node in inputs * 3:
+                    self.client.ask_installed(*old, node)
+            switch(signal.SIGUSR2)
 
     def lose_majority(self):
         survivor, *others = self.rng.sample(self.client.api.inputs, 3)
