@@ -1,4 +1,4 @@
-"""Audits a new local cluster under load and faults, as a black box. It needs root, for cuts."""
+"""Audits a new local cluster under load and faults, as a black box. It needs ovs-ofctl, and root for cuts."""
 
 import argparse
 import random

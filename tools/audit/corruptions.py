@@ -219,6 +219,13 @@ def refuse_again_when_told_to_return(history, arrivals):
     again.status, again.detail, again.retry_after = 429, refused.detail, refused.retry_after
 
 
+@breaks("refusals", OF_RECORD)
+def ask_for_a_wait_past_the_bound(history, arrivals):
+    send = copy.copy(history.order["busy0"][0].sends[0])
+    send.status, send.group, send.detail, send.retry_after = 429, None, "", "10"
+    history.lines["send"].append(send)
+
+
 @breaks("not-applied", OF_RECORD)
 def apply_a_throttled_change(history, arrivals):
     send = middle(history.order["limited"]).sends[0]

@@ -6,7 +6,8 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 
 import registers
-from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, over_budget
+from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, must_queue, over_budget
+from judge_timing import BOUND
 from record import SECOND
 
 # docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
@@ -97,6 +98,12 @@ def refusals(history, verdicts):
                 causes[re.sub(r"\d+", "N", call.detail)].append(call.retry_after or "0")
     verdicts.notes["refusals"] += [f"{len(waits):,} said, with waits of up to {max(waits, key=float)} s: {cause}"
                                    for cause, waits in sorted(causes.items())]
+    outages = history.windows("outage")
+    for send in history.lines["send"]:
+        if send.status == 429 and not must_queue(send) and not any(
+                outage.start < send.end and send.start < outage.end + BOUND for outage in outages):
+            verdicts.check("refusals", "429s for load, whose wait leaves time to keep the bound",
+                           int(send.retry_after or 0) * SECOND < BOUND, send, history.during(send.end))
     for change in history.changes.values():
         for refused, again in zip(change.sends, change.sends[1:]):
             if change.register == "obedient" and over_budget(refused) and again.status not in (NOT_SENT, 503, *UNKNOWN):
