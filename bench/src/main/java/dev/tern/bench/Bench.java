@@ -40,7 +40,7 @@ public record Bench(
   private record Played(
       LoadSummary load,
       Map<Role, Usage> usage,
-      @Nullable Recovery recovery,
+      @Nullable TierRecovery recovery,
       @Nullable Bullying bullying) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
@@ -110,10 +110,10 @@ public record Bench(
       var answers = await(bullied);
       Bullying bullying = answers == null ? null : aftermath(cluster, answers);
       cluster.awaitReady(cluster.nodes()); // A node that died by itself fails the run.
-      Recovery recovery =
+      TierRecovery recovery =
           switch (disturbance.scenario()) {
-            case RESTART_ALL -> Recovery.ofControllers(cluster, chaos, progress);
-            case REFILL -> Recovery.ofSwitches(cluster, chaos, progress);
+            case RESTART_ALL -> TierRecovery.ofControllers(cluster, chaos, progress);
+            case REFILL -> TierRecovery.ofSwitches(cluster, chaos, progress);
             default -> null;
           };
       if (!generator.settle(SETTLE_LIMIT)) {

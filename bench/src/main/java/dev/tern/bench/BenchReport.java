@@ -27,7 +27,7 @@ public record BenchReport(
     List<Chaos.Event> events,
     LoadSummary load,
     Map<Role, Usage> usage,
-    @Nullable Recovery recovery,
+    @Nullable TierRecovery recovery,
     @Nullable Bullying bullying,
     CheckReport check) {
 

@@ -2,7 +2,7 @@ package dev.tern.chassis;
 
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Version;
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.Lack;
 import java.util.ArrayDeque;
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * bundle that stops between them.
  *
  * <p>Each unconfirmed update is reported in exactly one way: in {@link InFlight} while the switch
- * is prompt, or in its {@link Lacks} once it lags. Past its bounds the backlog drops the updates
- * and remembers only how far they went, and the switch will need a resync.
+ * is prompt, or in its {@link UnconfirmedChanges} once it lags. Past its bounds the backlog drops
+ * the updates and remembers only how far they went, and the switch will need a resync.
  */
 final class Backlog {
   private static final int MAX_UPDATES = 2048;
@@ -32,7 +32,7 @@ final class Backlog {
 
   private final IntSupplier tableSize;
   private final ArrayDeque<Entry> entries = new ArrayDeque<>(4);
-  private @Nullable Lacks lacks;
+  private @Nullable UnconfirmedChanges lacks;
   private boolean lacksChanged;
   private int rules;
 
@@ -101,7 +101,7 @@ final class Backlog {
 
   /** The job that brings the updates after a version, or null if they do not fit its digest. */
   Job.@Nullable Advance advance(Version from, Version to) {
-    var edits = new ArrayList<Edit>(2);
+    var edits = new ArrayList<RuleEdit>(2);
     long digest = to.digest();
     int size = 0;
     long slack = Long.MAX_VALUE;
@@ -168,9 +168,9 @@ final class Backlog {
   }
 
   /** Moves the switch's updates from the count in flight to its own list. */
-  Lacks lag() {
+  UnconfirmedChanges lag() {
     if (lacks == null) {
-      lacks = new Lacks();
+      lacks = new UnconfirmedChanges();
       lacksChanged = true;
       for (Entry entry : entries) {
         lacks.add(entry.update.tenant(), entry.update.group(), entry.update.leaves());

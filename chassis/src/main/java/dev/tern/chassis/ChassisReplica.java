@@ -5,7 +5,7 @@ import dev.tern.chassis.session.Driver;
 import dev.tern.chassis.session.Stage;
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.InputLinks;
@@ -292,7 +292,7 @@ final class ChassisReplica implements BulkConsumer, InputLinks.Reporter {
       return;
     }
     long group = Math.min(fleet.head(), table.frontier());
-    List<Edit> fill = table.fill();
+    List<RuleEdit> fill = table.fill();
     background.execute(
         () -> {
           List<String> rules =

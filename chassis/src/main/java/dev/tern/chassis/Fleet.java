@@ -54,7 +54,7 @@ final class Fleet implements RuleStore.Listener {
   private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectLinkedOpenHashMap<>();
   private final List<SwitchControl> toDecide = new ArrayList<>();
   private final List<SwitchControl> toReport = new ArrayList<>();
-  private final Restless restless = new Restless();
+  private final SwitchesToTick toTick = new SwitchesToTick();
 
   /** Every switch, starting with the one whose audit is due first. */
   private final SequencedSet<SwitchControl> auditOrder = new LinkedHashSet<>();
@@ -153,7 +153,7 @@ final class Fleet implements RuleStore.Listener {
     context.twin.takeChanges(switches.keySet(), this::stir);
     long servedThrough = whole;
     var unwritten = new LongArrayList();
-    for (SwitchControl control : restless.snapshot()) {
+    for (SwitchControl control : toTick.snapshot()) {
       control.tick();
       unwritten.add(control.oldestUnwritten());
       servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
@@ -179,7 +179,7 @@ final class Fleet implements RuleStore.Listener {
   private void stir(int switchKey) {
     SwitchControl control = switches.get(switchKey);
     if (control != null) {
-      restless.add(control);
+      toTick.add(control);
     }
   }
 
@@ -267,8 +267,8 @@ final class Fleet implements RuleStore.Listener {
     connected += change;
   }
 
-  Restless restless() {
-    return restless;
+  SwitchesToTick toTick() {
+    return toTick;
   }
 
   void progressed() {

@@ -2,9 +2,9 @@ package dev.tern.chassis;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.chassis.seat.Seating;
-import dev.tern.chassis.seat.Seating.Knowledge;
 import dev.tern.chassis.seat.Sighting;
+import dev.tern.chassis.seat.WantedSeats;
+import dev.tern.chassis.seat.WantedSeats.Knowledge;
 import dev.tern.chassis.session.Job;
 import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Stage;
@@ -60,7 +60,7 @@ final class SwitchControl implements Session.Listener {
   private @Nullable Session session;
 
   /** Null unless a real switch is connected. */
-  private @Nullable Seating seating;
+  private @Nullable WantedSeats seating;
 
   private boolean connected;
   private boolean displaced;
@@ -92,8 +92,8 @@ final class SwitchControl implements Session.Listener {
 
   boolean queuedToReport;
 
-  /** Its place in {@link Restless}, or -1. */
-  int restlessIndex = -1;
+  /** Its place in {@link SwitchesToTick}, or -1. */
+  int tickIndex = -1;
 
   SwitchControl(Fleet fleet, SwitchPut record, DesiredTable table, boolean first) {
     this.key = record.key();
@@ -153,7 +153,7 @@ final class SwitchControl implements Session.Listener {
 
   void add(Update update) {
     backlog.add(update, fleet.inFlight(), fleet.now());
-    fleet.restless().add(this);
+    fleet.toTick().add(this);
     if (backlog.lacksChanged()) {
       fleet.toReport(this);
     }
@@ -219,7 +219,7 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void sighted(Sighting sighting) {
     if (seating == null) {
-      seating = new Seating(table, head(), Objects.requireNonNull(session)::follow);
+      seating = new WantedSeats(table, head(), Objects.requireNonNull(session)::follow);
     }
     seating.sighted(sighting);
     changed();
@@ -423,13 +423,13 @@ final class SwitchControl implements Session.Listener {
       fleet.toReport(this);
     }
     if (backlog.isEmpty() && (!connected || (duty.standsBy() && !attempts.running()) || level())) {
-      fleet.restless().remove(this);
+      fleet.toTick().remove(this);
     } else {
-      fleet.restless().add(this);
+      fleet.toTick().add(this);
     }
   }
 
-  private void reviewSeats(Seating seats) {
+  private void reviewSeats(WantedSeats seats) {
     Version held = ours();
     Knowledge knowledge;
     if (silent || record.deleted() || !trust.vouches()) {
@@ -598,7 +598,7 @@ final class SwitchControl implements Session.Listener {
 
   private void start(Job next, int rules, boolean tookRoom) {
     attempts.start(next, rules, tookRoom, fleet.now());
-    fleet.restless().add(this);
+    fleet.toTick().add(this);
     Objects.requireNonNull(session).run(next);
   }
 

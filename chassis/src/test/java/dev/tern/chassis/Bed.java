@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
 import dev.tern.confirm.AppliedLog;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
@@ -213,7 +213,7 @@ final class Bed {
     return commit();
   }
 
-  CompletableFuture<Pending> await(Change change, Duration timeout) {
+  CompletableFuture<Pending> await(AwaitedChange change, Duration timeout) {
     var answer = new CompletableFuture<Pending>();
     installs.await(
         change,
@@ -228,7 +228,7 @@ final class Bed {
   }
 
   /** Each switch that the change touched must have passed it, even if it holds the same rules. */
-  private void checkInstalled(Change change) {
+  private void checkInstalled(AwaitedChange change) {
     Plan before = plans.get((int) change.group() - 1);
     Plan after = plans.get((int) change.group());
     for (SwitchPut record : after.switches().values()) {
@@ -246,7 +246,7 @@ final class Bed {
   }
 
   Pending waitFor(long group, int tenant, Duration timeout) {
-    CompletableFuture<Pending> answer = await(new Change(group, tenant), timeout);
+    CompletableFuture<Pending> answer = await(new AwaitedChange(group, tenant), timeout);
     until(answer::isDone);
     return answer.join();
   }

@@ -2,8 +2,8 @@ package dev.tern.chassis;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import dev.tern.universal.UniversalRule;
@@ -82,13 +82,16 @@ final class Cloud {
         (slot, key) -> {
           Plan.Tenant tenant = tenant(tenants, key);
           tenant.span().add(slot.switchKey);
-          Match in = Match.ANY.with(Field.IN_PORT, slot.ofport);
+          Match in = Match.ANY.with(MatchField.IN_PORT, slot.ofport);
           tenant
               .rules()
               .add(
                   UniversalRule.local(
-                      key, slot.switchKey, Rule.of(1, 5, in, Action.set(Field.METADATA, key))));
-          Match to = of(key).with(Field.REG0, slot.switchKey).with(Field.REG1, slot.ofport);
+                      key,
+                      slot.switchKey,
+                      Rule.of(1, 5, in, Action.set(MatchField.METADATA, key))));
+          Match to =
+              of(key).with(MatchField.REG0, slot.switchKey).with(MatchField.REG1, slot.ofport);
           tenant
               .rules()
               .add(
@@ -96,13 +99,14 @@ final class Cloud {
                       key,
                       slot.switchKey,
                       Rule.of(2, 5, to, Action.output(slot.ofport)),
-                      Rule.of(2, 5, to, Action.set(Field.TUN_DST, slot.switchKey))));
+                      Rule.of(2, 5, to, Action.set(MatchField.TUN_DST, slot.switchKey))));
         });
     policies.forEach(
         (key, count) -> {
           for (int i = 0; i < count; i++) {
             Rule rule =
-                Rule.of(3, 5, of(key).with(Field.REG0, i), Action.set(Field.REG2, count % 2));
+                Rule.of(
+                    3, 5, of(key).with(MatchField.REG0, i), Action.set(MatchField.REG2, count % 2));
             tenant(tenants, key).rules().add(UniversalRule.shared(key, rule));
           }
         });
@@ -110,7 +114,7 @@ final class Cloud {
   }
 
   private static Match of(int tenant) {
-    return Match.ANY.with(Field.METADATA, tenant);
+    return Match.ANY.with(MatchField.METADATA, tenant);
   }
 
   private static Plan.Tenant tenant(Map<Integer, Plan.Tenant> tenants, int key) {

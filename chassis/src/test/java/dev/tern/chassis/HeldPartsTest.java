@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
 import dev.tern.node.Digests;
@@ -58,7 +58,7 @@ class HeldPartsTest {
     private final Map<Integer, DesiredTable> tables = new HashMap<>();
 
     /** The edits of all the updates that each switch was given. */
-    private final Map<Integer, List<Edit>> written = new HashMap<>();
+    private final Map<Integer, List<RuleEdit>> written = new HashMap<>();
 
     Story(long seed) {
       random = new Random(seed);

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Settled;
 import dev.tern.confirm.SwitchRules;
@@ -89,7 +89,8 @@ class InstallTest {
     dead.kill();
     bed.cloud.register(dead, bed.group() + 1, 0);
     int live = bed.cloud.register(bed.newMachine(), bed.group() + 1, 0);
-    var answer = bed.await(new Change(bed.commit(), new int[0], new int[] {live}), ofSeconds(5));
+    var answer =
+        bed.await(new AwaitedChange(bed.commit(), new int[0], new int[] {live}), ofSeconds(5));
     bed.until(answer::isDone);
     assertThat(answer.join().installed()).isTrue();
   }

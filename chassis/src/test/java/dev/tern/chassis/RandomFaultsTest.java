@@ -3,7 +3,7 @@ package dev.tern.chassis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.confirm.Pending;
 import dev.tern.node.sim.Seeds;
 import dev.tern.node.sim.SimHost;
@@ -123,7 +123,7 @@ class RandomFaultsTest {
       long group = bed.commit();
       int[] tenant = {1 + random.nextInt(TENANTS)};
       if (twist != Twist.EDITS) {
-        waits.add(bed.await(new Change(group, tenant, written), Duration.ofMinutes(5)));
+        waits.add(bed.await(new AwaitedChange(group, tenant, written), Duration.ofMinutes(5)));
       }
     }
 

@@ -46,7 +46,7 @@ final class ApplyCommand implements Callable<Integer> {
       // HTTP would carry every other character as '?', so that different keys became one.
       throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
     }
-    Manifest manifest = Manifest.read(files, tenant.name);
+    OperationFiles manifest = OperationFiles.read(files, tenant.name);
     return new FileChange(manifest, change, output).submit(manifest.ops(), key);
   }
 }

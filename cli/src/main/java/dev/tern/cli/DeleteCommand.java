@@ -74,7 +74,7 @@ final class DeleteCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--cascade goes with a named tenant or switch, not with -f");
     }
-    Manifest manifest = Manifest.read(files, tenant.name);
+    OperationFiles manifest = OperationFiles.read(files, tenant.name);
     return new FileChange(manifest, change, output).submit(manifest.deletions(), null);
   }
 }

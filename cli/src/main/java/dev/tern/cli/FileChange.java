@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Sends a change whose operations stand, one for one, for those in files, and places its refusal.
  */
-record FileChange(Manifest manifest, ChangeOptions change, OutputOptions output) {
+record FileChange(OperationFiles manifest, ChangeOptions change, OutputOptions output) {
   int submit(List<ObjectNode> ops, @Nullable String key) {
     try (TernClient client = change.connect()) {
       return change.report(output, ops, change.submit(client, ops, key));

@@ -39,7 +39,11 @@ public final class Installs {
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
 
   private record Wait(
-      Change change, Tiers.Probe probe, long since, long timeoutNanos, Consumer<Pending> answer) {}
+      AwaitedChange change,
+      Tiers.Probe probe,
+      long since,
+      long timeoutNanos,
+      Consumer<Pending> answer) {}
 
   private final Loop loop;
   private final Supplier<AppliedLog> log;
@@ -98,7 +102,7 @@ public final class Installs {
   /**
    * Answers once: when the change is installed, or when the time runs out. 0 asks how it stands.
    */
-  public void await(Change change, long timeoutNanos, Consumer<Pending> answer) {
+  public void await(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
@@ -116,7 +120,7 @@ public final class Installs {
   }
 
   /** Says whether the change is installed just now, which is cheaper than who holds it up. */
-  public void ask(Change change, Consumer<Boolean> answer) {
+  public void ask(AwaitedChange change, Consumer<Boolean> answer) {
     loop.execute(
         () -> {
           tiers.follow(log.get());
@@ -204,7 +208,7 @@ public final class Installs {
   }
 
   /** Whether every switch confirmed the change long ago, and none is known to have lost it. */
-  private boolean stillInstalled(Change change) {
+  private boolean stillInstalled(AwaitedChange change) {
     return change.group() <= installedThrough && tiers.spoiling(change).isEmpty();
   }
 

@@ -54,7 +54,7 @@ public record LaggingSwitch(
   }
 
   /** Whether the switch has yet to confirm its part of the change. */
-  boolean holdsUp(Change change, Departures departures) {
+  boolean holdsUp(AwaitedChange change, Departures departures) {
     if (gone()) {
       return false;
     }
@@ -70,19 +70,19 @@ public record LaggingSwitch(
   }
 
   private boolean mayHaveCarried(int tenant, long through, Departures departures) {
-    return tenant == Change.SYSTEM_TENANT
+    return tenant == AwaitedChange.SYSTEM_TENANT
         || departures.mayHaveLeft(tenant, key, through)
         || lacks.stream().anyMatch(lack -> lack.tenant() == tenant);
   }
 
   /** Whether the switch's table is wrong, and should hold a part of the change. */
-  boolean spoils(Change change) {
+  boolean spoils(AwaitedChange change) {
     return writtenBy(change)
         || Arrays.stream(change.tenants())
-            .anyMatch(tenant -> tenant != Change.SYSTEM_TENANT && spoiled.contains(tenant));
+            .anyMatch(tenant -> tenant != AwaitedChange.SYSTEM_TENANT && spoiled.contains(tenant));
   }
 
-  private boolean writtenBy(Change change) {
+  private boolean writtenBy(AwaitedChange change) {
     return Arrays.stream(change.switches()).anyMatch(written -> written == key);
   }
 

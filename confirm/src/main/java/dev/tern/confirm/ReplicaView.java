@@ -156,17 +156,17 @@ public final class ReplicaView {
   }
 
   /** Whether every switch has the change, given the lagging ones for which others vouch. */
-  boolean installed(Change change, IntPredicate vouchedFor) {
+  boolean installed(AwaitedChange change, IntPredicate vouchedFor) {
     return promptSwitchesHave(change) && !anyHoldingUp(change, vouchedFor.negate());
   }
 
   /** Whether one switch of the shard has the change. */
-  boolean vouchesFor(int switchKey, Change change, Departures departures) {
+  boolean vouchesFor(int switchKey, AwaitedChange change, Departures departures) {
     LaggingSwitch entry = lagging.get(switchKey);
     return promptSwitchesHave(change) && (entry == null || !entry.holdsUp(change, departures));
   }
 
-  boolean promptSwitchesHave(Change change) {
+  boolean promptSwitchesHave(AwaitedChange change) {
     if (change.group() <= promptFrontier) {
       return true;
     }
@@ -178,7 +178,7 @@ public final class ReplicaView {
         return false;
       }
     }
-    return change.switches().length == 0 || !inFlight(Change.SYSTEM_TENANT, change.group());
+    return change.switches().length == 0 || !inFlight(AwaitedChange.SYSTEM_TENANT, change.group());
   }
 
   private boolean inFlight(int tenant, long group) {
@@ -186,7 +186,7 @@ public final class ReplicaView {
   }
 
   /** The lagging switches that the change must wait for. */
-  IntSet holdingUp(Change change) {
+  IntSet holdingUp(AwaitedChange change) {
     var keys = new IntOpenHashSet();
     anyHoldingUp(
         change,
@@ -197,7 +197,7 @@ public final class ReplicaView {
     return keys;
   }
 
-  private boolean anyHoldingUp(Change change, IntPredicate stopAt) {
+  private boolean anyHoldingUp(AwaitedChange change, IntPredicate stopAt) {
     if (laggingByTenant.isEmpty()) {
       return false;
     }
@@ -215,7 +215,7 @@ public final class ReplicaView {
     return change.tenants().length > 0 && anyHoldingUp(Lack.ANY_TENANT, change, stopAt);
   }
 
-  private boolean anyHoldingUp(int tenant, Change change, IntPredicate stopAt) {
+  private boolean anyHoldingUp(int tenant, AwaitedChange change, IntPredicate stopAt) {
     IntSet candidates = laggingByTenant.get(tenant);
     if (candidates == null) {
       return false;

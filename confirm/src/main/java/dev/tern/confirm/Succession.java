@@ -12,7 +12,7 @@ import java.util.List;
  * @param tenants those whose earlier rules the datapath may hold or lack
  */
 public record Succession(int heir, long group, List<Integer> formerKeys, List<Integer> tenants) {
-  boolean covers(Change change) {
+  boolean covers(AwaitedChange change) {
     return change.group() <= group
         && (Arrays.stream(change.tenants()).anyMatch(tenants::contains)
             || Arrays.stream(change.switches()).anyMatch(formerKeys::contains));

@@ -30,7 +30,7 @@ final class Tiers {
       this.shard = shard;
     }
 
-    boolean installed(Change change) {
+    boolean installed(AwaitedChange change) {
       for (ChassisLink link : links) {
         if (holds(link.view()) && link.view().installed(change, key -> vouched(key, change))) {
           return true;
@@ -39,7 +39,7 @@ final class Tiers {
       return false;
     }
 
-    private boolean decided(Change change) {
+    private boolean decided(AwaitedChange change) {
       return views().anyMatch(view -> view.promptSwitchesHave(change));
     }
 
@@ -86,7 +86,7 @@ final class Tiers {
   }
 
   /** While one release takes over from another, each tier knows of some switches only. */
-  private boolean vouched(int switchKey, Change change) {
+  private boolean vouched(int switchKey, AwaitedChange change) {
     return byShardCount.values().stream()
         .flatMap(tier -> owner(tier, switchKey).views())
         .anyMatch(view -> view.vouchesFor(switchKey, change, departures));
@@ -97,7 +97,7 @@ final class Tiers {
   }
 
   /** The switches that should hold a part of the change, and are known to be wrong just now. */
-  List<LaggingSwitch> spoiling(Change change) {
+  List<LaggingSwitch> spoiling(AwaitedChange change) {
     List<LaggingSwitch> found = new ArrayList<>(0);
     for (List<Replicas> tier : byShardCount.values()) {
       for (Replicas replicas : tier) {
@@ -127,7 +127,7 @@ final class Tiers {
                     .noneMatch(view -> view.confirmedThrough(each.heir()) >= each.group()));
   }
 
-  private boolean awaitsHeir(List<Replicas> tier, Change change) {
+  private boolean awaitsHeir(List<Replicas> tier, AwaitedChange change) {
     return !log.successions().isEmpty() && unconfirmed(tier).anyMatch(each -> each.covers(change));
   }
 
@@ -149,10 +149,10 @@ final class Tiers {
 
   /** Checks one change again and again, starting at the shard that held it up last time. */
   final class Probe {
-    private final Change change;
+    private final AwaitedChange change;
     private int blocker;
 
-    Probe(Change change) {
+    Probe(AwaitedChange change) {
       this.change = change;
     }
 
@@ -172,7 +172,7 @@ final class Tiers {
   }
 
   /** Whether {@link #pending} would name nobody. It stops at a tier's first undecided shard. */
-  boolean nonePending(Change change) {
+  boolean nonePending(AwaitedChange change) {
     for (List<Replicas> tier : byShardCount.values()) {
       if (tier.stream().allMatch(replicas -> replicas.decided(change))
           && pending(tier, change).installed()) {
@@ -183,7 +183,7 @@ final class Tiers {
   }
 
   /** Who holds the change up, according to the tier that knows most. */
-  Pending pending(Change change) {
+  Pending pending(AwaitedChange change) {
     return byShardCount.values().stream()
         .map(tier -> pending(tier, change))
         .min(
@@ -192,7 +192,7 @@ final class Tiers {
         .orElse(new Pending(List.of(), List.of(new Shard(0, 1))));
   }
 
-  private Pending pending(List<Replicas> tier, Change change) {
+  private Pending pending(List<Replicas> tier, AwaitedChange change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
     switches.addAll(spoiling(change));
     var undecided = new LinkedHashSet<Shard>();

@@ -104,7 +104,7 @@ class InstallsTest {
 
   private Pending pending(long group, int tenant) {
     var answer = new CompletableFuture<Pending>();
-    installs.await(new Change(group, tenant), 0, answer::complete);
+    installs.await(new AwaitedChange(group, tenant), 0, answer::complete);
     world.runUntil(answer::isDone, ofSeconds(1));
     return answer.resultNow();
   }

@@ -51,7 +51,7 @@ final class Applier<R> extends StateMachineAdapter {
     /** Every entry before this term has been applied. */
     void reached(long term);
 
-    void applied(Command command, R result);
+    void applied(ProposedCommand command, R result);
 
     void skippedEntries();
   }
@@ -180,9 +180,10 @@ final class Applier<R> extends StateMachineAdapter {
       machine.begin(batch.offeredLevel());
     }
     fresh = false;
-    List<Command> commands = batch.commands();
+    List<ProposedCommand> commands = batch.commands();
     if (!commands.isEmpty()) {
-      List<R> results = machine.apply(timeMillis, commands.stream().map(Command::bytes).toList());
+      List<R> results =
+          machine.apply(timeMillis, commands.stream().map(ProposedCommand::bytes).toList());
       for (int i = 0; i < commands.size(); i++) {
         events.applied(commands.get(i), results.get(i));
       }

@@ -14,10 +14,10 @@ import java.util.List;
  * @param offeredLevel in such a batch, the feature level at which the cluster begins if this is its
  *     first entry. It comes last, where releases up to 0.2.0 neither write nor read it; else 0
  */
-record Batch(long timeMillis, long offeredId, List<Command> commands, int offeredLevel) {
+record Batch(long timeMillis, long offeredId, List<ProposedCommand> commands, int offeredLevel) {
   private static final int VERSION = 1;
 
-  Batch(long timeMillis, long offeredId, List<Command> commands) {
+  Batch(long timeMillis, long offeredId, List<ProposedCommand> commands) {
     this(timeMillis, offeredId, commands, offeredId == 0 ? 0 : FeatureLevel.TOP);
   }
 
@@ -26,7 +26,7 @@ record Batch(long timeMillis, long offeredId, List<Command> commands, int offere
         Wire.toBytes(
             out -> {
               Wire.writeVarLong(out.writeByte(VERSION).writeLong(timeMillis), offeredId);
-              Wire.writeList(out, commands, Command::write);
+              Wire.writeList(out, commands, ProposedCommand::write);
               if (offeredLevel != 0) {
                 Wire.writeVarLong(out, offeredLevel);
               }
@@ -44,7 +44,7 @@ record Batch(long timeMillis, long offeredId, List<Command> commands, int offere
     return new Batch(
         in.readLong(),
         Wire.readVarLong(in),
-        Wire.readList(in, Command::read),
+        Wire.readList(in, ProposedCommand::read),
         in.isReadable() ? Wire.readVarInt(in) : 0);
   }
 }

@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
-import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
@@ -56,7 +56,7 @@ final class Membership {
   void change(Set<String> wanted, CompletableFuture<Void> done) {
     if (changing) {
       done.completeExceptionally(
-          new RefusedException(Kind.UNAVAILABLE, "another change of members is under way"));
+          new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
     changing = true;
@@ -107,7 +107,7 @@ final class Membership {
         done.complete(null);
       } else {
         Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
-        done.completeExceptionally(new RefusedException(kind, status.getErrorMsg()));
+        done.completeExceptionally(new RejectedException(kind, status.getErrorMsg()));
       }
     }
   }

@@ -6,7 +6,7 @@ public sealed interface Outcome<R> {
   record Applied<R>(R result) implements Outcome<R> {}
 
   /** It was not applied and never will be. */
-  record Refused<R>(Refusal refusal) implements Outcome<R> {}
+  record Refused<R>(Rejection refusal) implements Outcome<R> {}
 
   /** It may have been applied or may yet be, once at most. */
   record Unknown<R>(String reason) implements Outcome<R> {}

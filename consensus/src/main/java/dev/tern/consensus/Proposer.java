@@ -1,6 +1,6 @@
 package dev.tern.consensus;
 
-import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.Rejection.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class Proposer<R> {
   /** The way to the leader. */
   interface Route {
     /** Returns false if nothing was sent. */
-    boolean send(Leader leader, List<Command> commands);
+    boolean send(Leader leader, List<ProposedCommand> commands);
   }
 
   private static final long MAX_PENDING_BYTES = 64L << 20;
@@ -45,8 +45,8 @@ final class Proposer<R> {
       "a majority of input controllers did not answer in time";
   private static final int LEAST_WINDOW = 1024;
   private static final long WINDOW_NANOS = 500_000_000L;
-  private static final Refusal FULL =
-      new Refusal(Kind.OVERLOADED, "too many changes are waiting to be saved");
+  private static final Rejection FULL =
+      new Rejection(Kind.OVERLOADED, "too many changes are waiting to be saved");
 
   private static final class Proposal<R> {
     final byte[] bytes;
@@ -124,7 +124,7 @@ final class Proposer<R> {
   }
 
   /** Called on the apply thread, for every command. */
-  void applied(Command command, R result) {
+  void applied(ProposedCommand command, R result) {
     if (command.process() == process) {
       Proposal<R> proposal = remove(command.number());
       if (proposal != null) {
@@ -167,7 +167,7 @@ final class Proposer<R> {
       if (waitedNanos <= (led ? LONG_WAIT_NANOS : Settings.DEADLINE_NANOS)) {
         return;
       }
-      Refusal refusal = led ? FULL : new Refusal(Kind.UNAVAILABLE, NO_MAJORITY);
+      Rejection refusal = led ? FULL : new Rejection(Kind.UNAVAILABLE, NO_MAJORITY);
       finish(admitted.remove(), new Outcome.Refused<>(refusal));
     }
   }
@@ -201,14 +201,14 @@ final class Proposer<R> {
 
   private void send() {
     while (leader != null && leader.term() == appliedTerm) {
-      List<Command> commands = new ArrayList<>();
+      List<ProposedCommand> commands = new ArrayList<>();
       List<Proposal<R>> proposals = new ArrayList<>();
       int bytes = 0;
       for (var next : pending.tailMap(lastSent, false).entrySet()) {
         proposals.add(next.getValue());
-        commands.add(new Command(process, next.getKey(), next.getValue().bytes));
+        commands.add(new ProposedCommand(process, next.getKey(), next.getValue().bytes));
         bytes += commands.getLast().size();
-        if (bytes >= Command.BATCH_BYTES) {
+        if (bytes >= ProposedCommand.BATCH_BYTES) {
           break;
         }
       }
@@ -236,7 +236,7 @@ final class Proposer<R> {
 
   void giveUpAll(String reason) {
     for (Proposal<R> unsent; (unsent = admitted.poll()) != null; ) {
-      finish(unsent, new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+      finish(unsent, new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     }
     pending.keySet().forEach(number -> giveUp(number, reason));
   }
@@ -248,7 +248,7 @@ final class Proposer<R> {
           proposal,
           proposal.inDoubt
               ? new Outcome.Unknown<>(reason)
-              : new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+              : new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     }
   }
 }

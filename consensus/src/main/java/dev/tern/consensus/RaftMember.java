@@ -6,7 +6,7 @@ import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
-import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.jraft.Internals;
@@ -222,7 +222,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     barriers.leaderChanged();
   }
 
-  private boolean forward(Leader to, List<Command> commands) {
+  private boolean forward(Leader to, List<ProposedCommand> commands) {
     if (to.name().equals(self)) {
       return accept(to.term(), commands);
     }
@@ -230,12 +230,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (link != null) {
       link.send(
           FrameType.COMMANDS,
-          out -> Wire.writeList(out.writeLong(to.term()), commands, Command::write));
+          out -> Wire.writeList(out.writeLong(to.term()), commands, ProposedCommand::write));
     }
     return link != null;
   }
 
-  private boolean accept(long term, List<Command> commands) {
+  private boolean accept(long term, List<ProposedCommand> commands) {
     if (sequencer == null || sequencer.term != term || closed) {
       return false;
     }
@@ -247,9 +247,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   public void propose(byte[] command, Consumer<Outcome<R>> done) {
     String reason = availability.refusal();
     if (command.length > MAX_COMMAND_BYTES) {
-      done.accept(new Outcome.Refused<>(new Refusal(Kind.INVALID, "the change is too large")));
+      done.accept(new Outcome.Refused<>(new Rejection(Kind.INVALID, "the change is too large")));
     } else if (reason != null) {
-      done.accept(new Outcome.Refused<>(new Refusal(Kind.UNAVAILABLE, reason)));
+      done.accept(new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     } else {
       proposer.propose(command, done);
     }
@@ -258,7 +258,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   @Override
   public CompletableFuture<Void> readBarrier() {
     String reason = availability.refusal();
-    return reason == null ? barriers.add() : RefusedException.future(Kind.UNAVAILABLE, reason);
+    return reason == null ? barriers.add() : RejectedException.future(Kind.UNAVAILABLE, reason);
   }
 
   @Override
@@ -295,10 +295,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   public CompletableFuture<Void> changeMembers(Set<String> wanted) {
     String reason = availability.refusal();
     if (reason != null) {
-      return RefusedException.future(Kind.UNAVAILABLE, reason);
+      return RejectedException.future(Kind.UNAVAILABLE, reason);
     }
     if (wanted.isEmpty()) {
-      return RefusedException.future(Kind.INVALID, "at least one input controller must stay");
+      return RejectedException.future(Kind.INVALID, "at least one input controller must stay");
     }
     var done = new CompletableFuture<Void>();
     onLoop(() -> membership.change(wanted, done));
@@ -387,7 +387,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         return;
       }
       switch (type) {
-        case COMMANDS -> accept(body.readLong(), Wire.readList(body, Command::read));
+        case COMMANDS -> accept(body.readLong(), Wire.readList(body, ProposedCommand::read));
         case COMMITTED -> catchUp.announced(calls.commitAnnounced(from, body));
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);
@@ -445,7 +445,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
 
     @Override
-    public void applied(Command command, R result) {
+    public void applied(ProposedCommand command, R result) {
       proposer.applied(command, result);
     }
 

@@ -3,7 +3,7 @@ package dev.tern.consensus;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.closure.ReadIndexClosure;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import dev.tern.consensus.Refusal.Kind;
+import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.jraft.Replies;
 import dev.tern.node.Loop;
 import java.util.ArrayDeque;
@@ -41,7 +41,7 @@ final class ReadBarriers {
   /** May be called from any thread. */
   CompletableFuture<Void> add() {
     if (!room.tryAcquire()) {
-      return RefusedException.future(Kind.OVERLOADED, "too many reads are waiting");
+      return RejectedException.future(Kind.OVERLOADED, "too many reads are waiting");
     }
     var passed = new CompletableFuture<Void>();
     loop.execute(
@@ -73,7 +73,7 @@ final class ReadBarriers {
 
   private void refuseOldest(String reason) {
     room.release();
-    waiting.remove().passed.completeExceptionally(new RefusedException(Kind.UNAVAILABLE, reason));
+    waiting.remove().passed.completeExceptionally(new RejectedException(Kind.UNAVAILABLE, reason));
   }
 
   private void ask() {

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 /**
  * One input controller's membership in the Raft group. Every method may be called from any thread.
  * Callbacks and futures complete on the log's own threads, so they must not block. A future that
- * fails does so with a {@link RefusedException}.
+ * fails does so with a {@link RejectedException}.
  */
 public interface ReplicatedLog<R> extends AutoCloseable {
   int MAX_COMMAND_BYTES = 8 << 20;

@@ -39,7 +39,7 @@ final class Sequencer {
   private final Node node;
   private final Settings settings;
   private final GroupPace pace;
-  private final Queue<Command> queue = new ArrayDeque<>();
+  private final Queue<ProposedCommand> queue = new ArrayDeque<>();
   private final Map<Long, Long> lastNumberByProcess = new HashMap<>();
   private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
   private final Queue<Batch> turnedAway = new ArrayDeque<>();
@@ -63,8 +63,8 @@ final class Sequencer {
   }
 
   /** Takes one proposer's commands, in rising order, of which the first may be repeats. */
-  void accept(List<Command> commands) {
-    for (Command command : commands) {
+  void accept(List<ProposedCommand> commands) {
+    for (ProposedCommand command : commands) {
       if (command.number() > lastNumberByProcess.getOrDefault(command.process(), 0L)
           && queuedBytes < MAX_QUEUED_BYTES) {
         lastNumberByProcess.put(command.process(), command.number());
@@ -99,11 +99,11 @@ final class Sequencer {
     while (!queue.isEmpty()
         && rests == 0
         && inFlightSinceNanos.size() < settings.batchesInFlight()) {
-      List<Command> commands = new ArrayList<>();
+      List<ProposedCommand> commands = new ArrayList<>();
       long queuedBefore = queuedBytes;
       while (!queue.isEmpty()
           && commands.size() < settings.maxBatchCommands()
-          && queuedBefore - queuedBytes < Command.BATCH_BYTES) {
+          && queuedBefore - queuedBytes < ProposedCommand.BATCH_BYTES) {
         commands.add(queue.remove());
         queuedBytes -= commands.getLast().size();
       }
@@ -135,7 +135,7 @@ final class Sequencer {
     advance();
   }
 
-  private void append(long offeredId, List<Command> commands) {
+  private void append(long offeredId, List<ProposedCommand> commands) {
     append(new Batch(System.currentTimeMillis(), offeredId, commands));
   }
 

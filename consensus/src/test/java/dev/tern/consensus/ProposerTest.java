@@ -17,7 +17,7 @@ class ProposerTest {
   private final Proposer<String> proposer =
       new Proposer<>(Runnable::run, () -> 0, PROCESS, 10, this::send);
 
-  private boolean send(Leader leader, List<Command> commands) {
+  private boolean send(Leader leader, List<ProposedCommand> commands) {
     if (linked) {
       commands.forEach(command -> sent.add(command.number() + " in term " + leader.term()));
     }
@@ -56,7 +56,7 @@ class ProposerTest {
     }
     assertThat(outcomes).isEmpty();
     assertThat(sent).hasSize(1024);
-    slow.applied(new Command(PROCESS, 1, new byte[1]), "saved");
+    slow.applied(new ProposedCommand(PROCESS, 1, new byte[1]), "saved");
     assertThat(sent).hasSize(1025);
 
     // An election restarts the wait.
@@ -82,8 +82,8 @@ class ProposerTest {
   @Test
   void oneThatTheOldTermHadIsNotSentAgain() {
     proposer.follow(new Leader("b", 2));
-    proposer.applied(new Command(PROCESS + 1, 1, new byte[1]), "another member's");
-    proposer.applied(new Command(PROCESS, 1, new byte[1]), "saved");
+    proposer.applied(new ProposedCommand(PROCESS + 1, 1, new byte[1]), "another member's");
+    proposer.applied(new ProposedCommand(PROCESS, 1, new byte[1]), "saved");
     proposer.reached(2);
     assertThat(sent).containsExactly("1 in term 1");
     assertThat(outcomes).containsExactly(new Outcome.Applied<>("saved"));

@@ -161,7 +161,7 @@ class ReplicatedLogTest {
     assertThat(outcomes.removeLast().getNow(null))
         .isInstanceOfSatisfying(
             Outcome.Refused.class,
-            refused -> assertThat(refused.refusal().kind()).isEqualTo(Refusal.Kind.OVERLOADED));
+            refused -> assertThat(refused.refusal().kind()).isEqualTo(Rejection.Kind.OVERLOADED));
     outcomes.forEach(CompletableFuture::join);
     assertThat(members.read("a")).containsExactly("1", "2", "3");
   }

@@ -52,7 +52,7 @@ class SequencerTest {
   }
 
   private void accept(long number) {
-    sequencer.accept(List.of(new Command(7, number, new byte[1])));
+    sequencer.accept(List.of(new ProposedCommand(7, number, new byte[1])));
   }
 
   @Test
@@ -65,7 +65,7 @@ class SequencerTest {
     run(RaftError.SUCCESS, () -> accept(3));
     assertThat(sequencer.blocked()).isFalse();
     assertThat(log)
-        .map(batch -> batch.commands().stream().map(Command::number).toList())
+        .map(batch -> batch.commands().stream().map(ProposedCommand::number).toList())
         .containsExactly(List.of(), List.of(1L), List.of(2L), List.of(3L));
   }
 

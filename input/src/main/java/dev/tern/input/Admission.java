@@ -10,8 +10,8 @@ import dev.tern.config.Access;
 import dev.tern.config.Result;
 import dev.tern.config.Usage;
 import dev.tern.config.Work;
-import dev.tern.consensus.Refusal;
-import dev.tern.consensus.RefusedException;
+import dev.tern.consensus.RejectedException;
+import dev.tern.consensus.Rejection;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -235,8 +235,8 @@ final class Admission {
   /** The log has bounds of its own, which a sudden flood meets first. */
   private static boolean refusedByLog(Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof RefusedException refused
-        && refused.refusal().kind() == Refusal.Kind.OVERLOADED;
+    return cause instanceof RejectedException refused
+        && refused.refusal().kind() == Rejection.Kind.OVERLOADED;
   }
 
   /** Takes a report from the log, which stands at this group. */

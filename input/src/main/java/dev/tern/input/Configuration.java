@@ -14,7 +14,7 @@ import dev.tern.config.Sandbox.DryRun;
 import dev.tern.config.UpPorts;
 import dev.tern.config.Work;
 import dev.tern.consensus.Outcome;
-import dev.tern.consensus.RefusedException;
+import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.http.Conditions;
 import dev.tern.pipeline.Pipeline;
@@ -169,7 +169,7 @@ final class Configuration {
           switch (outcome) {
             case Outcome.Applied(Result applied) -> result.complete(applied);
             case Outcome.Refused(var refusal) ->
-                result.completeExceptionally(new RefusedException(refusal));
+                result.completeExceptionally(new RejectedException(refusal));
             case Outcome.Unknown(String reason) ->
                 result.completeExceptionally(
                     new ApiException(

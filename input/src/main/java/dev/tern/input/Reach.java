@@ -1,7 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.Result;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,8 +18,8 @@ record Reach(long group, List<Integer> tenants, List<Integer> switches) {
         parts.stream().flatMap(part -> part.switches.stream()).distinct().toList());
   }
 
-  Change awaited() {
-    return new Change(group, array(tenants), array(switches));
+  AwaitedChange awaited() {
+    return new AwaitedChange(group, array(tenants), array(switches));
   }
 
   private static int[] array(List<Integer> keys) {

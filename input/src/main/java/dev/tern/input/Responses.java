@@ -4,7 +4,7 @@ import dev.tern.config.JsonWritable;
 import dev.tern.config.Problem;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
-import dev.tern.consensus.RefusedException;
+import dev.tern.consensus.RejectedException;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
 import java.util.Arrays;
@@ -62,7 +62,7 @@ final class Responses {
               failure(wrapper.getCause());
           case ApiException refused -> refused.response();
           case Refusal refused -> problem(refused.problem());
-          case RefusedException refused ->
+          case RejectedException refused ->
               Response.problem(
                   switch (refused.refusal().kind()) {
                     case OVERLOADED -> 429;

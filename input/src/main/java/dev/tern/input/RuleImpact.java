@@ -5,9 +5,9 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
-import dev.tern.pipeline.TenantRules;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,7 +70,7 @@ final class RuleImpact {
   }
 
   private void countTenant(Map<Identity, Resource> resources, List<ConfigRecord> records) {
-    TenantRules before = PlainCompiler.compile(resources.values());
+    CompiledTenant before = PlainCompiler.compile(resources.values());
     for (ConfigRecord record : records) {
       var identity = new Identity(record.kind(), record.key());
       switch (record) {
@@ -78,7 +78,7 @@ final class RuleImpact {
         case ConfigRecord.Delete _ -> resources.remove(identity);
       }
     }
-    TenantRules after = PlainCompiler.compile(resources.values());
+    CompiledTenant after = PlainCompiler.compile(resources.values());
     var change = new RuleTally().add(before, -1).add(after, 1);
     var held = new RuleTally().add(before, 1);
     var wanted = new RuleTally().add(after, 1);

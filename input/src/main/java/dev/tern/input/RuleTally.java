@@ -2,7 +2,7 @@ package dev.tern.input;
 
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.pipeline.TenantRules;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.universal.UniversalRule;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,7 +18,7 @@ final class RuleTally {
   private long commonAbove;
   private long commonBelow;
 
-  RuleTally add(TenantRules tenant, int sign) {
+  RuleTally add(CompiledTenant tenant, int sign) {
     for (UniversalRule rule : tenant.rules()) {
       add(common, rule.on(Resource.NO_KEY), sign);
       int home =

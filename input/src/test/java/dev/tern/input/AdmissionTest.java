@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.config.Access;
 import dev.tern.config.Result;
 import dev.tern.config.Work;
-import dev.tern.consensus.Refusal;
-import dev.tern.consensus.RefusedException;
+import dev.tern.consensus.RejectedException;
+import dev.tern.consensus.Rejection;
 import dev.tern.node.Tuning;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -153,8 +153,8 @@ class AdmissionTest {
   private CompletableFuture<Result> propose(Caller caller) {
     if (log.size() > 256 && millis - log.getFirst().sinceMillis > 2000) {
       caller.refused++;
-      var refusal = new Refusal(Refusal.Kind.OVERLOADED, "the log's own bound");
-      return CompletableFuture.failedFuture(new RefusedException(refusal));
+      var refusal = new Rejection(Rejection.Kind.OVERLOADED, "the log's own bound");
+      return CompletableFuture.failedFuture(new RejectedException(refusal));
     }
     log.add(new Waiting(caller, millis, new CompletableFuture<>()));
     return log.getLast().outcome;

@@ -16,10 +16,10 @@ import dev.tern.config.Prices;
 import dev.tern.config.ResourceName;
 import dev.tern.config.Work;
 import dev.tern.model.Resource;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.RuleCensus;
-import dev.tern.pipeline.TenantRules;
 import dev.tern.universal.UniversalRule;
 import java.lang.management.ManagementFactory;
 import java.util.Comparator;
@@ -81,7 +81,7 @@ class PriceSearchTest {
     machine.found(1);
     machine.apply(0, submit(ExtremeTenant.switches().parsed(), "switches"));
     Catalog catalog = Catalog.of(machine.capture());
-    TenantRules rules = compile(catalog);
+    CompiledTenant rules = compile(catalog);
     for (int i = 0; i <= REQUESTS; i++) {
       Request request = i == 0 ? tenant.create() : tenant.next();
       List<Operation> ops = request.parsed();
@@ -97,7 +97,7 @@ class PriceSearchTest {
       nanos = THREADS.getCurrentThreadCpuTime() - nanos;
       bytes = THREADS.getCurrentThreadAllocatedBytes() - bytes;
 
-      TenantRules before = rules;
+      CompiledTenant before = rules;
       if (group != null) {
         accepted++;
         catalog = catalog.after(group.position(), group.records());
@@ -124,13 +124,13 @@ class PriceSearchTest {
     return List.of(new Command.Submit(Caller.OPERATOR, new Change(ops, key)).encode());
   }
 
-  private static TenantRules compile(Catalog catalog) {
+  private static CompiledTenant compile(Catalog catalog) {
     Resource tenant = catalog.find(ResourceName.ofTenant("t"));
     return PlainCompiler.compile(tenant == null ? List.of() : catalog.resourcesOf(tenant.key()));
   }
 
   /** The rules that {@code to} has and {@code from} lacks, counted on each switch. */
-  private static long writes(TenantRules from, TenantRules to) {
+  private static long writes(CompiledTenant from, CompiledTenant to) {
     Set<UniversalRule> had = new HashSet<>(from.rules());
     long joined = to.span().stream().filter(key -> !from.span().contains(key)).count();
     long writes = 0;

@@ -14,8 +14,8 @@ import dev.tern.config.Sandbox.DryRun;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.PlainCompiler;
-import dev.tern.pipeline.TenantRules;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -88,7 +88,7 @@ class RuleImpactTest {
     byTenant.remove(Resource.SYSTEM_TENANT);
     byTenant.forEach(
         (tenant, resources) -> {
-          TenantRules rules = PlainCompiler.compile(resources);
+          CompiledTenant rules = PlainCompiler.compile(resources);
           rules
               .span()
               .forEach(

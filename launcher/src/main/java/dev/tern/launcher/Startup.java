@@ -72,7 +72,7 @@ public final class Startup {
     Set<String> own = cluster.nodes(Role.SWITCH).stream().map(Node::name).collect(toSet());
     client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
     long committed = client.get("/v1/status").path("committed").asLong();
-    var report = new Progress(progress);
+    var report = new ProgressNotes(progress);
     boolean installed =
         Waiting.until(
             INSTALL_LIMIT,

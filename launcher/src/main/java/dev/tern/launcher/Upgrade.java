@@ -34,7 +34,7 @@ public final class Upgrade {
       Set<String> laggingBefore = lagging(client);
       List<Node> oldTier = Resize.lowerLayers(cluster);
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
-      awaitWritten(client, laggingBefore, new Progress(progress));
+      awaitWritten(client, laggingBefore, new ProgressNotes(progress));
       Resize.finish(cluster, chaos, oldTier);
     }
   }
@@ -57,12 +57,12 @@ public final class Upgrade {
       outdated.forEach(node -> laggingBefore.remove(node.name()));
       chaos.note("restart", outdated);
       cluster.start(outdated.stream().map(renewed).toList());
-      awaitWritten(client, laggingBefore, new Progress(progress));
+      awaitWritten(client, laggingBefore, new ProgressNotes(progress));
     }
   }
 
   /** A tier that has just loaded lists each switch as lagging until it has written it. */
-  private static void awaitWritten(TernClient client, Set<String> excused, Progress progress) {
+  private static void awaitWritten(TernClient client, Set<String> excused, ProgressNotes progress) {
     Set<String> left = lagging(client);
     left.removeAll(excused);
     boolean done =

@@ -39,13 +39,13 @@ final class Courier {
   private final Consumer<Exchange> record;
 
   /** Requests that have been sent at least once and are not decided. */
-  private final Set<Request> undecided = new LinkedHashSet<>();
+  private final Set<PendingRequest> undecided = new LinkedHashSet<>();
 
   /** Requests that found every connection busy. The lane bounds them. */
-  private final ArrayDeque<Request> unsent = new ArrayDeque<>();
+  private final ArrayDeque<PendingRequest> unsent = new ArrayDeque<>();
 
   /** Requests to send again, oldest first, as of the last sweep. They go before unsent ones. */
-  private final ArrayDeque<Request> again = new ArrayDeque<>();
+  private final ArrayDeque<PendingRequest> again = new ArrayDeque<>();
 
   private int turn;
 
@@ -66,7 +66,7 @@ final class Courier {
         TimeUnit.SECONDS);
   }
 
-  void send(Request request) {
+  void send(PendingRequest request) {
     unsent.add(request);
     sendUnsent();
   }
@@ -79,13 +79,13 @@ final class Courier {
   private void sendUnsent() {
     long nowUs = WallClock.micros();
     while (!again.isEmpty() && hasRoom()) {
-      Request request = again.remove();
+      PendingRequest request = again.remove();
       if (!request.decided && nowUs < request.giveUpUs && due(request, nowUs)) {
         attempt(request, nowUs);
       }
     }
     while (!unsent.isEmpty() && attempt(unsent.element(), nowUs)) {
-      Request request = unsent.remove();
+      PendingRequest request = unsent.remove();
       undecided.add(request);
       if (request.key != null) {
         probeNodesInDoubt(request, nowUs);
@@ -100,7 +100,7 @@ final class Courier {
         .anyMatch(node -> !(anyTrusted && node.inDoubt) && node.connections.hasRoom());
   }
 
-  private void probeNodesInDoubt(Request request, long nowUs) {
+  private void probeNodesInDoubt(PendingRequest request, long nowUs) {
     for (int i = 0; i < nodes.size(); i++) {
       Node node = nodes.get(i);
       if (node.inDoubt && nowUs - node.lastProbeUs > PROBE_EVERY_US && canTake(i, request)) {
@@ -110,7 +110,7 @@ final class Courier {
     }
   }
 
-  private boolean attempt(Request request, long nowUs) {
+  private boolean attempt(PendingRequest request, long nowUs) {
     boolean anyTrusted = false;
     for (int i = 0; i < nodes.size(); i++) {
       anyTrusted |= !nodes.get(i).inDoubt && !request.awaitedNodes.get(i);
@@ -125,18 +125,18 @@ final class Courier {
     return false;
   }
 
-  private boolean canTake(int node, Request request) {
+  private boolean canTake(int node, PendingRequest request) {
     return !request.awaitedNodes.get(node) && nodes.get(node).connections.hasRoom();
   }
 
-  private void attemptAt(int node, Request request, long nowUs) {
+  private void attemptAt(int node, PendingRequest request, long nowUs) {
     request.awaitedNodes.set(node);
     request.lastSentUs = nowUs;
     request.retryAtUs = 0;
     nodes.get(node).connections.send(request, nowUs);
   }
 
-  private void answered(Request request, Attempt attempt) {
+  private void answered(PendingRequest request, Attempt attempt) {
     request.attempts.add(attempt);
     request.awaitedNodes.clear(attempt.node());
     Node node = nodes.get(attempt.node());
@@ -158,7 +158,7 @@ final class Courier {
   }
 
   /** Each node gets one try without delay, unless the cluster is overloaded; then delays grow. */
-  private void scheduleRetry(Request request, Attempt attempt) {
+  private void scheduleRetry(PendingRequest request, Attempt attempt) {
     int tries = request.attempts.size();
     long delayUs =
         attempt.status() == 429
@@ -170,14 +170,14 @@ final class Courier {
     }
   }
 
-  private void decide(Request request, @Nullable Attempt outcome) {
+  private void decide(PendingRequest request, @Nullable Attempt outcome) {
     request.decided = true;
     undecided.remove(request);
     recordIfComplete(request);
     request.onOutcome.accept(outcome);
   }
 
-  private void recordIfComplete(Request request) {
+  private void recordIfComplete(PendingRequest request) {
     if (request.awaitedNodes.isEmpty()) {
       record.accept(request.exchange());
     }
@@ -186,7 +186,7 @@ final class Courier {
   private void sweep() {
     long nowUs = WallClock.micros();
     again.clear();
-    for (Request request : List.copyOf(undecided)) {
+    for (PendingRequest request : List.copyOf(undecided)) {
       if (nowUs >= request.giveUpUs) {
         if (request.awaitedNodes.isEmpty()) {
           decide(request, null);
@@ -198,12 +198,12 @@ final class Courier {
     sendUnsent();
   }
 
-  private boolean due(Request request, long nowUs) {
+  private boolean due(PendingRequest request, long nowUs) {
     return request.retryAtUs != 0 ? nowUs >= request.retryAtUs : overdue(request, nowUs);
   }
 
   /** Whether to stop relying on the nodes that have the request. Silent ones fall into doubt. */
-  private boolean overdue(Request request, long nowUs) {
+  private boolean overdue(PendingRequest request, long nowUs) {
     long waitedUs = nowUs - request.lastSentUs;
     if (waitedUs < SILENCE_US) {
       return false;

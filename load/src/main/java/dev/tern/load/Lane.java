@@ -33,7 +33,7 @@ final class Lane {
   private final SplittableRandom sampler;
 
   /** For each subject with a change under way, the changes behind it. */
-  private final Map<String, ArrayDeque<Request>> waiting = new HashMap<>();
+  private final Map<String, ArrayDeque<PendingRequest>> waiting = new HashMap<>();
 
   private long sequence;
   private int open;
@@ -149,7 +149,7 @@ final class Lane {
     boolean wait = !populating && (options.waitForAll || sampled());
     String readPath = sampled() ? edit.readPath() : null;
     var request =
-        new Request(
+        new PendingRequest(
             wait ? "/v1/changes?wait=installed" : "/v1/changes",
             new ChangeId(source, sequence++, edit.kind(), measured).key(),
             Json.MAPPER.writeValueAsString(Map.of("ops", edit.ops())),
@@ -165,7 +165,7 @@ final class Lane {
       return;
     }
     open++;
-    ArrayDeque<Request> behind = waiting.get(edit.subject());
+    ArrayDeque<PendingRequest> behind = waiting.get(edit.subject());
     if (behind == null) {
       waiting.put(edit.subject(), new ArrayDeque<>(0));
       courier.send(request);
@@ -187,10 +187,11 @@ final class Lane {
         long giveUpUs = nowUs + options.retryFor.toMillis() * 1000;
         open++;
         courier.send(
-            new Request(readPath, null, null, edit.tenant(), nowUs, giveUpUs, _ -> closeOne()));
+            new PendingRequest(
+                readPath, null, null, edit.tenant(), nowUs, giveUpUs, _ -> closeOne()));
       }
     }
-    ArrayDeque<Request> behind = waiting.get(edit.subject());
+    ArrayDeque<PendingRequest> behind = waiting.get(edit.subject());
     if (behind == null || behind.isEmpty()) {
       waiting.remove(edit.subject());
     } else {

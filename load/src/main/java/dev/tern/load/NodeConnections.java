@@ -49,7 +49,7 @@ final class NodeConnections {
   private final @Nullable SslContext tls;
   private final int limit;
   private final Bootstrap bootstrap;
-  private final BiConsumer<Request, Attempt> onAnswer;
+  private final BiConsumer<PendingRequest, Attempt> onAnswer;
   private final Set<Connection> all = new HashSet<>();
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
 
@@ -58,7 +58,7 @@ final class NodeConnections {
       ApiAccess target,
       EventLoop loop,
       int limit,
-      BiConsumer<Request, Attempt> onAnswer) {
+      BiConsumer<PendingRequest, Attempt> onAnswer) {
     this.node = node;
     this.limit = limit;
     this.onAnswer = onAnswer;
@@ -94,7 +94,7 @@ final class NodeConnections {
   }
 
   /** Needs {@link #hasRoom}. Exactly one answer follows, and never before this returns. */
-  void send(Request request, long nowUs) {
+  void send(PendingRequest request, long nowUs) {
     Connection connection = idle.pollLast();
     if (connection == null) {
       connection = new Connection();
@@ -115,10 +115,10 @@ final class NodeConnections {
 
   private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
     private @Nullable Channel channel;
-    private @Nullable Request request;
+    private @Nullable PendingRequest request;
     private long sentUs;
 
-    void send(Request next, long nowUs) {
+    void send(PendingRequest next, long nowUs) {
       request = next;
       sentUs = nowUs;
       if (channel != null) {
@@ -138,7 +138,7 @@ final class NodeConnections {
           });
     }
 
-    private void write(Channel to, Request next) {
+    private void write(Channel to, PendingRequest next) {
       ByteBuf body = ByteBufUtil.writeUtf8(to.alloc(), next.body == null ? "" : next.body);
       var method = next.body == null ? HttpMethod.GET : HttpMethod.POST;
       var message = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, next.path, body);
@@ -159,7 +159,7 @@ final class NodeConnections {
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response) {
       long nowUs = WallClock.micros();
-      Request answered = request;
+      PendingRequest answered = request;
       if (answered == null || response.decoderResult().isFailure()) {
         fail("an answer that is not valid HTTP, or was not asked for");
         return;
@@ -185,7 +185,7 @@ final class NodeConnections {
     }
 
     void fail(String reason) {
-      Request unanswered = request;
+      PendingRequest unanswered = request;
       request = null;
       all.remove(this);
       idle.remove(this);

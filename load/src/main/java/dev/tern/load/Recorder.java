@@ -102,7 +102,9 @@ final class Recorder {
         .min(Comparator.comparingLong(Attempt::answeredUs))
         .ifPresentOrElse(
             saved -> answerUs.recordValue(Math.max(0, saved.answeredUs() - exchange.scheduledUs())),
-            () -> firstFailure = firstFailure != null ? firstFailure : Request.failure(exchange));
+            () ->
+                firstFailure =
+                    firstFailure != null ? firstFailure : PendingRequest.failure(exchange));
   }
 
   private static String label(Attempt attempt) {

@@ -100,9 +100,9 @@ class CourierTest {
     assertThat(keysSeen).filteredOn("refused"::equals).hasSize(2);
   }
 
-  private static Request change(String key, Runnable afterwards) {
+  private static PendingRequest change(String key, Runnable afterwards) {
     long nowUs = WallClock.micros();
-    return new Request(
+    return new PendingRequest(
         "/v1/changes", key, "{}", "t", nowUs, nowUs + 60_000_000, _ -> afterwards.run());
   }
 
@@ -120,7 +120,7 @@ class CourierTest {
     loops.execute(
         () ->
             courier.send(
-                new Request(
+                new PendingRequest(
                     "/v1/changes",
                     "the-key",
                     "{}",

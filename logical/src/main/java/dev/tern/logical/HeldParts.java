@@ -17,9 +17,9 @@ final class HeldParts {
 
   private final List<Held> parts = new ArrayList<>();
   private final boolean[] reached;
-  private final GroupRules groups;
+  private final CompiledGroups groups;
 
-  HeldParts(int shards, GroupRules groups) {
+  HeldParts(int shards, CompiledGroups groups) {
     this.reached = new boolean[shards];
     this.groups = groups;
   }

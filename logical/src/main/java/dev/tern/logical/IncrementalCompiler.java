@@ -30,7 +30,7 @@ final class IncrementalCompiler {
   private final Shard self;
   private final int chassisShards;
   private final int promptRules;
-  private final GroupRules groups = new GroupRules();
+  private final CompiledGroups groups = new CompiledGroups();
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
 

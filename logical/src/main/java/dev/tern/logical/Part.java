@@ -81,14 +81,14 @@ final class Part {
   void introduce(SecurityGroup group, int[] to) {
     if (to.length > 0) {
       introductions.add(new Introduction(group, IntStream.of(to).filter(this::stays).toArray()));
-      cost += GroupRules.cost(group);
+      cost += CompiledGroups.cost(group);
     }
   }
 
   void edit(SecurityGroup was, SecurityGroup now, int[] hosts) {
     if (hosts.length > 0) {
       edits.add(new GroupEdit(was, now, hosts));
-      cost += GroupRules.cost(was) + GroupRules.cost(now);
+      cost += CompiledGroups.cost(was) + CompiledGroups.cost(now);
     }
   }
 
@@ -136,13 +136,13 @@ final class Part {
   }
 
   /** Builds all the records. */
-  void write(ShardedOutput out, GroupRules groups) {
+  void write(ShardedOutput out, CompiledGroups groups) {
     writeRewrites(0, rewrites(), out, out);
     writeRest(out, groups);
   }
 
   /** What follows the rewrites. Memberships come last, since a shard applies them all at once. */
-  void writeRest(ShardedOutput out, GroupRules groups) {
+  void writeRest(ShardedOutput out, CompiledGroups groups) {
     for (Introduction each : introductions) {
       if (each.shards.length > 0) {
         groups.of(each.group).forEach(record -> out.toShards(each.shards, record));
@@ -195,7 +195,7 @@ final class Part {
     }
   }
 
-  private void write(GroupEdit edit, ShardedOutput out, GroupRules groups) {
+  private void write(GroupEdit edit, ShardedOutput out, CompiledGroups groups) {
     int[] to = IntStream.of(edit.hosts).map(this::shardOf).distinct().toArray();
     List<byte[]> were = groups.of(edit.before);
     List<byte[]> are = groups.of(edit.now);

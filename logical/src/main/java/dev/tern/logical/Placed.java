@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * A resource's recipe with the facts that it reads, so that its rules can be built later and
- * elsewhere. Those of a security group are left to {@link GroupRules}.
+ * elsewhere. Those of a security group are left to {@link CompiledGroups}.
  */
 record Placed(Recipe recipe, List<Recipe.Fact> facts) {
   /** At most how many {@link #rules} a resource has. */

@@ -64,7 +64,7 @@ final class TenantImage {
   }
 
   /** The rules of the whole span, and what is particular to the chosen switches. */
-  Iterator<Routed> records(IntPredicate chosen, GroupRules groups) {
+  Iterator<Routed> records(IntPredicate chosen, CompiledGroups groups) {
     Resource[] sorted = resources.clone();
     Arrays.sort(sorted, REFERRED_TO_FIRST);
     var reading = new Reading(chosen, groups, Facts.among(Arrays.asList(sorted)));
@@ -82,13 +82,13 @@ final class TenantImage {
     private record Hosted(int group, int shard) {}
 
     private final IntPredicate chosen;
-    private final GroupRules groupRules;
+    private final CompiledGroups groupRules;
     private final Facts facts;
     private final Map<Integer, SecurityGroup> groups = new HashMap<>();
     private final Set<Hosted> hosted = new HashSet<>();
     private final Set<ChassisRecord> memberships = new LinkedHashSet<>();
 
-    Reading(IntPredicate chosen, GroupRules groupRules, Facts facts) {
+    Reading(IntPredicate chosen, CompiledGroups groupRules, Facts facts) {
       this.chosen = chosen;
       this.groupRules = groupRules;
       this.facts = facts;

@@ -15,6 +15,7 @@ import dev.tern.node.Json;
 import dev.tern.node.Shard;
 import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
@@ -22,7 +23,6 @@ import dev.tern.pipeline.RandomTenants;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Saved;
 import dev.tern.pipeline.Table;
-import dev.tern.pipeline.TenantRules;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -186,7 +186,7 @@ class IncrementalCompilerTest {
   /**
    * It is short by exactly one rule for each group with ingress UDP ports, where that is enforced.
    */
-  private static void checkTheFrozenEstimate(List<Resource> resources, TenantRules rules) {
+  private static void checkTheFrozenEstimate(List<Resource> resources, CompiledTenant rules) {
     Set<Integer> shortGroups = new HashSet<>();
     Map<Integer, Set<Integer>> enforced = new HashMap<>();
     for (Resource resource : resources) {

@@ -17,7 +17,7 @@ public sealed interface Action {
   }
 
   /** The value is unsigned: widen an int address without its sign. */
-  static SetField set(Field field, long value) {
+  static SetField set(MatchField field, long value) {
     return new SetField(field, value, field.fullMask());
   }
 
@@ -25,7 +25,7 @@ public sealed interface Action {
     return new SetField(slice.field(), slice.place(value), slice.mask());
   }
 
-  static Move move(Field from, Field to) {
+  static Move move(MatchField from, MatchField to) {
     return new Move(from.all(), to.all());
   }
 
@@ -66,11 +66,13 @@ public sealed interface Action {
     }
   }
 
-  record SetField(Field field, long value, long mask) implements Action {
+  record SetField(MatchField field, long value, long mask) implements Action {
     public SetField {
       field.check(value, mask);
       require(mask != 0, "a mask sets nothing", 0);
-      if (field == Field.IN_PORT || field == Field.IP_FRAG || field == Field.CT_STATE) {
+      if (field == MatchField.IN_PORT
+          || field == MatchField.IP_FRAG
+          || field == MatchField.CT_STATE) {
         throw new IllegalArgumentException(field.text + " cannot be set");
       }
     }

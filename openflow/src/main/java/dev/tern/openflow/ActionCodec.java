@@ -52,7 +52,7 @@ final class ActionCodec {
 
   private static void writeUnpadded(ByteBuf out, Action action) {
     switch (action) {
-      case Action.SetField(Field field, long value, long mask) ->
+      case Action.SetField(MatchField field, long value, long mask) ->
           Oxm.write(begin(out, SET_FIELD), field, value, mask);
       case Action.Output(int port) -> begin(out, OUTPUT).writeInt(port).writeLong(0);
       case Action.Resubmit(int table) ->

@@ -1,6 +1,6 @@
 package dev.tern.openflow;
 
-/** The bits of {@link Field#CT_STATE}. */
+/** The bits of {@link MatchField#CT_STATE}. */
 public final class CtState {
   public static final int NEW = 0x01;
   public static final int ESTABLISHED = 0x02;

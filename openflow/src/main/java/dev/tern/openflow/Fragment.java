@@ -1,6 +1,6 @@
 package dev.tern.openflow;
 
-/** The matches on {@link Field#IP_FRAG}. Bit 0 says a fragment, and bit 1 not the first. */
+/** The matches on {@link MatchField#IP_FRAG}. Bit 0 says a fragment, and bit 1 not the first. */
 public enum Fragment {
   NO(0, 3),
   YES(1, 1),

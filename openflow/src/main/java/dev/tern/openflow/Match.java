@@ -5,16 +5,16 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable set of conditions on fields, always in {@link Field} order, so matches that mean the
- * same are equal however they were built. Prerequisites (ETH_TYPE for IP_DST, IP_PROTO for TCP_DST)
- * are the caller's to add.
+ * An immutable set of conditions on fields, always in {@link MatchField} order, so matches that
+ * mean the same are equal however they were built. Prerequisites (ETH_TYPE for IP_DST, IP_PROTO for
+ * TCP_DST) are the caller's to add.
  */
 public final class Match {
   /** Matches every packet. Every match is built from it. */
   public static final Match ANY = new Match(new Term[0]);
 
   /** The field's bits under the mask equal the value. */
-  public record Term(Field field, long value, long mask) {
+  public record Term(MatchField field, long value, long mask) {
     public Term {
       field.check(value, mask);
     }
@@ -27,12 +27,12 @@ public final class Match {
   }
 
   /** Adds an exact condition. The value is unsigned: widen an int address without its sign. */
-  public Match with(Field field, long value) {
+  public Match with(MatchField field, long value) {
     return with(new Term(field, value, field.fullMask()));
   }
 
   /** Adds a condition on some bits. The value's other bits are ignored. */
-  public Match with(Field field, long value, long mask) {
+  public Match with(MatchField field, long value, long mask) {
     return with(new Term(field, value & mask, mask));
   }
 
@@ -41,7 +41,7 @@ public final class Match {
   }
 
   public Match with(Fragment fragment) {
-    return with(new Term(Field.IP_FRAG, fragment.value, fragment.mask));
+    return with(new Term(MatchField.IP_FRAG, fragment.value, fragment.mask));
   }
 
   /**
@@ -50,11 +50,11 @@ public final class Match {
    * @throws IllegalArgumentException if no packet could meet both
    */
   public Match with(Term term) {
-    Field field = term.field();
+    MatchField field = term.field();
     int register = field.firstOverlaidRegister();
     if (register >= 0) {
-      return with(Field.register(register), term.value() >>> 32, term.mask() >>> 32)
-          .with(Field.register(register + 1), term.value(), term.mask() & 0xffff_ffffL);
+      return with(MatchField.register(register), term.value() >>> 32, term.mask() >>> 32)
+          .with(MatchField.register(register + 1), term.value(), term.mask() & 0xffff_ffffL);
     }
     if (term.mask() == 0) {
       return this;
@@ -73,13 +73,13 @@ public final class Match {
   }
 
   /** Adds an IPv4 prefix. A length of 0 adds nothing. */
-  public Match withPrefix(Field field, int address, int prefixLength) {
+  public Match withPrefix(MatchField field, int address, int prefixLength) {
     return with(field, address, (0xffff_ffffL << (32 - prefixLength)) & 0xffff_ffffL);
   }
 
   /** Adds a condition on {@link CtState} bits: these are set, and those are clear. */
   public Match withCtState(int set, int clear) {
-    return with(Field.CT_STATE, set, set | clear);
+    return with(MatchField.CT_STATE, set, set | clear);
   }
 
   /** The conditions of both matches. */
@@ -96,7 +96,7 @@ public final class Match {
   }
 
   /** The condition on a field, if there is one. Ask for registers, not for XREG fields. */
-  public @Nullable Term term(Field field) {
+  public @Nullable Term term(MatchField field) {
     for (Term term : terms) {
       if (term.field() == field) {
         return term;
@@ -106,10 +106,10 @@ public final class Match {
   }
 
   /** The value that a field must have, with 0 for the bits that are free. */
-  public long value(Field field) {
+  public long value(MatchField field) {
     int register = field.firstOverlaidRegister();
     if (register >= 0) {
-      return value(Field.register(register)) << 32 | value(Field.register(register + 1));
+      return value(MatchField.register(register)) << 32 | value(MatchField.register(register + 1));
     }
     Term term = term(field);
     return term == null ? 0 : term.value();
@@ -123,10 +123,10 @@ public final class Match {
   }
 
   private static Term checked(Term term) {
-    Field field = term.field();
-    if (field == Field.IP_FRAG) {
+    MatchField field = term.field();
+    if (field == MatchField.IP_FRAG) {
       Fragment.of(term.value(), term.mask());
-    } else if (field == Field.CT_STATE && term.mask() >>> 8 != 0) {
+    } else if (field == MatchField.CT_STATE && term.mask() >>> 8 != 0) {
       throw new IllegalArgumentException("ct_state has only 8 flags; use withCtState");
     } else if (term.mask() != field.fullMask() && !field.maskable()) {
       throw new IllegalArgumentException(field.text + " cannot be matched under a mask");

@@ -28,11 +28,11 @@ final class Oxm {
   }
 
   /** The header that names a field without a mask. */
-  static int header(Field field) {
+  static int header(MatchField field) {
     return field.id << 9 | field.bytes();
   }
 
-  static void write(ByteBuf out, Field field, long value, long mask) {
+  static void write(ByteBuf out, MatchField field, long value, long mask) {
     int bytes = field.bytes();
     if (field.isExact(mask)) {
       writeNumber(out.writeInt(header(field)), bytes, value);
@@ -45,7 +45,7 @@ final class Oxm {
   /** Reads a header, a value and perhaps a mask. */
   static Match.Term read(ByteBuf in) {
     int header = in.readInt();
-    Field field = field(header);
+    MatchField field = field(header);
     long value = readNumber(in, field.bytes());
     if ((header & 0x100) != 0) {
       long mask = readNumber(in, field.bytes()) & field.fullMask();
@@ -55,8 +55,8 @@ final class Oxm {
     return new Match.Term(field, value, field.fullMask());
   }
 
-  static Field field(int header) {
-    Field field = ById.FIELDS.get(header >>> 9);
+  static MatchField field(int header) {
+    MatchField field = ById.FIELDS.get(header >>> 9);
     if (field == null || (header & 0xff) != field.bytes() << (header >>> 8 & 1)) {
       throw new OpenFlowException("unknown field 0x" + Integer.toHexString(header));
     }
@@ -88,12 +88,14 @@ final class Oxm {
     };
   }
 
-  /** A class of its own, because {@link Field} calls {@link Oxm} while it is being initialised. */
+  /**
+   * A class of its own, because {@link MatchField} calls {@link Oxm} while it is being initialised.
+   */
   private static final class ById {
-    static final Map<Integer, Field> FIELDS = new HashMap<>();
+    static final Map<Integer, MatchField> FIELDS = new HashMap<>();
 
     static {
-      for (Field field : Field.values()) {
+      for (MatchField field : MatchField.values()) {
         FIELDS.put(field.id, field);
         FIELDS.put(field.olderId, field);
       }

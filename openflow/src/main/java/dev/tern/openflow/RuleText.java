@@ -39,7 +39,7 @@ final class RuleText {
 
   private static StringBuilder action(StringBuilder out, Action action) {
     return switch (action) {
-      case Action.SetField(Field field, long value, long mask) ->
+      case Action.SetField(MatchField field, long value, long mask) ->
           name(value(out.append("set_field:"), field, value, mask).append("->"), field);
       case Action.Output(int port) ->
           port < 0 ? out.append("in_port") : out.append("output:").append(port);
@@ -90,11 +90,11 @@ final class RuleText {
   }
 
   /** In an action, plain {@code in_port} would name the 16-bit field of OpenFlow 1.0. */
-  private static StringBuilder name(StringBuilder out, Field field) {
-    return out.append(field == Field.IN_PORT ? "in_port_oxm" : field.text);
+  private static StringBuilder name(StringBuilder out, MatchField field) {
+    return out.append(field == MatchField.IN_PORT ? "in_port_oxm" : field.text);
   }
 
-  private static StringBuilder value(StringBuilder out, Field field, long value, long mask) {
+  private static StringBuilder value(StringBuilder out, MatchField field, long value, long mask) {
     boolean exact = field.isExact(mask);
     return switch (field.style) {
       case DECIMAL -> exact ? out.append(value) : hex(hex(out, value).append('/'), mask);

@@ -1,7 +1,7 @@
 package dev.tern.openflow;
 
 /** A run of a field's bits. Offset 0 is the least significant bit. */
-public record Slice(Field field, int offset, int bits) {
+public record Slice(MatchField field, int offset, int bits) {
   public Slice {
     if (offset < 0 || bits < 1 || offset + bits > field.bits()) {
       throw new IllegalArgumentException(field.text + " has no " + bits + " bits from " + offset);

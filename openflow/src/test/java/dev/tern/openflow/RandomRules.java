@@ -1,42 +1,42 @@
 package dev.tern.openflow;
 
-import static dev.tern.openflow.Field.ARP_OP;
-import static dev.tern.openflow.Field.ARP_THA;
-import static dev.tern.openflow.Field.CONJ_ID;
-import static dev.tern.openflow.Field.CT_LABEL;
-import static dev.tern.openflow.Field.CT_MARK;
-import static dev.tern.openflow.Field.CT_NW_PROTO;
-import static dev.tern.openflow.Field.CT_NW_SRC;
-import static dev.tern.openflow.Field.CT_STATE;
-import static dev.tern.openflow.Field.CT_TP_DST;
-import static dev.tern.openflow.Field.CT_ZONE;
-import static dev.tern.openflow.Field.ETH_DST;
-import static dev.tern.openflow.Field.ETH_SRC;
-import static dev.tern.openflow.Field.ETH_TYPE;
-import static dev.tern.openflow.Field.ICMP_CODE;
-import static dev.tern.openflow.Field.ICMP_TYPE;
-import static dev.tern.openflow.Field.IN_PORT;
-import static dev.tern.openflow.Field.IP_DST;
-import static dev.tern.openflow.Field.IP_FRAG;
-import static dev.tern.openflow.Field.IP_PROTO;
-import static dev.tern.openflow.Field.IP_SRC;
-import static dev.tern.openflow.Field.METADATA;
-import static dev.tern.openflow.Field.NW_TTL;
-import static dev.tern.openflow.Field.REG1;
-import static dev.tern.openflow.Field.REG3;
-import static dev.tern.openflow.Field.REG4;
-import static dev.tern.openflow.Field.REG5;
-import static dev.tern.openflow.Field.REG6;
-import static dev.tern.openflow.Field.REG7;
-import static dev.tern.openflow.Field.REG9;
-import static dev.tern.openflow.Field.TCP_FLAGS;
-import static dev.tern.openflow.Field.TCP_SRC;
-import static dev.tern.openflow.Field.TUN_ID;
-import static dev.tern.openflow.Field.UDP_DST;
-import static dev.tern.openflow.Field.UDP_SRC;
-import static dev.tern.openflow.Field.VLAN_VID;
-import static dev.tern.openflow.Field.XREG2;
-import static dev.tern.openflow.Field.XREG7;
+import static dev.tern.openflow.MatchField.ARP_OP;
+import static dev.tern.openflow.MatchField.ARP_THA;
+import static dev.tern.openflow.MatchField.CONJ_ID;
+import static dev.tern.openflow.MatchField.CT_LABEL;
+import static dev.tern.openflow.MatchField.CT_MARK;
+import static dev.tern.openflow.MatchField.CT_NW_PROTO;
+import static dev.tern.openflow.MatchField.CT_NW_SRC;
+import static dev.tern.openflow.MatchField.CT_STATE;
+import static dev.tern.openflow.MatchField.CT_TP_DST;
+import static dev.tern.openflow.MatchField.CT_ZONE;
+import static dev.tern.openflow.MatchField.ETH_DST;
+import static dev.tern.openflow.MatchField.ETH_SRC;
+import static dev.tern.openflow.MatchField.ETH_TYPE;
+import static dev.tern.openflow.MatchField.ICMP_CODE;
+import static dev.tern.openflow.MatchField.ICMP_TYPE;
+import static dev.tern.openflow.MatchField.IN_PORT;
+import static dev.tern.openflow.MatchField.IP_DST;
+import static dev.tern.openflow.MatchField.IP_FRAG;
+import static dev.tern.openflow.MatchField.IP_PROTO;
+import static dev.tern.openflow.MatchField.IP_SRC;
+import static dev.tern.openflow.MatchField.METADATA;
+import static dev.tern.openflow.MatchField.NW_TTL;
+import static dev.tern.openflow.MatchField.REG1;
+import static dev.tern.openflow.MatchField.REG3;
+import static dev.tern.openflow.MatchField.REG4;
+import static dev.tern.openflow.MatchField.REG5;
+import static dev.tern.openflow.MatchField.REG6;
+import static dev.tern.openflow.MatchField.REG7;
+import static dev.tern.openflow.MatchField.REG9;
+import static dev.tern.openflow.MatchField.TCP_FLAGS;
+import static dev.tern.openflow.MatchField.TCP_SRC;
+import static dev.tern.openflow.MatchField.TUN_ID;
+import static dev.tern.openflow.MatchField.UDP_DST;
+import static dev.tern.openflow.MatchField.UDP_SRC;
+import static dev.tern.openflow.MatchField.VLAN_VID;
+import static dev.tern.openflow.MatchField.XREG2;
+import static dev.tern.openflow.MatchField.XREG7;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,7 +47,7 @@ import java.util.Random;
 
 /** Seeded rules that Open vSwitch accepts, over every field and action. */
 public final class RandomRules {
-  private static final EnumSet<Field> READ_ONLY =
+  private static final EnumSet<MatchField> READ_ONLY =
       EnumSet.of(
           IN_PORT, CONJ_ID, CT_STATE, CT_ZONE, CT_MARK, CT_LABEL, ETH_TYPE, VLAN_VID, IP_PROTO,
           IP_FRAG, TCP_FLAGS);
@@ -55,7 +55,7 @@ public final class RandomRules {
   private final Random random;
 
   /** The fields whose prerequisites the rule being made matches. */
-  private final List<Field> usable = new ArrayList<>();
+  private final List<MatchField> usable = new ArrayList<>();
 
   public RandomRules(long seed) {
     random = new Random(seed);
@@ -74,7 +74,7 @@ public final class RandomRules {
   public Rule next() {
     Match match = protocol();
     Collections.shuffle(usable, random);
-    for (Field field : usable.subList(0, random.nextInt(6))) {
+    for (MatchField field : usable.subList(0, random.nextInt(6))) {
       match = condition(match, field);
     }
     int table = random.nextInt(100);
@@ -105,12 +105,12 @@ public final class RandomRules {
     };
   }
 
-  private Match offering(Match match, Field first, Field last) {
+  private Match offering(Match match, MatchField first, MatchField last) {
     usable.addAll(EnumSet.range(first, last));
     return match;
   }
 
-  private Match condition(Match match, Field field) {
+  private Match condition(Match match, MatchField field) {
     if (field == CT_STATE) {
       return match.withCtState(CtState.TRACKED, random.nextInt(2) * CtState.INVALID);
     } else if (field == VLAN_VID) {
@@ -122,12 +122,12 @@ public final class RandomRules {
     return match.with(field, value(field), mask(field));
   }
 
-  private long value(Field field) {
+  private long value(MatchField field) {
     boolean small = field == IN_PORT || field == ARP_OP;
     return small ? 1 + random.nextInt(255) : random.nextLong() & field.fullMask();
   }
 
-  private long mask(Field field) {
+  private long mask(MatchField field) {
     long full = field.fullMask();
     return switch (field.maskable() ? random.nextInt(3) : 0) {
       case 0 -> full;
@@ -152,7 +152,7 @@ public final class RandomRules {
 
   private Action action() {
     boolean ip = usable.contains(IP_SRC);
-    Field target =
+    MatchField target =
         pick(
             usable.stream()
                 .filter(f -> !READ_ONLY.contains(f) && f.compareTo(ARP_THA) <= 0)
@@ -164,7 +164,7 @@ public final class RandomRules {
         yield new Action.SetField(target, value(target) & mask, mask);
       }
       case 3 -> {
-        Field source = pick(usable.stream().filter(f -> f != VLAN_VID).toList());
+        MatchField source = pick(usable.stream().filter(f -> f != VLAN_VID).toList());
         int bits = random.nextBoolean() ? Math.min(source.bits(), target.bits()) : 5;
         yield Action.move(slice(source, bits), slice(target, bits));
       }
@@ -190,7 +190,7 @@ public final class RandomRules {
     };
   }
 
-  private Slice slice(Field field, int bits) {
+  private Slice slice(MatchField field, int bits) {
     return field.slice(random.nextInt(field.bits() - bits + 1), bits);
   }
 

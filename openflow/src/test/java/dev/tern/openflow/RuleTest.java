@@ -7,7 +7,7 @@ import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 class RuleTest {
-  private static final Match IP = Match.ANY.with(Field.ETH_TYPE, 0x800);
+  private static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, 0x800);
 
   @Test
   void spellsRulesAsTheSwitchLogDoes() {
@@ -15,15 +15,15 @@ class RuleTest {
         Rule.of(
             3,
             100,
-            IP.withPrefix(Field.IP_DST, 0xc0a80000, 16)
+            IP.withPrefix(MatchField.IP_DST, 0xc0a80000, 16)
                 .withCtState(CtState.TRACKED, CtState.INVALID)
-                .with(Field.REG1.slice(8, 8), 5),
+                .with(MatchField.REG1.slice(8, 8), 5),
             Action.DEC_TTL,
-            Action.set(Field.ETH_DST, 0x02_00_00_00_0a_ffL),
+            Action.set(MatchField.ETH_DST, 0x02_00_00_00_0a_ffL),
             Action.commit(
-                Field.REG2.slice(0, 16),
+                MatchField.REG2.slice(0, 16),
                 Action.Ct.NO_TABLE,
-                Action.move(Field.REG3, Field.CT_MARK)),
+                Action.move(MatchField.REG3, MatchField.CT_MARK)),
             Action.gotoTable(4));
     String key =
         "table=3,priority=100,reg1=0x500/0xff00,ct_state=-inv+trk,eth_type=0x800,ip_dst=192.168.0.0/16";
@@ -39,16 +39,16 @@ class RuleTest {
 
   @Test
   void matchesThatMeanTheSameHaveTheSameBytes() {
-    Match one = IP.with(Field.XREG1, 0x1_0000_0203L).withPrefix(Field.IP_SRC, 7, 0);
+    Match one = IP.with(MatchField.XREG1, 0x1_0000_0203L).withPrefix(MatchField.IP_SRC, 7, 0);
     Match other =
         Match.ANY
-            .with(Field.REG3.slice(8, 24), 2)
-            .with(Field.REG2, 1)
-            .with(Field.REG3.slice(0, 8), 3)
+            .with(MatchField.REG3.slice(8, 24), 2)
+            .with(MatchField.REG2, 1)
+            .with(MatchField.REG3.slice(0, 8), 3)
             .and(IP);
 
     assertThat(Rule.of(1, 1, one).encode()).isEqualTo(Rule.of(1, 1, other).encode());
-    assertThat(other.value(Field.XREG1)).isEqualTo(0x1_0000_0203L);
+    assertThat(other.value(MatchField.XREG1)).isEqualTo(0x1_0000_0203L);
   }
 
   @Test
@@ -72,10 +72,11 @@ class RuleTest {
 
   @Test
   void refusesWhatASwitchWouldRefuseOrChange() {
-    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(Field.IP_DST, -1));
-    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(Field.ETH_TYPE, 0x806));
-    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(Field.IP_PROTO, 6, 7));
-    assertThatIllegalArgumentException().isThrownBy(() -> Action.set(Field.REG0.slice(0, 4), 16));
+    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(MatchField.IP_DST, -1));
+    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(MatchField.ETH_TYPE, 0x806));
+    assertThatIllegalArgumentException().isThrownBy(() -> IP.with(MatchField.IP_PROTO, 6, 7));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> Action.set(MatchField.REG0.slice(0, 4), 16));
     assertThatIllegalArgumentException().isThrownBy(() -> Rule.of(5, 0, IP, Action.gotoTable(5)));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new Rule(0, 0, IP, Collections.nCopies(5000, Action.output(1))).encode())

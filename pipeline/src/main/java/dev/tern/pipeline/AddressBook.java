@@ -6,8 +6,8 @@ import static dev.tern.openflow.Action.set;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,25 +26,25 @@ final class AddressBook {
     return List.of(
         Table.ARP.rule(
             Packets.ARP,
-            Register.ADDRESS.copyFrom(Field.ARP_TPA),
+            Register.ADDRESS.copyFrom(MatchField.ARP_TPA),
             Table.ADDRESSES.call(),
             Table.ARP_REPLY.call()),
         Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
         Table.ARP_REPLY.rule(
             Packets.ARP,
-            move(Field.ETH_SRC, Field.ETH_DST),
-            Register.MAC.copyTo(Field.ETH_SRC),
-            set(Field.ARP_OP, ARP_REPLY),
-            move(Field.ARP_SHA, Field.ARP_THA),
-            move(Field.ARP_SPA, Field.ARP_TPA),
-            Register.MAC.copyTo(Field.ARP_SHA),
-            Register.ADDRESS.copyTo(Field.ARP_SPA),
+            move(MatchField.ETH_SRC, MatchField.ETH_DST),
+            Register.MAC.copyTo(MatchField.ETH_SRC),
+            set(MatchField.ARP_OP, ARP_REPLY),
+            move(MatchField.ARP_SHA, MatchField.ARP_THA),
+            move(MatchField.ARP_SPA, MatchField.ARP_TPA),
+            Register.MAC.copyTo(MatchField.ARP_SHA),
+            Register.ADDRESS.copyTo(MatchField.ARP_SPA),
             Action.IN_PORT));
   }
 
   static Rule port(Port port, int network) {
     List<Action> actions = new ArrayList<>(1 + 2 * port.securityGroups().size());
-    actions.add(Register.IDENTITY.set((long) port.key() << Field.ETH_SRC.bits() | port.mac()));
+    actions.add(Register.IDENTITY.set((long) port.key() << MatchField.ETH_SRC.bits() | port.mac()));
     for (int group : port.securityGroups()) {
       actions.add(Register.REMOTE_GROUP.set(group));
       actions.add(Table.ALLOW.call());

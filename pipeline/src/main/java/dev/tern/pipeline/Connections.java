@@ -17,9 +17,9 @@ import static dev.tern.pipeline.Register.UNKNOWN;
 import static dev.tern.pipeline.Register.ZONE;
 
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.ArrayList;
@@ -40,9 +40,9 @@ final class Connections {
   /** What a rule must match to read the tracker's addresses and ports. */
   static final Match VALID = IP.withCtState(TRACKED, INVALID);
 
-  private static final Slice MARKED_OWNER = Field.CT_MARK.slice(0, OWNER.slice().bits());
-  private static final Slice MARKED_REVERSED = Field.CT_MARK.slice(OWNER.slice().bits(), 1);
-  private static final Slice LABEL = Field.CT_LABEL.slice(0, Long.SIZE);
+  private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
+  private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
+  private static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
   private static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   private Connections() {}
@@ -56,7 +56,7 @@ final class Connections {
         new ArrayList<>(
             List.of(
                 Table.FILTER.rule(4, Register.UNTRACKED.is(1), Table.PASSED.call()),
-                Table.FILTER.rule(3, fragment.and(Claim.UNPROVEN_REPLY.made())),
+                Table.FILTER.rule(3, fragment.and(VouchedRole.UNPROVEN_REPLY.made())),
                 Table.FILTER.rule(2, fragment.and(unfiltered), Table.PASSED.call()),
                 Table.FILTER.rule(1, fragment, Register.FRAGMENTED.set(1), TRACK),
                 Table.FILTER.rule(IP, TRACK),
@@ -66,7 +66,7 @@ final class Connections {
                     LEFT.set(0),
                     RIGHT.set(0),
                     LEFT.copyFrom(ZONE),
-                    RIGHT.copyFrom(Field.CT_ZONE),
+                    RIGHT.copyFrom(MatchField.CT_ZONE),
                     Table.COMPARE.call(),
                     Table.CONNECTION.call()),
                 Table.CONNECTION.rule(4, DIFFERENT.is(1)),
@@ -102,7 +102,7 @@ final class Connections {
         Action.commit(
             ZONE.slice(),
             Table.TRACKED.id(),
-            Action.move(OWNER.slice().field(), Field.CT_MARK),
+            Action.move(OWNER.slice().field(), MatchField.CT_MARK),
             Action.move(IDENTITY.slice(), LABEL)));
   }
 
@@ -115,7 +115,7 @@ final class Connections {
             .with(MARKED_REVERSED, reversed),
         Register.FIRST_INBOUND.set(firstInbound),
         Register.INGRESS.set(firstInbound ^ reversed),
-        Register.ADDRESS.copyFrom(firstInbound == 1 ? Field.CT_NW_SRC : Field.CT_NW_DST),
+        Register.ADDRESS.copyFrom(firstInbound == 1 ? MatchField.CT_NW_SRC : MatchField.CT_NW_DST),
         Table.RECALL.call());
   }
 
@@ -127,7 +127,7 @@ final class Connections {
     return List.of(
         Table.RECALL.rule(
             VALID,
-            Register.PROTOCOL.copyFrom(Field.CT_NW_PROTO),
+            Register.PROTOCOL.copyFrom(MatchField.CT_NW_PROTO),
             LEFT.set(0),
             RIGHT.set(0),
             LEFT.copyFrom(OWNER),
@@ -147,7 +147,7 @@ final class Connections {
         Table.REMOTE.rule(
             INBOUND.is(0),
             Register.SURE.set(1),
-            LEFT.copyFrom(Field.ETH_DST),
+            LEFT.copyFrom(MatchField.ETH_DST),
             Table.COMPARE.call()));
   }
 }

@@ -6,9 +6,9 @@ import static dev.tern.pipeline.Register.ADDRESS;
 import static dev.tern.pipeline.Register.SERVICE_PORT;
 
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.List;
  */
 final class Gateways {
   private static final int REPLY_TTL = 64;
-  private static final Match ICMP = Packets.IP.with(Field.IP_PROTO, Packets.ICMP);
+  private static final Match ICMP = Packets.IP.with(MatchField.IP_PROTO, Packets.ICMP);
 
   private Gateways() {}
 
@@ -26,19 +26,19 @@ final class Gateways {
     Match later = ICMP.with(Fragment.LATER);
     return List.of(
         // A match cannot see a first fragment's ICMP type, but an action can.
-        Table.GATEWAY.rule(ICMP, SERVICE_PORT.copyFrom(Field.ICMP_TYPE), Table.PING.call()),
+        Table.GATEWAY.rule(ICMP, SERVICE_PORT.copyFrom(MatchField.ICMP_TYPE), Table.PING.call()),
         ping(1, later),
         ping(
             0,
             ICMP.and(SERVICE_PORT.is(Packets.ECHO_REQUEST)),
-            set(Field.ICMP_TYPE, Packets.ECHO_REPLY)),
+            set(MatchField.ICMP_TYPE, Packets.ECHO_REPLY)),
         Table.ECHO.rule(
             ICMP.and(Register.ALLOWED.is(1)),
-            move(Field.ETH_SRC, Field.ETH_DST),
-            set(Field.ETH_SRC, Packets.GATEWAY_MAC),
-            move(Field.IP_SRC, Field.IP_DST),
-            ADDRESS.copyTo(Field.IP_SRC),
-            set(Field.NW_TTL, REPLY_TTL),
+            move(MatchField.ETH_SRC, MatchField.ETH_DST),
+            set(MatchField.ETH_SRC, Packets.GATEWAY_MAC),
+            move(MatchField.IP_SRC, MatchField.IP_DST),
+            ADDRESS.copyTo(MatchField.IP_SRC),
+            set(MatchField.NW_TTL, REPLY_TTL),
             Action.IN_PORT));
   }
 
@@ -46,7 +46,7 @@ final class Gateways {
     var actions = new ArrayList<Action>();
     // The router is in no network, so no port's groups can be taken for its own.
     actions.add(Register.NETWORK.set(0));
-    actions.add(ADDRESS.copyFrom(Field.IP_DST));
+    actions.add(ADDRESS.copyFrom(MatchField.IP_DST));
     actions.add(Register.PROTOCOL.set(Packets.ICMP));
     actions.add(Table.GROUPS.call());
     actions.addAll(List.of(answer));

@@ -2,8 +2,8 @@ package dev.tern.pipeline;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 
 /** The protocol numbers and fixed addresses that rules mention. */
 public final class Packets {
@@ -27,8 +27,8 @@ public final class Packets {
   /** The width of a VNI, and so of a network's key. */
   static final int NETWORK_BITS = 24;
 
-  static final Match IP = Match.ANY.with(Field.ETH_TYPE, ETH_TYPE_IP);
-  static final Match ARP = Match.ANY.with(Field.ETH_TYPE, ETH_TYPE_ARP);
+  static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
+  static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
 
   private Packets() {}
 
@@ -36,7 +36,7 @@ public final class Packets {
     return Integer.toUnsignedLong(ip);
   }
 
-  static Match within(Match match, Field field, Cidr range) {
+  static Match within(Match match, MatchField field, Cidr range) {
     return match.withPrefix(field, range.base(), range.prefix());
   }
 }

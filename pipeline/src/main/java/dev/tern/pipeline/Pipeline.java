@@ -24,7 +24,7 @@ public final class Pipeline {
       shared(
           Resource.SYSTEM_TENANT,
           Stream.of(
-                  Admission.base(),
+                  AntiSpoofing.base(),
                   Switching.base(),
                   AddressBook.base(),
                   Routing.base(),

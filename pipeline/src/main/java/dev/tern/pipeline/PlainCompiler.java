@@ -24,10 +24,10 @@ public final class PlainCompiler {
    * Compiles all the resources of one tenant, given in any order. A switch holds {@link
    * Pipeline#BASE} besides its tenants' rules.
    */
-  public static TenantRules compile(Collection<? extends Resource> resources) {
+  public static CompiledTenant compile(Collection<? extends Resource> resources) {
     List<UniversalRule> rules = new ArrayList<>();
     SortedSet<Integer> span = compile(resources, (rule, _) -> rules.add(rule));
-    return new TenantRules(span, rules);
+    return new CompiledTenant(span, rules);
   }
 
   /** Hands over each rule once, with its cause, and returns the span. */

@@ -44,8 +44,8 @@ record PortRecipe(Port port) implements Recipe {
     int tenant = port.tenant();
     int home = site.switchKey();
     List<UniversalRule> rules = new ArrayList<>(4);
-    rules.add(UniversalRule.local(tenant, home, Admission.ip(port, binding, network(facts))));
-    rules.add(UniversalRule.local(tenant, home, Admission.arp(port, binding, network(facts))));
+    rules.add(UniversalRule.local(tenant, home, AntiSpoofing.ip(port, binding, network(facts))));
+    rules.add(UniversalRule.local(tenant, home, AntiSpoofing.arp(port, binding, network(facts))));
     rules.add(UniversalRule.local(tenant, home, SlowPath.meter(binding)));
     if (port.filtered()) {
       rules.add(UniversalRule.local(tenant, home, SecurityGroups.membership(port, binding.seat())));

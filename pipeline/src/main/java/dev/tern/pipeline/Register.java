@@ -2,47 +2,49 @@ package dev.tern.pipeline;
 
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
 
 /** What the pipeline keeps beside a packet. All are 0 when it enters a switch. */
 public enum Register {
-  NETWORK(Field.REG0.all(), "The network's key"),
-  ROUTER(Field.REG1.all(), "The router's key"),
-  ADDRESS(Field.REG8.all(), "The IP to look up: ARP target, next hop or remote end"),
-  IDENTITY(Field.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
-  MAC(Field.METADATA.slice(0, 48), "That MAC alone"),
-  SEAT(Field.REG3.slice(0, 16), "The OpenFlow port number of the port being filtered"),
+  NETWORK(MatchField.REG0.all(), "The network's key"),
+  ROUTER(MatchField.REG1.all(), "The router's key"),
+  ADDRESS(MatchField.REG8.all(), "The IP to look up: ARP target, next hop or remote end"),
+  IDENTITY(
+      MatchField.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
+  MAC(MatchField.METADATA.slice(0, 48), "That MAC alone"),
+  SEAT(MatchField.REG3.slice(0, 16), "The OpenFlow port number of the port being filtered"),
   ZONE(
-      Field.REG3.slice(16, 16),
+      MatchField.REG3.slice(16, 16),
       "Its connection tracking zone, which is also the number of its meter"),
-  FILTERED(Field.REG4.slice(0, 1), "The port is filtered"),
-  INBOUND(Field.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
-  FIRST_INBOUND(Field.REG4.slice(2, 1), "The first packet that the tracker saw went to the port"),
-  UNKNOWN(Field.REG4.slice(3, 1), "The port does not remember the connection"),
-  ALLOWED(Field.REG4.slice(4, 1), "A security group rule matched"),
-  SURE(Field.REG4.slice(5, 1), "The port remembers who is at the other end"),
-  DIFFERENT(Field.REG4.slice(6, 1), "A comparison found a difference"),
-  SUPPOSING(Field.REG4.slice(7, 1), "The packet is being tried as a reply, in case it is one"),
-  ALLOWED_AS_REPLY(Field.REG4.slice(8, 1), "That trial succeeded"),
-  STORE(Field.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
-  JUDGED(Field.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
-  UNTRACKED(Field.REG4.slice(11, 1), "The port's connections are not tracked"),
-  FRAGMENTED(Field.REG4.slice(12, 1), "The packet came in fragments"),
-  GROUP(Field.REG5.all(), "The key of the port's group being tried"),
-  REMOTE_GROUP(Field.REG6.all(), "The key of the remote port's group being tried"),
-  SERVICE_PORT(Field.REG7.slice(0, 16), "The port number that the opener called"),
-  PROTOCOL(Field.REG7.slice(16, 8), "The connection's IP protocol"),
-  INGRESS(Field.REG7.slice(24, 1), "The remote end opened the connection"),
-  OWNER(Field.REG2.slice(0, 31), "The port's key, with which its connections are marked"),
-  REVERSED(Field.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
-  CLAIM(Field.REG9.slice(0, 2), "What the sender's switch says of the packet"),
-  DIGIT(Field.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
-  TALLY(Field.REG9.slice(16, 16), "That digit in unary"),
-  TALLIES(Field.XREG5.all(), "All four digits in unary"),
-  LEFT(Field.XREG6.all(), "One side of a comparison"),
-  RIGHT(Field.XREG7.all(), "The other side");
+  FILTERED(MatchField.REG4.slice(0, 1), "The port is filtered"),
+  INBOUND(MatchField.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
+  FIRST_INBOUND(
+      MatchField.REG4.slice(2, 1), "The first packet that the tracker saw went to the port"),
+  UNKNOWN(MatchField.REG4.slice(3, 1), "The port does not remember the connection"),
+  ALLOWED(MatchField.REG4.slice(4, 1), "A security group rule matched"),
+  SURE(MatchField.REG4.slice(5, 1), "The port remembers who is at the other end"),
+  DIFFERENT(MatchField.REG4.slice(6, 1), "A comparison found a difference"),
+  SUPPOSING(MatchField.REG4.slice(7, 1), "The packet is being tried as a reply, in case it is one"),
+  ALLOWED_AS_REPLY(MatchField.REG4.slice(8, 1), "That trial succeeded"),
+  STORE(MatchField.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
+  JUDGED(MatchField.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
+  UNTRACKED(MatchField.REG4.slice(11, 1), "The port's connections are not tracked"),
+  FRAGMENTED(MatchField.REG4.slice(12, 1), "The packet came in fragments"),
+  GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
+  REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
+  SERVICE_PORT(MatchField.REG7.slice(0, 16), "The port number that the opener called"),
+  PROTOCOL(MatchField.REG7.slice(16, 8), "The connection's IP protocol"),
+  INGRESS(MatchField.REG7.slice(24, 1), "The remote end opened the connection"),
+  OWNER(MatchField.REG2.slice(0, 31), "The port's key, with which its connections are marked"),
+  REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
+  CLAIM(MatchField.REG9.slice(0, 2), "What the sender's switch says of the packet"),
+  DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
+  TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
+  TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
+  LEFT(MatchField.XREG6.all(), "One side of a comparison"),
+  RIGHT(MatchField.XREG7.all(), "The other side");
 
   @SuppressWarnings("ImmutableEnumChecker") // A slice is a record of an enum and two numbers.
   private final Slice slice;
@@ -78,7 +80,7 @@ public enum Register {
     return Action.set(slice, value);
   }
 
-  Action copyFrom(Field field) {
+  Action copyFrom(MatchField field) {
     return copyFrom(field.all());
   }
 
@@ -90,14 +92,14 @@ public enum Register {
     return Action.move(bits, lowBits(bits.bits()));
   }
 
-  Action copyTo(Field field) {
+  Action copyTo(MatchField field) {
     return Action.move(lowBits(field.bits()), field.all());
   }
 
   /** Sets the owner, the seat and the zone at once. */
   static Action choose(Port port, Port.Binding binding) {
     long place = SEAT.slice.place(binding.seat()) | ZONE.slice.place(binding.zone());
-    return Action.set(Field.XREG1, OWNER.slice.place(port.key()) << Integer.SIZE | place);
+    return Action.set(MatchField.XREG1, OWNER.slice.place(port.key()) << Integer.SIZE | place);
   }
 
   /**

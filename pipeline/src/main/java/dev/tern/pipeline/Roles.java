@@ -13,9 +13,9 @@ import static dev.tern.pipeline.Register.SURE;
 import static dev.tern.pipeline.Register.UNKNOWN;
 
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  * once, unless another rule allows them too.
  *
  * <p>A switch that knows the opener holds the sender to that. One that does not goes by the
- * sender's {@link Claim}, and remembers it. A sender's switch that does not know tries the packet
- * in both parts, and leaves the choice to the receiver's.
+ * sender's {@link VouchedRole}, and remembers it. A sender's switch that does not know tries the
+ * packet in both parts, and leaves the choice to the receiver's.
  *
  * <p>A reassembled datagram has the ports of its first fragment and the claim of whichever came
  * last, and a guest could take those from two datagrams. So no fragment vouches for a reply.
@@ -54,21 +54,21 @@ final class Roles {
     Match in = INBOUND.is(1);
     Match ours = in.and(WE_OPENED);
     Match sure = ours.and(SURE.is(1));
-    Action accept = Claim.EITHER.make();
+    Action accept = VouchedRole.EITHER.make();
     return List.of(
         Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, VERDICT),
-        Table.ROLE.rule(6, sure.and(Claim.OPENER.made())),
+        Table.ROLE.rule(6, sure.and(VouchedRole.OPENER.made())),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
             5,
-            in.and(UNKNOWN.is(1)).and(Claim.REPLY.made()).and(Register.FRAGMENTED.is(1)),
+            in.and(UNKNOWN.is(1)).and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)),
             INGRESS.set(1),
             JUDGE,
             VERDICT),
-        learn(4, in.and(Claim.OPENER.made()), 1),
-        learn(4, in.and(Claim.REPLY.made()), 0),
+        learn(4, in.and(VouchedRole.OPENER.made()), 1),
+        learn(4, in.and(VouchedRole.REPLY.made()), 0),
         Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),
-        Table.ROLE.rule(2, in.and(Claim.UNPROVEN_REPLY.made())),
+        Table.ROLE.rule(2, in.and(VouchedRole.UNPROVEN_REPLY.made())),
         learn(1, in, 1));
   }
 
@@ -80,15 +80,15 @@ final class Roles {
     Match out = IP.and(INBOUND.is(0));
     Match theirs = out.and(THEY_OPENED);
     Match syn =
-        out.with(Field.IP_PROTO, Packets.TCP)
+        out.with(MatchField.IP_PROTO, Packets.TCP)
             .with(Fragment.NO)
-            .with(Field.TCP_FLAGS, Packets.SYN, Packets.SYN | Packets.ACK);
-    Action opener = Claim.OPENER.make();
+            .with(MatchField.TCP_FLAGS, Packets.SYN, Packets.SYN | Packets.ACK);
+    Action opener = VouchedRole.OPENER.make();
     Action ifUnknown = STORE.copyFrom(UNKNOWN);
     Action asGuess = IDENTITY.set(0);
     return List.of(
         Table.ROLE.rule(
-            5, theirs.and(Register.DIFFERENT.is(0)), Claim.REPLY.make(), JUDGE, VERDICT),
+            5, theirs.and(Register.DIFFERENT.is(0)), VouchedRole.REPLY.make(), JUDGE, VERDICT),
         // The opener's address leads to another port now, to which this switch vouches for nothing.
         Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
         Table.ROLE.rule(3, out.and(WE_OPENED).and(SURE.is(1)), opener, JUDGE, VERDICT),
@@ -109,7 +109,7 @@ final class Roles {
             asGuess,
             Table.DOUBT.call()),
         Table.DOUBT.rule(2, ALLOWED_AS_REPLY.is(0), opener, VERDICT),
-        Table.DOUBT.rule(1, ALLOWED.is(0), Claim.UNPROVEN_REPLY.make(), Table.PASSED.call()),
+        Table.DOUBT.rule(1, ALLOWED.is(0), VouchedRole.UNPROVEN_REPLY.make(), Table.PASSED.call()),
         Table.DOUBT.rule(Match.ANY, VERDICT));
   }
 }

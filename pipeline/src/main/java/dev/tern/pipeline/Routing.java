@@ -12,8 +12,8 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.List;
@@ -27,33 +27,35 @@ import java.util.List;
  */
 final class Routing {
   private static final int GATEWAY_PRIORITY = 100;
-  private static final Slice SOURCE_NETWORK = Field.ETH_SRC.slice(0, NETWORK_BITS);
+  private static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
 
   private Routing() {}
 
   static List<Rule> base() {
     return List.of(
-        Table.FORWARD.rule(1, Match.ANY.with(Field.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
-        Table.HOP.rule(1, IP.with(Field.NW_TTL, 0)),
-        Table.HOP.rule(1, IP.with(Field.NW_TTL, 1)),
+        Table.FORWARD.rule(1, Match.ANY.with(MatchField.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
+        Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 0)),
+        Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 1)),
         Table.HOP.rule(
             IP,
             Action.DEC_TTL,
-            set(Field.ETH_SRC, GATEWAY_MAC),
+            set(MatchField.ETH_SRC, GATEWAY_MAC),
             move(NETWORK, SOURCE_NETWORK),
             Table.NEXT_HOP.call()),
         Table.REWRITE.rule(
             Match.ANY,
             Table.ADDRESSES.call(),
-            Register.MAC.copyTo(Field.ETH_DST),
+            Register.MAC.copyTo(MatchField.ETH_DST),
             Table.FILTER.call()),
         Table.ARRIVE.rule(
             1,
             Match.ANY.with(
-                Field.ETH_SRC, GATEWAY_MAC, Field.ETH_SRC.fullMask() & ~SOURCE_NETWORK.mask()),
+                MatchField.ETH_SRC,
+                GATEWAY_MAC,
+                MatchField.ETH_SRC.fullMask() & ~SOURCE_NETWORK.mask()),
             move(SOURCE_NETWORK, NETWORK),
-            set(Field.ETH_SRC, GATEWAY_MAC),
+            set(MatchField.ETH_SRC, GATEWAY_MAC),
             Table.FILTER.call()));
   }
 
@@ -63,17 +65,17 @@ final class Routing {
     Match router = Register.ROUTER.is(subnet.router());
     return List.of(
         Table.ROUTER.rule(
-            within(IP.and(Register.NETWORK.is(subnet.network())), Field.IP_SRC, cidr),
+            within(IP.and(Register.NETWORK.is(subnet.network())), MatchField.IP_SRC, cidr),
             Register.ROUTER.set(subnet.router()),
             Table.ROUTE.call()),
         Table.ROUTE.rule(
             GATEWAY_PRIORITY,
-            IP.and(router).with(Field.IP_DST, unsigned(subnet.gatewayIp())),
+            IP.and(router).with(MatchField.IP_DST, unsigned(subnet.gatewayIp())),
             Table.SLOW.call()),
         Table.ROUTE.rule(
             priority(cidr) + 1,
-            within(IP.and(router), Field.IP_DST, cidr),
-            Register.ADDRESS.copyFrom(Field.IP_DST),
+            within(IP.and(router), MatchField.IP_DST, cidr),
+            Register.ADDRESS.copyFrom(MatchField.IP_DST),
             Table.HOP.call()),
         Table.NEXT_HOP.rule(
             within(router, Register.ADDRESS.slice().field(), cidr),
@@ -85,7 +87,7 @@ final class Routing {
   static Rule route(Router router, Router.Route route) {
     return Table.ROUTE.rule(
         priority(route.destination()),
-        within(IP.and(Register.ROUTER.is(router.key())), Field.IP_DST, route.destination()),
+        within(IP.and(Register.ROUTER.is(router.key())), MatchField.IP_DST, route.destination()),
         Register.ADDRESS.set(unsigned(route.nexthop())),
         Table.HOP.call());
   }

@@ -5,9 +5,9 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,8 +36,8 @@ final class SecurityGroups {
                 Table.CHECK.rule(2, Packets.IP.with(Fragment.LATER), allow),
                 Table.CHECK.rule(1, SUPPOSED_DATAGRAM, Table.GROUPS.call()),
                 Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
-                service(0, Field.CT_TP_DST),
-                service(1, Field.CT_TP_SRC),
+                service(0, MatchField.CT_TP_DST),
+                service(1, MatchField.CT_TP_SRC),
                 Table.GROUP.rule(
                     Match.ANY,
                     Register.REMOTE_GROUP.set(0),
@@ -56,7 +56,7 @@ final class SecurityGroups {
     return rules;
   }
 
-  private static Rule service(int reversed, Field port) {
+  private static Rule service(int reversed, MatchField port) {
     return Table.SERVICE.rule(
         Connections.VALID.and(Register.REVERSED.is(reversed)),
         Register.SERVICE_PORT.copyFrom(port),

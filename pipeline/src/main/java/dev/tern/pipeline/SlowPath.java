@@ -2,8 +2,8 @@ package dev.tern.pipeline;
 
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.List;
 
@@ -25,7 +25,7 @@ final class SlowPath {
 
   private static Rule metered(int ethType, Table next) {
     return Table.SLOW.rule(
-        Match.ANY.with(Field.ETH_TYPE, ethType),
+        Match.ANY.with(MatchField.ETH_TYPE, ethType),
         Table.METER.call(),
         Action.PUSH_MPLS,
         new Action.PopMpls(ethType),

@@ -7,8 +7,8 @@ import static dev.tern.pipeline.Packets.TUNNEL_OFPORT;
 
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import dev.tern.universal.UniversalRule;
@@ -22,27 +22,27 @@ import java.util.List;
  * address or the ofport by now. A packet from the tunnel cannot go back into it, since OpenFlow
  * skips an output to the port that a packet came from.
  *
- * <p>A {@link Claim} crosses the tunnel in the multicast bits of the two MACs, which are otherwise
- * clear. A port plugged in by number may be on a switch whose rules predate claims, so it gets
- * none, and no packet that depends on one.
+ * <p>A {@link VouchedRole} crosses the tunnel in the multicast bits of the two MACs, which are
+ * otherwise clear. A port plugged in by number may be on a switch whose rules predate claims, so it
+ * gets none, and no packet that depends on one.
  */
 final class Switching {
-  private static final Slice VNI = Field.TUN_ID.slice(0, NETWORK_BITS);
+  private static final Slice VNI = MatchField.TUN_ID.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
   private static final int MULTICAST_BIT = 40;
-  private static final Slice SOURCE_BIT = Field.ETH_SRC.slice(MULTICAST_BIT, 1);
-  private static final Slice DESTINATION_BIT = Field.ETH_DST.slice(MULTICAST_BIT, 1);
+  private static final Slice SOURCE_BIT = MatchField.ETH_SRC.slice(MULTICAST_BIT, 1);
+  private static final Slice DESTINATION_BIT = MatchField.ETH_DST.slice(MULTICAST_BIT, 1);
   private static final Slice CLAIM_LOW = Register.CLAIM.bits(0, 1);
   private static final Slice CLAIM_HIGH = Register.CLAIM.bits(1, 1);
 
   private Switching() {}
 
   static List<Rule> base() {
-    Match unproven = Claim.UNPROVEN_REPLY.made();
+    Match unproven = VouchedRole.UNPROVEN_REPLY.made();
     Match inbound = Register.INBOUND.is(1);
     return List.of(
         Table.ADMIT.rule(
-            Packets.IP.with(Field.IN_PORT, TUNNEL_OFPORT),
+            Packets.IP.with(MatchField.IN_PORT, TUNNEL_OFPORT),
             move(VNI, NETWORK),
             move(SOURCE_BIT, CLAIM_LOW),
             move(DESTINATION_BIT, CLAIM_HIGH),
@@ -64,7 +64,7 @@ final class Switching {
   }
 
   static UniversalRule location(Port port, Port.Binding binding, int network) {
-    Match match = Register.NETWORK.is(network).with(Field.ETH_DST, port.mac());
+    Match match = Register.NETWORK.is(network).with(MatchField.ETH_DST, port.mac());
     return UniversalRule.located(
         port.tenant(),
         binding.switchKey(),
@@ -75,7 +75,7 @@ final class Switching {
             Table.ARRIVE.call()),
         Table.LOCATE.rule(
             match,
-            set(Field.TUN_DST, Packets.unsigned(binding.tunnelIp())),
+            set(MatchField.TUN_DST, Packets.unsigned(binding.tunnelIp())),
             (binding.byNumber() ? Table.TUNNEL : Table.CLAIM).call()));
   }
 }

@@ -2,8 +2,8 @@ package dev.tern.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -43,7 +43,7 @@ class PortRangesTest {
     return match.terms().stream().allMatch(t -> (value(t.field(), port) & t.mask()) == t.value());
   }
 
-  private static long value(Field register, int port) {
+  private static long value(MatchField register, int port) {
     return switch (register) {
       case REG7 -> port;
       case REG10 -> unary(port >> 12) << 16 | unary(port >> 8);

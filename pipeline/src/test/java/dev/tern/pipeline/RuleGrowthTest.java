@@ -31,7 +31,7 @@ class RuleGrowthTest {
     saved.accept(list(1, _ -> port("bystander", "hv-1", "[]")));
     for (int members : new int[] {10, 100, 1000}) {
       saved.accept(list(members, i -> port("p" + i, "hv-0", "['peers']")));
-      TenantRules rules = PlainCompiler.compile(saved.resourcesOf("t"));
+      CompiledTenant rules = PlainCompiler.compile(saved.resourcesOf("t"));
       assertThat(rules.on(rules.span().first())).hasSize(6 * members + 2 + 2);
       assertThat(rules.on(rules.span().last())).hasSize(2 * members + 6);
     }
@@ -44,7 +44,7 @@ class RuleGrowthTest {
     saved.accept(list(groups, group::formatted));
     saved.accept(list(1, _ -> port("p", "hv-0", list(groups, i -> "'g" + i + "'"))));
 
-    TenantRules rules = PlainCompiler.compile(saved.resourcesOf("t"));
+    CompiledTenant rules = PlainCompiler.compile(saved.resourcesOf("t"));
     assertThat(rules.on(rules.span().first()))
         .isNotEmpty()
         .allSatisfy(rule -> assertThat(rule.bytes().length).isLessThan(1_000));

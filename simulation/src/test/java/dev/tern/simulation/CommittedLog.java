@@ -5,9 +5,9 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.openflow.EncodedRule;
+import dev.tern.pipeline.CompiledTenant;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
-import dev.tern.pipeline.TenantRules;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +51,7 @@ final class CommittedLog {
   }
 
   private static Map<Long, Table> compile(List<Resource> resources) {
-    var tenants = new HashMap<Integer, TenantRules>();
+    var tenants = new HashMap<Integer, CompiledTenant>();
     resources.stream()
         .filter(resource -> resource.tenant() != Resource.SYSTEM_TENANT)
         .collect(Collectors.groupingBy(Resource::tenant))

@@ -9,7 +9,7 @@ import dev.tern.config.Caller;
 import dev.tern.config.Command;
 import dev.tern.config.OperationParser;
 import dev.tern.config.Result;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.node.Json;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimHost;
@@ -191,7 +191,8 @@ class LargeChangeTest {
         .get("input-0")
         .installs
         .await(
-            new Change(accepted.group(), keys(accepted.tenants()), keys(accepted.switches())),
+            new AwaitedChange(
+                accepted.group(), keys(accepted.tenants()), keys(accepted.switches())),
             ofSeconds(30).toNanos(),
             pending -> {
               if (pending.installed()) {

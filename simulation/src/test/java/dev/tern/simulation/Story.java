@@ -10,7 +10,7 @@ import dev.tern.config.Caller;
 import dev.tern.config.Command;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.Result;
-import dev.tern.confirm.Change;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;
@@ -158,7 +158,7 @@ final class Story {
     pickInput()
         .installs
         .await(
-            new Change(change.group(), keys(change.tenants()), keys(change.switches())),
+            new AwaitedChange(change.group(), keys(change.tenants()), keys(change.switches())),
             ofSeconds(30).toNanos(),
             pending -> {
               if (pending.installed()) {

@@ -43,7 +43,7 @@ final class Subscription {
   private final Runnable onProgress;
   private final long maxQueuedBytes;
   private final List<SenderLink> senders = new ArrayList<>();
-  private @Nullable SnapshotFetch fetch;
+  private @Nullable IncomingSnapshot fetch;
   private @Nullable WholeGroup snapshot;
   private @Nullable Assembler assembler;
   private int nextSnapshotSender;
@@ -111,7 +111,7 @@ final class Subscription {
       nextSnapshotSender = (nextSnapshotSender + 1) % senders.size();
       SenderLink sender = senders.get(nextSnapshotSender);
       if (sender.connected()) {
-        fetch = new SnapshotFetch(sender);
+        fetch = new IncomingSnapshot(sender);
         sender.send(new Message.SnapshotRequest(self));
       }
     }

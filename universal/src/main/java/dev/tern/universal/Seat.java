@@ -2,7 +2,7 @@ package dev.tern.universal;
 
 import dev.tern.node.Sha256;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
+import dev.tern.openflow.MatchField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,7 @@ public record Seat(int number, long mark) {
       return null;
     }
     return rule.decode()
-        .map(known -> new Seat((int) known.match().value(Field.IN_PORT), known.cookie()))
+        .map(known -> new Seat((int) known.match().value(MatchField.IN_PORT), known.cookie()))
         .orElse(null);
   }
 }

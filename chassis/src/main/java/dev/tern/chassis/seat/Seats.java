@@ -1,6 +1,6 @@
 package dev.tern.chassis.seat;
 
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
@@ -16,9 +16,9 @@ public final class Seats {
   private Seats() {}
 
   /** Of edits to one switch, in any order. */
-  public static Seats in(List<Edit> edits) {
+  public static Seats in(List<RuleEdit> edits) {
     var seats = new Seats();
-    for (Edit edit : edits) {
+    for (RuleEdit edit : edits) {
       seats.count(edit.removed(), -1);
       seats.count(edit.added(), 1);
     }

@@ -1,7 +1,7 @@
 package dev.tern.chassis.session;
 
 import dev.tern.chassis.table.Delta;
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ public sealed interface Job {
    *
    * @param slackNanos for how long later advances may pass it in line
    */
-  record Advance(Version from, Version to, List<Edit> edits, int rules, long slackNanos)
+  record Advance(Version from, Version to, List<RuleEdit> edits, int rules, long slackNanos)
       implements Job {
     private static final long SLACK_NANOS_PER_SWITCH = 40_000;
     private static final long MOST_SLACK_NANOS = 12_000_000;
@@ -38,7 +38,7 @@ public sealed interface Job {
 
     /** This and the advance that starts where it ends, as one. */
     Advance then(Advance next) {
-      var both = new ArrayList<Edit>(edits.size() + next.edits.size());
+      var both = new ArrayList<RuleEdit>(edits.size() + next.edits.size());
       both.addAll(edits);
       both.addAll(next.edits);
       return new Advance(from, next.to, both, rules + next.rules, slackNanos);
@@ -52,14 +52,14 @@ public sealed interface Job {
    * @param from null for a switch with no version
    * @param audit whether a table with no difference keeps its version too
    */
-  record Resync(@Nullable Version from, Version to, List<Edit> fill, boolean audit)
+  record Resync(@Nullable Version from, Version to, List<RuleEdit> fill, boolean audit)
       implements Job {}
 
   /**
    * Reads the whole table and writes nothing. The outcome's difference has all that the fill would
    * add and remove, with a replaced rule on both sides.
    */
-  record Preview(List<Edit> fill) implements Job {}
+  record Preview(List<RuleEdit> fill) implements Job {}
 
   /**
    * How a job ended.

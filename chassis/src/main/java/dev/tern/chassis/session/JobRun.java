@@ -4,7 +4,7 @@ import dev.tern.chassis.seat.Seats;
 import dev.tern.chassis.seat.Usher;
 import dev.tern.chassis.session.Job.Outcome;
 import dev.tern.chassis.table.Delta;
-import dev.tern.chassis.table.Edit;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
@@ -193,7 +193,7 @@ final class JobRun {
   }
 
   /** Tells the usher of the seats that the edits give, beyond those that the rules give already. */
-  private void handOver(List<Edit> edits, List<EncodedRule> held, Version target) {
+  private void handOver(List<RuleEdit> edits, List<EncodedRule> held, Version target) {
     if (usher != null) {
       usher.beginHandover(Seats.in(edits).beyond(held), target.cluster(), target.group());
     }
@@ -243,11 +243,11 @@ final class JobRun {
         held, refused ? failure.toString() : null, refused ? difference : null, false);
   }
 
-  private @Nullable Outcome preview(List<Edit> fill) {
+  private @Nullable Outcome preview(List<RuleEdit> fill) {
     Version version = Version.in(dumped);
     List<EncodedRule> held = dumped.stream().filter(rule -> rule.table() != Version.TABLE).toList();
     return merge(
-        held.size() + fill.stream().mapToInt(Edit::size).sum(),
+        held.size() + fill.stream().mapToInt(RuleEdit::size).sum(),
         () -> {
           List<EncodedRule> wanted = Delta.of(fill, switchKey).adds();
           return new Delta(Delta.between(wanted, held).adds(), Delta.between(held, wanted).adds());
@@ -272,7 +272,7 @@ final class JobRun {
       rules.removeIf(rule -> rule.table() == Version.TABLE && rule.key().equals(versionKey));
     }
     return merge(
-        rules.size() + resync.fill().stream().mapToInt(Edit::size).sum(),
+        rules.size() + resync.fill().stream().mapToInt(RuleEdit::size).sum(),
         () -> Delta.between(rules, Delta.of(resync.fill(), switchKey).adds()),
         delta -> compared(resync, fits ? held : base, rules, delta));
   }

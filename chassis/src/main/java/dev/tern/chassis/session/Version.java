@@ -1,8 +1,8 @@
 package dev.tern.chassis.session;
 
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -47,10 +47,10 @@ public record Version(long cluster, int rules, long group, long digest, long cre
   Rule spelledOut() {
     Match match =
         Match.ANY
-            .with(Field.METADATA, group)
-            .with(Field.XREG0, digest)
-            .with(Field.XREG1, xreg1())
-            .with(Field.XREG2, xreg2());
+            .with(MatchField.METADATA, group)
+            .with(MatchField.XREG0, digest)
+            .with(MatchField.XREG1, xreg1())
+            .with(MatchField.XREG2, xreg2());
     return Rule.of(TABLE, PRIORITY, match);
   }
 
@@ -93,14 +93,14 @@ public record Version(long cluster, int rules, long group, long digest, long cre
 
   private static @Nullable Version of(EncodedRule rule) {
     Match match = rule.decode().map(Rule::match).orElse(Match.ANY);
-    int later = (int) (match.value(Field.XREG2) >>> CREATED_BITS);
+    int later = (int) (match.value(MatchField.XREG2) >>> CREATED_BITS);
     var version =
         new Version(
-            match.value(Field.XREG1) - later,
+            match.value(MatchField.XREG1) - later,
             later + 1,
-            match.value(Field.METADATA),
-            match.value(Field.XREG0),
-            match.value(Field.XREG2) & ((1L << CREATED_BITS) - 1));
+            match.value(MatchField.METADATA),
+            match.value(MatchField.XREG0),
+            match.value(MatchField.XREG2) & ((1L << CREATED_BITS) - 1));
     return version.rule().key().equals(rule.key()) ? version : null;
   }
 }

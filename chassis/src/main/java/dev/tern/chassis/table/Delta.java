@@ -16,11 +16,11 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
    * Translates edits for one switch and merges them. Their order does not matter, so tenants may
    * trade a key (a reused port number) within a group.
    */
-  public static Delta of(List<Edit> edits, int switchKey) {
+  public static Delta of(List<RuleEdit> edits, int switchKey) {
     var removed = new ArrayList<EncodedRule>();
     var added = new ArrayList<EncodedRule>();
-    List<Edit> large = null;
-    for (Edit edit : edits) {
+    List<RuleEdit> large = null;
+    for (RuleEdit edit : edits) {
       if (Merge.suits(edit) && goBothWays(edits)) {
         large = large == null ? new ArrayList<>() : large;
         large.add(edit);
@@ -34,7 +34,7 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
         : Merge.of(large).with(removed, added, switchKey);
   }
 
-  private static boolean goBothWays(List<Edit> edits) {
+  private static boolean goBothWays(List<RuleEdit> edits) {
     return edits.stream().anyMatch(edit -> !edit.removed().isEmpty())
         && edits.stream().anyMatch(edit -> !edit.added().isEmpty());
   }

@@ -35,9 +35,9 @@ public final class DesiredTable {
   }
 
   /** Moves on by the next change, in order of group. */
-  void take(long group, Change change, RuleStore.@Nullable Listener listener) {
+  void take(long group, TableChange change, RuleStore.@Nullable Listener listener) {
     switch (change) {
-      case Change.Registration(SwitchPut next) -> {
+      case TableChange.Registration(SwitchPut next) -> {
         record = next;
         if (listener != null && next != null) {
           listener.put(next, this);
@@ -45,7 +45,12 @@ public final class DesiredTable {
           listener.dropped(key);
         }
       }
-      case Change.Rules(int tenant, long moved, List<Edit> edits, int width, boolean leaves) -> {
+      case TableChange.Rules(
+              int tenant,
+              long moved,
+              List<RuleEdit> edits,
+              int width,
+              boolean leaves) -> {
         if (listener != null && record != null) {
           int size = 0;
           for (int i = 0; i < edits.size(); i++) {
@@ -81,8 +86,8 @@ public final class DesiredTable {
   }
 
   /** The edits that, merged, fill an empty table. Later groups do not change them. */
-  public List<Edit> fill() {
-    var edits = new ArrayList<Edit>();
+  public List<RuleEdit> fill() {
+    var edits = new ArrayList<RuleEdit>();
     tenants.values().forEach(tenant -> tenant.addFill(key, edits));
     if (parking != null) {
       parking.addUndo(edits);

@@ -44,7 +44,7 @@ final class GroupRules {
   /** Hands the hosts their edits, and the caller each host that got one. */
   void flush(Consumer<Share> edited) {
     changed = false;
-    Edit edit = rules.takeEdit();
+    RuleEdit edit = rules.takeEdit();
     if (digest != flushedDigest) {
       for (Share host : hosts) {
         host.edit(edit, digest - flushedDigest);

@@ -28,7 +28,7 @@ final class Merge {
     private final long serial = SERIALS.incrementAndGet();
     private final Map<List<Long>, WeakReference<Merge>> merges = new HashMap<>();
 
-    private synchronized Merge merge(List<Edit> edits) {
+    private synchronized Merge merge(List<RuleEdit> edits) {
       merges.values().removeIf(merge -> merge.refersTo(null));
       List<Long> key = edits.stream().map(edit -> edit.memo().serial).toList();
       WeakReference<Merge> known = merges.get(key);
@@ -72,23 +72,23 @@ final class Merge {
   private final Extra everywhere = new Extra();
 
   /** Whether an edit is worth merging for all its switches at once. */
-  static boolean suits(Edit edit) {
+  static boolean suits(RuleEdit edit) {
     return edit.size() >= LARGE
         && !((edit.added().isEmpty() ? edit.removed() : edit.added()).getFirst()
             instanceof UniversalRule.Local);
   }
 
-  static Merge of(List<Edit> edits) {
-    List<Edit> sorted =
+  static Merge of(List<RuleEdit> edits) {
+    List<RuleEdit> sorted =
         edits.stream().sorted(Comparator.comparingLong(edit -> edit.memo().serial)).toList();
     return sorted.getLast().memo().merge(sorted);
   }
 
-  private Merge(List<Edit> edits) {
-    int rules = edits.stream().mapToInt(Edit::size).sum();
+  private Merge(List<RuleEdit> edits) {
+    int rules = edits.stream().mapToInt(RuleEdit::size).sum();
     slots = HashMap.newHashMap(rules);
     var inOrder = new ArrayList<Slot>(rules);
-    for (Edit edit : edits) {
+    for (RuleEdit edit : edits) {
       edit.removed().forEach(rule -> take(rule, false, inOrder));
       edit.added().forEach(rule -> take(rule, true, inOrder));
     }

@@ -15,13 +15,13 @@ final class Parking {
   /** In order of group. The first is not done. */
   private final ArrayDeque<WaitingPart> holds = new ArrayDeque<>();
 
-  private final TreeMap<Long, List<Change>> changes = new TreeMap<>();
+  private final TreeMap<Long, List<TableChange>> changes = new TreeMap<>();
 
   void hold(WaitingPart part) {
     holds.add(part);
   }
 
-  void park(long group, Change change) {
+  void park(long group, TableChange change) {
     changes.computeIfAbsent(group, _ -> new ArrayList<>(2)).add(change);
   }
 
@@ -34,15 +34,15 @@ final class Parking {
   }
 
   /** Takes the first group's changes, if they are within the frontier. */
-  Map.@Nullable Entry<Long, List<Change>> takeWhole() {
+  Map.@Nullable Entry<Long, List<TableChange>> takeWhole() {
     return changes.isEmpty() || changes.firstKey() > frontier() ? null : changes.pollFirstEntry();
   }
 
   /** Adds the edits that take the newest rules back to those at the frontier. */
-  void addUndo(List<Edit> edits) {
-    for (List<Change> ofGroup : changes.values()) {
-      for (Change change : ofGroup) {
-        if (change instanceof Change.Rules rules) {
+  void addUndo(List<RuleEdit> edits) {
+    for (List<TableChange> ofGroup : changes.values()) {
+      for (TableChange change : ofGroup) {
+        if (change instanceof TableChange.Rules rules) {
           rules.edits().forEach(edit -> edits.add(edit.reversed()));
         }
       }

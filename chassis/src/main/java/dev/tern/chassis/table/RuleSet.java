@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** Rules by id, and how they have changed since that was last taken. */
 final class RuleSet {
   private final Long2ObjectMap<UniversalRule> byId = new Long2ObjectOpenHashMap<>(4);
-  private Edit edit = Edit.NONE;
-  private @Nullable Edit adding;
-  private @Nullable Edit removing;
+  private RuleEdit edit = RuleEdit.NONE;
+  private @Nullable RuleEdit adding;
+  private @Nullable RuleEdit removing;
 
   void add(long id, UniversalRule rule) {
     if (byId.put(id, rule) != null) {
@@ -30,11 +30,11 @@ final class RuleSet {
     return rule;
   }
 
-  private Edit editing() {
+  private RuleEdit editing() {
     adding = null;
     removing = null;
     if (!edited()) {
-      edit = new Edit(new ArrayList<>(), new ArrayList<>());
+      edit = new RuleEdit(new ArrayList<>(), new ArrayList<>());
     }
     return edit;
   }
@@ -43,9 +43,9 @@ final class RuleSet {
     return edit.size() > 0;
   }
 
-  Edit takeEdit() {
-    Edit taken = edit;
-    edit = Edit.NONE;
+  RuleEdit takeEdit() {
+    RuleEdit taken = edit;
+    edit = RuleEdit.NONE;
     return taken;
   }
 
@@ -54,23 +54,23 @@ final class RuleSet {
   }
 
   /** Adds edits that make the rules as they were when the last edit was taken. */
-  void addFill(List<Edit> edits) {
+  void addFill(List<RuleEdit> edits) {
     edits.add(adding());
     if (edited()) {
-      edits.add(new Edit(List.copyOf(edit.added()), List.copyOf(edit.removed())));
+      edits.add(new RuleEdit(List.copyOf(edit.added()), List.copyOf(edit.removed())));
     }
   }
 
   /** The edit that adds all the rules. It is shared until the next change. */
-  Edit adding() {
+  RuleEdit adding() {
     if (adding == null) {
-      adding = new Edit(List.of(), new ArrayList<>(byId.values()));
+      adding = new RuleEdit(List.of(), new ArrayList<>(byId.values()));
     }
     return adding;
   }
 
   /** Likewise the edit that removes them all. */
-  Edit removing() {
+  RuleEdit removing() {
     if (removing == null) {
       removing = adding().reversed();
     }

@@ -52,13 +52,13 @@ public final class RuleStore {
   private final Int2ObjectMap<TenantRules> tenants = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<TenantRules> changed = new LinkedHashSet<>();
-  private final Waiting waiting = new Waiting();
+  private final WaitingLines waiting = new WaitingLines();
 
   public RuleStore(Shard shard) {
     this.shard = shard;
   }
 
-  public Waiting waiting() {
+  public WaitingLines waiting() {
     return waiting;
   }
 
@@ -182,7 +182,7 @@ public final class RuleStore {
   private void release(DesiredTable table, Listener listener) {
     Parking parking = Objects.requireNonNull(table.parking);
     for (var whole = parking.takeWhole(); whole != null; whole = parking.takeWhole()) {
-      for (Change change : whole.getValue()) {
+      for (TableChange change : whole.getValue()) {
         waiting.count(change.tenant(), whole.getKey(), -1);
         table.take(whole.getKey(), change, listener);
       }
@@ -218,8 +218,8 @@ public final class RuleStore {
 
   private void put(SwitchPut record, Group group) {
     DesiredTable table = table(record.key());
-    group.change(table, new Change.Registration(record));
-    group.change(table, new Change.Rules(SYSTEM_TENANT, 0, List.of(), 1, false));
+    group.change(table, new TableChange.Registration(record));
+    group.change(table, new TableChange.Rules(SYSTEM_TENANT, 0, List.of(), 1, false));
     boolean live = table.tenants.containsKey(SYSTEM_TENANT);
     if (live && record.deleted()) {
       leave(SYSTEM_TENANT, table, group);
@@ -229,7 +229,7 @@ public final class RuleStore {
   }
 
   private void drop(DesiredTable table, Group group) {
-    group.change(table, new Change.Registration(null));
+    group.change(table, new TableChange.Registration(null));
     if (table.tenants.containsKey(SYSTEM_TENANT)) {
       leave(SYSTEM_TENANT, table, group);
     }
@@ -282,7 +282,7 @@ public final class RuleStore {
     }
 
     @Override
-    public void change(DesiredTable table, Change change) {
+    public void change(DesiredTable table, TableChange change) {
       if (part != null && !part.tables.contains(table)) {
         throw new IllegalStateException("group " + number + " did not hold switch " + table.key);
       }

@@ -24,10 +24,10 @@ final class Share {
   @Nullable DesiredTable table;
   boolean joining;
   boolean changed;
-  private @Nullable List<Edit> groupEdits;
+  private @Nullable List<RuleEdit> groupEdits;
 
   /** A group's rules come, go or change here. */
-  void edit(Edit edit, long moved) {
+  void edit(RuleEdit edit, long moved) {
     if (groupEdits == null) {
       groupEdits = new ArrayList<>(4);
     }
@@ -36,9 +36,9 @@ final class Share {
   }
 
   /** All that has changed here since the last call, given the span's own edit. */
-  List<Edit> takeEdits(Edit shared) {
+  List<RuleEdit> takeEdits(RuleEdit shared) {
     changed = false;
-    List<Edit> edits = groupEdits;
+    List<RuleEdit> edits = groupEdits;
     groupEdits = null;
     if (edits == null) {
       return List.of(shared, local.takeEdit());

@@ -26,7 +26,7 @@ final class TenantRules {
     /** False while loading, when only the digests matter. */
     boolean wanted();
 
-    void change(DesiredTable table, Change change);
+    void change(DesiredTable table, TableChange change);
   }
 
   final int key;
@@ -123,8 +123,8 @@ final class TenantRules {
     }
     flush(output);
     Share share = shares.remove(table.key);
-    List<Edit> edits = whole(share, RuleSet::removing, output);
-    output.change(table, new Change.Rules(key, -share.flushedDigest, edits, span, true));
+    List<RuleEdit> edits = whole(share, RuleSet::removing, output);
+    output.change(table, new TableChange.Rules(key, -share.flushedDigest, edits, span, true));
     for (GroupRules group : share.groups) {
       group.forget(share);
       forgetIfUnused(group);
@@ -142,10 +142,10 @@ final class TenantRules {
     }
     changedGroups.clear();
     boolean everywhere = shared.edited();
-    Edit edit = shared.takeEdit();
-    List<Edit> alone = List.of(edit);
+    RuleEdit edit = shared.takeEdit();
+    List<RuleEdit> alone = List.of(edit);
     for (Share share : everywhere ? shares.values() : changedShares) {
-      List<Edit> edits = share.changed ? share.takeEdits(edit) : alone;
+      List<RuleEdit> edits = share.changed ? share.takeEdits(edit) : alone;
       flush(share, edits, everywhere ? span : changedShares.size(), output);
     }
     changedShares.clear();
@@ -154,18 +154,18 @@ final class TenantRules {
     }
   }
 
-  private void flush(Share share, List<Edit> edits, int width, Output output) {
+  private void flush(Share share, List<RuleEdit> edits, int width, Output output) {
     DesiredTable table = share.table;
     long moved = sharedDigest + share.homeDigest + share.localDigest - share.flushedDigest;
     if (table != null && (moved != 0 || share.joining)) {
-      List<Edit> all = share.joining ? whole(share, RuleSet::adding, output) : edits;
-      output.change(table, new Change.Rules(key, moved, all, width, false));
+      List<RuleEdit> all = share.joining ? whole(share, RuleSet::adding, output) : edits;
+      output.change(table, new TableChange.Rules(key, moved, all, width, false));
       share.flushedDigest += moved;
       share.joining = false;
     }
   }
 
-  private List<Edit> whole(Share share, Function<RuleSet, Edit> as, Output output) {
+  private List<RuleEdit> whole(Share share, Function<RuleSet, RuleEdit> as, Output output) {
     return output.wanted() ? share.sets(shared).stream().map(as).toList() : List.of();
   }
 
@@ -187,7 +187,7 @@ final class TenantRules {
     return shares.get(switchKey).sets(shared).stream().mapToInt(RuleSet::size).sum();
   }
 
-  void addFill(int switchKey, List<Edit> edits) {
+  void addFill(int switchKey, List<RuleEdit> edits) {
     shares.get(switchKey).sets(shared).forEach(set -> set.addFill(edits));
   }
 }

@@ -16,12 +16,12 @@ public record Update(
     long group,
     int tenant,
     long digestBefore,
-    List<Edit> edits,
+    List<RuleEdit> edits,
     int size,
     int width,
     boolean leaves) {
   /** The edit of the switch's local rules. */
-  public Edit local() {
-    return edits.size() > 1 ? edits.get(1) : Edit.NONE;
+  public RuleEdit local() {
+    return edits.size() > 1 ? edits.get(1) : RuleEdit.NONE;
   }
 }

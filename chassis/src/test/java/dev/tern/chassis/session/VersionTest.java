@@ -3,8 +3,8 @@ package dev.tern.chassis.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.List;
 import java.util.Random;
@@ -34,18 +34,18 @@ class VersionTest {
                     250,
                     1,
                     Match.ANY
-                        .with(Field.METADATA, 9)
-                        .with(Field.XREG0, 0xd)
-                        .with(Field.XREG1, 0xc1)
-                        .with(Field.XREG2, 3))
+                        .with(MatchField.METADATA, 9)
+                        .with(MatchField.XREG0, 0xd)
+                        .with(MatchField.XREG1, 0xc1)
+                        .with(MatchField.XREG2, 3))
                 .toString());
-    assertThat(new Version(0xc1, 2, 9, 0xd, 3).spelledOut().match().value(Field.XREG1))
+    assertThat(new Version(0xc1, 2, 9, 0xd, 3).spelledOut().match().value(MatchField.XREG1))
         .isNotEqualTo(0xc1);
   }
 
   @Test
   void aStrayRuleInTheTableIsNoVersion() {
-    Rule stray = Rule.of(Version.TABLE, 1, Match.ANY.with(Field.METADATA, 7));
+    Rule stray = Rule.of(Version.TABLE, 1, Match.ANY.with(MatchField.METADATA, 7));
     assertThat(Version.in(List.of(stray.encode(), ANY))).isNull();
   }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ class DeltaTest {
     var rules = new HashMap<Integer, UniversalRule>();
     edit(rules, KEYS, random);
     var first = Map.copyOf(rules);
-    var edits = new ArrayList<Edit>();
+    var edits = new ArrayList<RuleEdit>();
     for (int left = 1 + random.nextInt(6); left > 0; left--) {
       edits.add(edit(rules, random.nextBoolean() ? KEYS : 20, random));
     }
@@ -44,8 +44,8 @@ class DeltaTest {
   }
 
   /** Few values for each key, so that edits often undo one another. */
-  private static Edit edit(Map<Integer, UniversalRule> rules, int draws, Random random) {
-    var edit = new Edit(new ArrayList<>(), new ArrayList<>());
+  private static RuleEdit edit(Map<Integer, UniversalRule> rules, int draws, Random random) {
+    var edit = new RuleEdit(new ArrayList<>(), new ArrayList<>());
     for (int key : random.ints(draws, 0, KEYS).distinct().toArray()) {
       UniversalRule old = rules.remove(key);
       if (old != null) {
@@ -65,7 +65,7 @@ class DeltaTest {
   }
 
   private static Rule rule(int key, int value) {
-    return Rule.of(1, 5, Match.ANY.with(Field.REG0, key), Action.set(Field.REG1, value));
+    return Rule.of(1, 5, Match.ANY.with(MatchField.REG0, key), Action.set(MatchField.REG1, value));
   }
 
   private static List<EncodedRule> on(int switchKey, Map<Integer, UniversalRule> rules) {

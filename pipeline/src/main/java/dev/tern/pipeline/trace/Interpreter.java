@@ -4,7 +4,7 @@ import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import dev.tern.pipeline.Cause;
@@ -71,7 +71,7 @@ final class Interpreter {
   Walk send(int switchKey, int seat, Packet packet) {
     visits = new ArrayList<>();
     exit = null;
-    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(Field.IN_PORT, seat));
+    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(MatchField.IN_PORT, seat));
     return new Walk(visits, exit);
   }
 
@@ -104,13 +104,14 @@ final class Interpreter {
 
   private void run(int switchKey, Action action, Packet packet) {
     switch (action) {
-      case Action.SetField(Field field, long value, long mask) -> packet.set(field, value, mask);
+      case Action.SetField(MatchField field, long value, long mask) ->
+          packet.set(field, value, mask);
       case Action.Move(Slice from, Slice to) ->
           packet.set(to.field(), to.place(packet.get(from)), to.mask());
       case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
-      case Action.DecTtl _ -> packet.set(Field.NW_TTL, packet.get(Field.NW_TTL) - 1);
+      case Action.DecTtl _ -> packet.set(MatchField.NW_TTL, packet.get(MatchField.NW_TTL) - 1);
       case Action.Output output when output.equals(Action.IN_PORT) ->
-          exit = new Exit(switchKey, (int) packet.get(Field.IN_PORT), packet.copy());
+          exit = new Exit(switchKey, (int) packet.get(MatchField.IN_PORT), packet.copy());
       case Action.Output(int port) -> output(switchKey, port, packet);
       case Action.OutputField(Slice port) -> output(switchKey, (int) packet.get(port), packet);
       case Action.Meter _, Action.PushMpls _, Action.PopMpls _ -> {}
@@ -120,12 +121,15 @@ final class Interpreter {
   }
 
   private void output(int switchKey, int seat, Packet packet) {
-    if (seat == packet.get(Field.IN_PORT)) {
+    if (seat == packet.get(MatchField.IN_PORT)) {
       return;
     }
     if (seat == Packets.TUNNEL_OFPORT) {
       Packet received =
-          packet.headers().set(Field.TUN_ID, packet.get(Field.TUN_ID)).set(Field.IN_PORT, seat);
+          packet
+              .headers()
+              .set(MatchField.TUN_ID, packet.get(MatchField.TUN_ID))
+              .set(MatchField.IN_PORT, seat);
       lookUp(tunnelEnd(), Table.ADMIT.id(), received);
     } else {
       exit = new Exit(switchKey, seat, packet.copy());
@@ -147,30 +151,31 @@ final class Interpreter {
         new Connection(
             switchKey,
             packet.get(Objects.requireNonNull(ct.zoneField())),
-            packet.get(Field.IP_PROTO),
-            packet.get(Field.IP_SRC),
+            packet.get(MatchField.IP_PROTO),
+            packet.get(MatchField.IP_SRC),
             packet.get(Packet.SOURCE_PORT),
-            packet.get(Field.IP_DST),
+            packet.get(MatchField.IP_DST),
             packet.get(Packet.DESTINATION_PORT));
     boolean reply = memories.containsKey(own.reversed());
     Connection first = reply ? own.reversed() : own;
     if (ct.commit()) {
       ct.exec().forEach(action -> run(switchKey, action, packet));
-      memories.put(first, new Memory(packet.get(Field.CT_MARK), packet.get(Field.CT_LABEL)));
+      memories.put(
+          first, new Memory(packet.get(MatchField.CT_MARK), packet.get(MatchField.CT_LABEL)));
     }
     Memory memory = memories.getOrDefault(first, new Memory(0, 0));
     int unknown = packet.needsConnection() ? CtState.INVALID : CtState.NEW;
     int state = reply ? CtState.ESTABLISHED | CtState.REPLY : unknown;
     packet
-        .set(Field.CT_STATE, CtState.TRACKED | state)
-        .set(Field.CT_ZONE, own.zone())
-        .set(Field.CT_MARK, memory.mark())
-        .set(Field.CT_LABEL, memory.label())
-        .set(Field.CT_NW_PROTO, first.protocol())
-        .set(Field.CT_NW_SRC, first.source())
-        .set(Field.CT_TP_SRC, first.sourcePort())
-        .set(Field.CT_NW_DST, first.target())
-        .set(Field.CT_TP_DST, first.port());
+        .set(MatchField.CT_STATE, CtState.TRACKED | state)
+        .set(MatchField.CT_ZONE, own.zone())
+        .set(MatchField.CT_MARK, memory.mark())
+        .set(MatchField.CT_LABEL, memory.label())
+        .set(MatchField.CT_NW_PROTO, first.protocol())
+        .set(MatchField.CT_NW_SRC, first.source())
+        .set(MatchField.CT_TP_SRC, first.sourcePort())
+        .set(MatchField.CT_NW_DST, first.target())
+        .set(MatchField.CT_TP_DST, first.port());
     lookUp(switchKey, ct.table(), packet);
   }
 }

@@ -8,7 +8,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.openflow.Field;
+import dev.tern.openflow.MatchField;
 import dev.tern.pipeline.Cause;
 import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Register;
@@ -42,11 +42,11 @@ record Narrator(Names names, Port sender) {
                   .formatted(Names.of(sender), mac(sender.mac()), ip(sender.ip()))
               : Names.of(sender) + " is disabled";
       case ROUTER -> Names.of(names.subnetOf(sender)) + " has no router";
-      case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(Field.IP_DST));
+      case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(MatchField.IP_DST));
       case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
-      case LOCATE -> NOBODY + mac(packet.get(Field.ETH_DST)) + on(packet);
+      case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
       case VERDICT, ECHO -> refusal(visit);
       default -> null;
     };
@@ -76,7 +76,7 @@ record Narrator(Names names, Port sender) {
     return switch (visit.table()) {
       case ADMIT -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
-      case ROUTE -> route(cause, (int) packet.get(Field.IP_DST));
+      case ROUTE -> route(cause, (int) packet.get(MatchField.IP_DST));
       case ADDRESSES -> {
         String role = cause.resource() instanceof Subnet ? " is the gateway of " : " is ";
         yield resolving(packet) ? address(packet) + role + name : null;
@@ -141,12 +141,12 @@ record Narrator(Names names, Port sender) {
   }
 
   private static String describe(Packet packet) {
-    if (packet.get(Field.ETH_TYPE) == Packets.ETH_TYPE_ARP) {
-      return "an ARP request for " + ip((int) packet.get(Field.ARP_TPA));
+    if (packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP) {
+      return "an ARP request for " + ip((int) packet.get(MatchField.ARP_TPA));
     }
-    return service(packet.get(Field.IP_PROTO), packet.get(Packet.DESTINATION_PORT))
+    return service(packet.get(MatchField.IP_PROTO), packet.get(Packet.DESTINATION_PORT))
         + " to "
-        + ip((int) packet.get(Field.IP_DST));
+        + ip((int) packet.get(MatchField.IP_DST));
   }
 
   private static String service(long protocol, long port) {
@@ -155,7 +155,7 @@ record Narrator(Names names, Port sender) {
 
   /** Whether an address is looked up for its MAC, not for its security groups. */
   private static boolean resolving(Packet packet) {
-    return packet.get(Register.GROUP) == 0 && packet.get(Field.CT_STATE) == 0;
+    return packet.get(Register.GROUP) == 0 && packet.get(MatchField.CT_STATE) == 0;
   }
 
   private Port filteredPort(Visit visit) {

@@ -1,7 +1,7 @@
 package dev.tern.pipeline.trace;
 
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
 import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Register;
@@ -12,53 +12,56 @@ import java.util.Map;
 /** A packet's headers and the registers beside it. A field that was never set is 0. */
 final class Packet {
   /** TCP's port fields stand for UDP's too: rules read ports only from connection tracking. */
-  static final Field SOURCE_PORT = Field.TCP_SRC;
+  static final MatchField SOURCE_PORT = MatchField.TCP_SRC;
 
-  static final Field DESTINATION_PORT = Field.TCP_DST;
+  static final MatchField DESTINATION_PORT = MatchField.TCP_DST;
 
   private static final long BROADCAST = 0xffff_ffff_ffffL;
-  private static final List<Field> IP_HEADERS =
+  private static final List<MatchField> IP_HEADERS =
       List.of(
-          Field.ETH_SRC,
-          Field.ETH_DST,
-          Field.ETH_TYPE,
-          Field.IP_SRC,
-          Field.IP_DST,
-          Field.IP_PROTO,
-          Field.NW_TTL,
-          Field.ICMP_TYPE,
-          Field.TCP_FLAGS,
+          MatchField.ETH_SRC,
+          MatchField.ETH_DST,
+          MatchField.ETH_TYPE,
+          MatchField.IP_SRC,
+          MatchField.IP_DST,
+          MatchField.IP_PROTO,
+          MatchField.NW_TTL,
+          MatchField.ICMP_TYPE,
+          MatchField.TCP_FLAGS,
           SOURCE_PORT,
           DESTINATION_PORT);
 
-  private final Map<Field, Long> values = new EnumMap<>(Field.class);
+  private final Map<MatchField, Long> values = new EnumMap<>(MatchField.class);
 
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
-        .set(Field.ETH_SRC, mac)
-        .set(Field.ETH_DST, BROADCAST)
-        .set(Field.ETH_TYPE, Packets.ETH_TYPE_ARP)
-        .set(Field.ARP_OP, Packets.ARP_REQUEST)
-        .set(Field.ARP_SHA, mac)
-        .set(Field.ARP_SPA, ip)
-        .set(Field.ARP_TPA, target);
+        .set(MatchField.ETH_SRC, mac)
+        .set(MatchField.ETH_DST, BROADCAST)
+        .set(MatchField.ETH_TYPE, Packets.ETH_TYPE_ARP)
+        .set(MatchField.ARP_OP, Packets.ARP_REQUEST)
+        .set(MatchField.ARP_SHA, mac)
+        .set(MatchField.ARP_SPA, ip)
+        .set(MatchField.ARP_TPA, target);
   }
 
   static Packet ip(Probe probe, long destinationMac) {
     Packet packet =
         new Packet()
-            .set(Field.ETH_SRC, probe.sourceMac())
-            .set(Field.ETH_DST, destinationMac)
-            .set(Field.ETH_TYPE, Packets.ETH_TYPE_IP)
-            .set(Field.IP_SRC, probe.sourceIp())
-            .set(Field.IP_DST, probe.destinationIp())
-            .set(Field.NW_TTL, probe.ttl());
+            .set(MatchField.ETH_SRC, probe.sourceMac())
+            .set(MatchField.ETH_DST, destinationMac)
+            .set(MatchField.ETH_TYPE, Packets.ETH_TYPE_IP)
+            .set(MatchField.IP_SRC, probe.sourceIp())
+            .set(MatchField.IP_DST, probe.destinationIp())
+            .set(MatchField.NW_TTL, probe.ttl());
     if (probe.protocol() == Probe.Protocol.ICMP) {
-      return packet.set(Field.IP_PROTO, Packets.ICMP).set(Field.ICMP_TYPE, Packets.ECHO_REQUEST);
+      return packet
+          .set(MatchField.IP_PROTO, Packets.ICMP)
+          .set(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST);
     }
     return packet
-        .set(Field.IP_PROTO, probe.protocol() == Probe.Protocol.TCP ? Packets.TCP : Packets.UDP)
-        .set(Field.TCP_FLAGS, Packets.SYN)
+        .set(
+            MatchField.IP_PROTO, probe.protocol() == Probe.Protocol.TCP ? Packets.TCP : Packets.UDP)
+        .set(MatchField.TCP_FLAGS, Packets.SYN)
         .set(SOURCE_PORT, probe.sourcePort())
         .set(DESTINATION_PORT, probe.destinationPort());
   }
@@ -66,19 +69,19 @@ final class Packet {
   /** What the receiver of this IP packet sends back. */
   Packet reply(int ttl) {
     return headers()
-        .swap(Field.ETH_SRC, Field.ETH_DST)
-        .swap(Field.IP_SRC, Field.IP_DST)
+        .swap(MatchField.ETH_SRC, MatchField.ETH_DST)
+        .swap(MatchField.IP_SRC, MatchField.IP_DST)
         .swap(SOURCE_PORT, DESTINATION_PORT)
-        .set(Field.ICMP_TYPE, Packets.ECHO_REPLY)
-        .set(Field.TCP_FLAGS, Packets.SYN | Packets.ACK)
-        .set(Field.NW_TTL, ttl);
+        .set(MatchField.ICMP_TYPE, Packets.ECHO_REPLY)
+        .set(MatchField.TCP_FLAGS, Packets.SYN | Packets.ACK)
+        .set(MatchField.NW_TTL, ttl);
   }
 
   /** Whether it is an echo reply or a SYN-ACK, neither of which can begin a connection. */
   boolean needsConnection() {
-    return switch ((int) get(Field.IP_PROTO)) {
-      case Packets.ICMP -> get(Field.ICMP_TYPE) == Packets.ECHO_REPLY;
-      case Packets.TCP -> get(Field.TCP_FLAGS) != Packets.SYN;
+    return switch ((int) get(MatchField.IP_PROTO)) {
+      case Packets.ICMP -> get(MatchField.ICMP_TYPE) == Packets.ECHO_REPLY;
+      case Packets.TCP -> get(MatchField.TCP_FLAGS) != Packets.SYN;
       default -> false;
     };
   }
@@ -96,10 +99,10 @@ final class Packet {
     return copy;
   }
 
-  long get(Field field) {
+  long get(MatchField field) {
     int high = field.firstOverlaidRegister();
     if (high >= 0) {
-      return get(Field.register(high)) << 32 | get(Field.register(high + 1));
+      return get(MatchField.register(high)) << 32 | get(MatchField.register(high + 1));
     }
     return values.getOrDefault(field, 0L);
   }
@@ -113,15 +116,15 @@ final class Packet {
     return (int) get(register.slice());
   }
 
-  Packet set(Field field, long value) {
+  Packet set(MatchField field, long value) {
     return set(field, value, field.fullMask());
   }
 
-  Packet set(Field field, long value, long mask) {
+  Packet set(MatchField field, long value, long mask) {
     long whole = (get(field) & ~mask) | (value & mask);
     int high = field.firstOverlaidRegister();
     if (high >= 0) {
-      return set(Field.register(high), whole >>> 32).set(Field.register(high + 1), whole);
+      return set(MatchField.register(high), whole >>> 32).set(MatchField.register(high + 1), whole);
     }
     values.put(field, whole);
     return this;
@@ -131,7 +134,7 @@ final class Packet {
     return match.terms().stream().allMatch(t -> (get(t.field()) & t.mask()) == t.value());
   }
 
-  private Packet swap(Field one, Field other) {
+  private Packet swap(MatchField one, MatchField other) {
     long held = get(one);
     return set(one, get(other)).set(other, held);
   }

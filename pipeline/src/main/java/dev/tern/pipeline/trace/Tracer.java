@@ -4,7 +4,7 @@ import dev.tern.model.Addresses;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
-import dev.tern.openflow.Field;
+import dev.tern.openflow.MatchField;
 import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Table;
 import dev.tern.pipeline.trace.Interpreter.Exit;
@@ -59,7 +59,7 @@ public final class Tracer {
     int nextHop = subnet.cidr().contains(target) ? target : subnet.gatewayIp();
     Exit answer = story.follow(from, Packet.arpRequest(from.mac(), from.ip(), nextHop));
     if (answer != null) {
-      return story.end(from, Packet.ip(probe, answer.packet().get(Field.ARP_SHA)));
+      return story.end(from, Packet.ip(probe, answer.packet().get(MatchField.ARP_SHA)));
     }
     if (from.enabled() && from.binding() != null && nextHop == subnet.gatewayIp()) {
       story.fail(Names.of(subnet) + " has no router");
@@ -82,8 +82,8 @@ public final class Tracer {
       Port to = names.portAt(exit.switchKey(), exit.seat());
       if (to.equals(from)) {
         String answer =
-            packet.get(Field.ETH_TYPE) == Packets.ETH_TYPE_ARP
-                ? "the switch answers with " + Addresses.mac(exit.packet().get(Field.ARP_SHA))
+            packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP
+                ? "the switch answers with " + Addresses.mac(exit.packet().get(MatchField.ARP_SHA))
                 : "the router answers the ping";
         return new Trace(Trace.ANSWERED, null, answer, steps, null);
       }

@@ -17,11 +17,11 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ErrorCode;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.FlowEvent.Kind;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import java.io.IOException;
@@ -41,7 +41,7 @@ class FidelityTest {
   private static final EncodedRule FIRST = forward(1);
   private static final EncodedRule SECOND = forward(2);
   private static final EncodedRule NO_PREREQUISITE =
-      Rule.of(0, 1, Match.ANY.with(Field.IP_DST, 1)).encode();
+      Rule.of(0, 1, Match.ANY.with(MatchField.IP_DST, 1)).encode();
   private static final List<ErrorCode> SWAP_REFUSED =
       List.of(ErrorCode.UNKNOWN_GROUP, ErrorCode.BUNDLE_MESSAGE_FAILED);
 
@@ -90,11 +90,12 @@ class FidelityTest {
   }
 
   private static EncodedRule forward(int port) {
-    return Rule.of(0, 5, Match.ANY.with(Field.IN_PORT, port), Action.output(port + 1)).encode();
+    return Rule.of(0, 5, Match.ANY.with(MatchField.IN_PORT, port), Action.output(port + 1))
+        .encode();
   }
 
   private static EncodedRule version(int group) {
-    return Rule.of(250, 1, Match.ANY.with(Field.METADATA, group)).encode();
+    return Rule.of(250, 1, Match.ANY.with(MatchField.METADATA, group)).encode();
   }
 
   /** Opens a bundle that applies only to a switch with no version. */
@@ -154,7 +155,7 @@ class FidelityTest {
     var foreign = new ArrayList<EncodedRule>();
     for (int priority : new int[] {0, 1, 2}) {
       for (long cookie : new long[] {0, 1, FlowCommand.NO_COOKIE}) {
-        for (Match match : List.of(Match.ANY, Match.ANY.with(Field.METADATA, 1))) {
+        for (Match match : List.of(Match.ANY, Match.ANY.with(MatchField.METADATA, 1))) {
           foreign.add(Rule.of(250, priority, match).withCookie(cookie).encode());
         }
       }
@@ -310,13 +311,13 @@ class FidelityTest {
     var rules = new ArrayList<>(List.of(GUARD, version(1), version(2), FIRST, SECOND));
     rules.add(NO_PREREQUISITE);
     rules.add(Rule.of(250, 1, Match.ANY).withCookie(FlowCommand.NO_COOKIE).encode());
-    rules.add(Rule.of(0, 5, Match.ANY.with(Field.IN_PORT, 1)).withCookie(3).encode());
-    rules.add(Rule.of(0, 5, Match.ANY.with(Field.REG0, 1, 1), Action.gotoTable(2)).encode());
-    rules.add(Rule.of(0, 5, Match.ANY.with(Field.REG0, 2, 3)).encode());
+    rules.add(Rule.of(0, 5, Match.ANY.with(MatchField.IN_PORT, 1)).withCookie(3).encode());
+    rules.add(Rule.of(0, 5, Match.ANY.with(MatchField.REG0, 1, 1), Action.gotoTable(2)).encode());
+    rules.add(Rule.of(0, 5, Match.ANY.with(MatchField.REG0, 2, 3)).encode());
     rules.add(Rule.of(1, 5, Match.ANY, Action.DEC_TTL).encode());
-    rules.add(Rule.of(1, 5, Match.ANY, Action.set(Field.TCP_DST, 80)).encode());
-    rules.add(Rule.of(1, 5, Match.ANY, Action.move(Field.IP_SRC, Field.REG0)).encode());
-    rules.add(Rule.of(1, 5, Match.ANY, Action.track(Field.REG0.slice(0, 16), 2)).encode());
+    rules.add(Rule.of(1, 5, Match.ANY, Action.set(MatchField.TCP_DST, 80)).encode());
+    rules.add(Rule.of(1, 5, Match.ANY, Action.move(MatchField.IP_SRC, MatchField.REG0)).encode());
+    rules.add(Rule.of(1, 5, Match.ANY, Action.track(MatchField.REG0.slice(0, 16), 2)).encode());
     var errors = new ArrayList<ErrorCode>();
     for (int seed = 0; seed < Integer.getInteger("tern.fidelity.seeds", 100); seed++) {
       long chosen = seed;

@@ -13,10 +13,10 @@ import dev.tern.launcher.Processes;
 import dev.tern.node.Json;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.Garbage;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.RandomRules;
 import dev.tern.openflow.Reply;
@@ -56,7 +56,8 @@ class SimulatedSwitchTest {
   }
 
   private static EncodedRule version(int group) {
-    return Rule.of(250, 1, Match.ANY.with(Field.METADATA, group).with(Field.REG0, 9)).encode();
+    return Rule.of(250, 1, Match.ANY.with(MatchField.METADATA, group).with(MatchField.REG0, 9))
+        .encode();
   }
 
   private List<String> logWithoutTimes() throws IOException {

@@ -7,24 +7,24 @@ import java.util.List;
  * The switches that need a look on each tick: those with a job, a backlog or an open question of
  * who drives them. A tick then costs what is going on, and not the size of the shard.
  */
-final class Restless {
+final class SwitchesToTick {
   private final List<SwitchControl> members = new ArrayList<>();
 
   void add(SwitchControl control) {
-    if (control.restlessIndex < 0) {
-      control.restlessIndex = members.size();
+    if (control.tickIndex < 0) {
+      control.tickIndex = members.size();
       members.add(control);
     }
   }
 
   void remove(SwitchControl control) {
-    if (control.restlessIndex >= 0) {
+    if (control.tickIndex >= 0) {
       SwitchControl last = members.removeLast();
-      if (control.restlessIndex < members.size()) {
-        members.set(control.restlessIndex, last);
-        last.restlessIndex = control.restlessIndex;
+      if (control.tickIndex < members.size()) {
+        members.set(control.tickIndex, last);
+        last.tickIndex = control.tickIndex;
       }
-      control.restlessIndex = -1;
+      control.tickIndex = -1;
     }
   }
 

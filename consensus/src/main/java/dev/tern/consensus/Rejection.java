@@ -5,7 +5,7 @@ package dev.tern.consensus;
  *
  * @param reason a sentence for the user
  */
-public record Refusal(Kind kind, String reason) {
+public record Rejection(Kind kind, String reason) {
   /** What the caller can do about it. */
   public enum Kind {
     /** Too much is waiting: try again shortly. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-class ManifestTest {
+class OperationFilesTest {
   private static final JsonNode PORT =
       Json.MAPPER.readTree(
           """
@@ -106,7 +106,7 @@ class ManifestTest {
         dir.resolve("2.yaml"),
         "kind: security_group\nname: g\nrules:\n- direction: egress\n- direction: ingress\n  protocol: tpc");
     Files.writeString(dir.resolve("notes.txt"), "not: [yaml");
-    Manifest manifest = Manifest.read(List.of(dir), "a");
+    OperationFiles manifest = OperationFiles.read(List.of(dir), "a");
     assertThat(manifest.ops()).extracting(op -> op.has("tenant")).containsExactly(false, true);
     assertThat(
             manifest
@@ -122,17 +122,17 @@ class ManifestTest {
 
   @Test
   void aFileThatOnlyPatchesAResourceDoesNotDeleteIt() throws IOException {
-    Manifest manifest =
+    OperationFiles manifest =
         read("- {kind: tenant, name: a}\n- {op: patch, kind: tenant, name: b}".getBytes(UTF_8));
     assertThatThrownBy(manifest::deletions)
         .hasMessageContaining("in.yaml:2: only what a file puts");
   }
 
-  private Manifest read(byte[] bytes) throws IOException {
-    return Manifest.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
+  private OperationFiles read(byte[] bytes) throws IOException {
+    return OperationFiles.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
   }
 
-  private static JsonNode json(Manifest manifest) {
+  private static JsonNode json(OperationFiles manifest) {
     return Json.MAPPER.readTree(manifest.ops().toString());
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The seats that one real switch's table should give, on the compute loop. Its {@link Usher} gets
  * them only once the switch has confirmed them.
  */
-public final class Seating {
+public final class WantedSeats {
   /** How a replica knows that the switch's table is what it has confirmed. */
   public enum Knowledge {
     NONE,
@@ -31,7 +31,7 @@ public final class Seating {
   private @Nullable IntSet taken;
 
   /** Starts from the table as it is at the group. */
-  public Seating(DesiredTable table, long group, Consumer<@Nullable Chart> usher) {
+  public WantedSeats(DesiredTable table, long group, Consumer<@Nullable Chart> usher) {
     this.seats = Seats.in(table.fill()).given();
     this.changedAt = group;
     this.usher = usher;

@@ -6,12 +6,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot on its way from one sender. A frame of a later snapshot starts it over. */
-final class SnapshotFetch {
+final class IncomingSnapshot {
   private final SenderLink sender;
   private long group = -1;
   private PartialGroup parts = new PartialGroup(-1);
 
-  SnapshotFetch(SenderLink sender) {
+  IncomingSnapshot(SenderLink sender) {
     this.sender = sender;
   }
 

@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A change or a read on its way. {@link Courier} owns its state. */
-final class Request {
+final class PendingRequest {
   final String path;
   final @Nullable String key;
   final @Nullable String body;
@@ -25,7 +25,7 @@ final class Request {
   long retryAtUs;
   boolean decided;
 
-  Request(
+  PendingRequest(
       String path,
       @Nullable String key,
       @Nullable String body,

@@ -11,7 +11,7 @@ import java.util.SortedSet;
  *
  * @param span the keys of the switches on which the tenant has a bound port
  */
-public record TenantRules(SortedSet<Integer> span, List<UniversalRule> rules) {
+public record CompiledTenant(SortedSet<Integer> span, List<UniversalRule> rules) {
   /** What one switch holds for this tenant. */
   public List<EncodedRule> on(int switchKey) {
     if (!span.contains(switchKey)) {

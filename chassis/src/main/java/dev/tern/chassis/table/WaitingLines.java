@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * What a shard has taken from its streams and not yet passed to switches: each tenant's line of
  * parts, and a count of the changes that are parked. Tenants whose next part is at hand take turns.
  */
-public final class Waiting {
+public final class WaitingLines {
   /** Past this many records and parked changes, more are left in the streams. */
   private static final int MOST = 500_000;
 

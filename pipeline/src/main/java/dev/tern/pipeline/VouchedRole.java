@@ -7,7 +7,7 @@ import dev.tern.openflow.Match;
  * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
  * that has forgotten a connection lean on the other end's. No guest can make a claim.
  */
-enum Claim {
+enum VouchedRole {
   /** Allowed whoever opened the connection, or the sender's switch says nothing. */
   EITHER(0),
   /** Allowed if the sender opened the connection. */
@@ -19,7 +19,7 @@ enum Claim {
 
   private final int code;
 
-  Claim(int code) {
+  VouchedRole(int code) {
     this.code = code;
   }
 

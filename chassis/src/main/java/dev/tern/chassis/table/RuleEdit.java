@@ -5,14 +5,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rules that go and come. Many switches and threads share one, so its lists never change. */
-public final class Edit {
-  public static final Edit NONE = new Edit(List.of(), List.of());
+public final class RuleEdit {
+  public static final RuleEdit NONE = new RuleEdit(List.of(), List.of());
 
   private final List<UniversalRule> removed;
   private final List<UniversalRule> added;
   private Merge.@Nullable Memo memo;
 
-  public Edit(List<UniversalRule> removed, List<UniversalRule> added) {
+  public RuleEdit(List<UniversalRule> removed, List<UniversalRule> added) {
     this.removed = removed;
     this.added = added;
   }
@@ -25,8 +25,8 @@ public final class Edit {
     return added;
   }
 
-  Edit reversed() {
-    return new Edit(added, removed);
+  RuleEdit reversed() {
+    return new RuleEdit(added, removed);
   }
 
   public int size() {

@@ -8,7 +8,7 @@ import java.util.Objects;
  * text, and puts each prerequisite before the fields that need it. The table in {@code
  * simswitch/field.c} mirrors it.
  */
-public enum Field {
+public enum MatchField {
   IN_PORT(Oxm.basic(0), 32, Style.DECIMAL),
   METADATA(Oxm.basic(2), 64, Style.HEX),
   TUN_ID(Oxm.basic(38), Oxm.nicira(16), 64, Style.HEX),
@@ -87,7 +87,7 @@ public enum Field {
     FRAGMENT
   }
 
-  private static final Field[] ALL = values();
+  private static final MatchField[] ALL = values();
 
   final int id;
   final int olderId;
@@ -95,11 +95,11 @@ public enum Field {
   final String text;
   private final int bits;
 
-  Field(int id, int bits, Style style) {
+  MatchField(int id, int bits, Style style) {
     this(id, id, bits, style);
   }
 
-  Field(int id, int olderId, int bits, Style style) {
+  MatchField(int id, int olderId, int bits, Style style) {
     this.id = id;
     this.olderId = olderId;
     this.bits = bits;
@@ -109,7 +109,7 @@ public enum Field {
 
   /** One of REG0 to REG15. */
   @SuppressWarnings("EnumOrdinal")
-  public static Field register(int index) {
+  public static MatchField register(int index) {
     return ALL[REG0.ordinal() + Objects.checkIndex(index, 16)];
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a group does to one switch. */
-sealed interface Change {
+sealed interface TableChange {
   int tenant();
 
   /**
@@ -14,11 +14,11 @@ sealed interface Change {
    *
    * @param moved by how much it moves the table's digest
    */
-  record Rules(int tenant, long moved, List<Edit> edits, int width, boolean leaves)
-      implements Change {}
+  record Rules(int tenant, long moved, List<RuleEdit> edits, int width, boolean leaves)
+      implements TableChange {}
 
   /** The switch's new record, or none if it is dropped. */
-  record Registration(@Nullable SwitchPut record) implements Change {
+  record Registration(@Nullable SwitchPut record) implements TableChange {
     @Override
     public int tenant() {
       return UniversalRule.SYSTEM_TENANT;

@@ -3,8 +3,8 @@ package dev.tern.pipeline;
 import static dev.tern.pipeline.Packets.unsigned;
 
 import dev.tern.model.Port;
-import dev.tern.openflow.Field;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.Seat;
 import java.util.List;
@@ -12,10 +12,10 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Anti-spoofing: a port sends only IPv4 and ARP requests, and only as itself. */
-final class Admission {
-  private static final Match ARP_REQUEST = Packets.ARP.with(Field.ARP_OP, Packets.ARP_REQUEST);
+final class AntiSpoofing {
+  private static final Match ARP_REQUEST = Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST);
 
-  private Admission() {}
+  private AntiSpoofing() {}
 
   /**
    * Open vSwitch takes IP protocol 0 for "no IP header". It would cache such a packet's verdict
@@ -31,15 +31,15 @@ final class Admission {
             table ->
                 table.rule(
                     1,
-                    Packets.IP.with(Field.IP_PROTO, 0),
-                    Register.LEFT.copyFrom(Field.IP_SRC),
-                    Register.RIGHT.copyFrom(Field.IP_DST)))
+                    Packets.IP.with(MatchField.IP_PROTO, 0),
+                    Register.LEFT.copyFrom(MatchField.IP_SRC),
+                    Register.RIGHT.copyFrom(MatchField.IP_DST)))
         .toList();
   }
 
   static Rule ip(Port port, Port.Binding binding, int network) {
     return Table.ADMIT.rule(
-        from(Packets.IP, port, binding.seat()).with(Field.IP_SRC, unsigned(port.ip())),
+        from(Packets.IP, port, binding.seat()).with(MatchField.IP_SRC, unsigned(port.ip())),
         Register.NETWORK.set(network),
         Register.choose(port, binding),
         Register.beginFiltering(/* inbound= */ false, port, binding),
@@ -51,8 +51,8 @@ final class Admission {
     return Table.ADMIT
         .rule(
             from(ARP_REQUEST, port, binding.seat())
-                .with(Field.ARP_SPA, unsigned(port.ip()))
-                .with(Field.ARP_SHA, port.mac()),
+                .with(MatchField.ARP_SPA, unsigned(port.ip()))
+                .with(MatchField.ARP_SHA, port.mac()),
             Register.NETWORK.set(network),
             Register.ZONE.set(binding.zone()),
             Table.SLOW.call())
@@ -61,6 +61,6 @@ final class Admission {
   }
 
   private static Match from(Match kind, Port port, int seat) {
-    return kind.with(Field.IN_PORT, seat).with(Field.ETH_SRC, port.mac());
+    return kind.with(MatchField.IN_PORT, seat).with(MatchField.ETH_SRC, port.mac());
   }
 }

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /** Passes on the news of a long step every few seconds, and nothing of a short one. */
-final class Progress {
+final class ProgressNotes {
   private static final long EVERY_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final Consumer<String> out;
   private long lastNanos = System.nanoTime();
 
-  Progress(Consumer<String> out) {
+  ProgressNotes(Consumer<String> out) {
     this.out = out;
   }
 

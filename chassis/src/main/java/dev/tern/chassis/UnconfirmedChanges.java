@@ -13,7 +13,7 @@ import java.util.List;
  * small however long the switch is away: one run for each tenant that it carries, and a bounded
  * number for tenants that have left.
  */
-final class Lacks {
+final class UnconfirmedChanges {
   private static final int MAX_ENDED = 512;
 
   /** From a tenant's first unconfirmed update to its last. */

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.Lack;
 import org.junit.jupiter.api.Test;
 
-class LacksTest {
-  private final Lacks lacks = new Lacks();
+class UnconfirmedChangesTest {
+  private final UnconfirmedChanges lacks = new UnconfirmedChanges();
 
   @Test
   void moreUpdatesOfACarriedTenantAreNoNews() {

@@ -9,7 +9,7 @@ import java.util.List;
  * Security groups as the records that add their rules. Large ones are remembered, so that a member
  * who comes and goes does not have its group compiled each time. Any thread may use it.
  */
-final class GroupRules {
+final class CompiledGroups {
   private static final int REMEMBERED_FROM_ENTRIES = 32;
   private static final long REMEMBERED_BYTES = 16 << 20;
 

@@ -9,17 +9,17 @@ import io.netty.buffer.ByteBuf;
  * @param process the proposing process
  * @param number rises with each of that process's proposals
  */
-record Command(long process, long number, byte[] bytes) {
+record ProposedCommand(long process, long number, byte[] bytes) {
   /** Commands travel together, in a frame or an entry, until they pass this size. */
   static final int BATCH_BYTES = 1 << 20;
 
-  static void write(ByteBuf out, Command command) {
+  static void write(ByteBuf out, ProposedCommand command) {
     Wire.writeVarLong(out.writeLong(command.process), command.number);
     Wire.writeBytes(out, command.bytes);
   }
 
-  static Command read(ByteBuf in) {
-    return new Command(in.readLong(), Wire.readVarLong(in), Wire.readBytes(in));
+  static ProposedCommand read(ByteBuf in) {
+    return new ProposedCommand(in.readLong(), Wire.readVarLong(in), Wire.readBytes(in));
   }
 
   /** At least as many bytes as {@link #write} takes. */

@@ -21,7 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * an object with such a list and perhaps a {@code tenant} for them all. {@code op} defaults to put.
  * What the operations say is left for the cluster to check.
  */
-final class Manifest {
+final class OperationFiles {
   private static final List<String> LISTS = List.of("resources", "ops", "items");
 
   private final List<ObjectNode> ops = new ArrayList<>();
@@ -30,11 +30,11 @@ final class Manifest {
   /** The last operation on each kind, tenant and name, as an index into {@link #ops}. */
   private final Map<List<JsonNode>, Integer> latest = new HashMap<>();
 
-  private Manifest() {}
+  private OperationFiles() {}
 
   /** Reads files, the YAML and JSON files in folders, and standard input for {@code -}. */
-  static Manifest read(List<Path> paths, @Nullable String tenant) throws IOException {
-    Manifest manifest = new Manifest();
+  static OperationFiles read(List<Path> paths, @Nullable String tenant) throws IOException {
+    OperationFiles manifest = new OperationFiles();
     for (Path path : paths) {
       if (path.toString().equals("-")) {
         manifest.read("<stdin>", System.in, tenant);

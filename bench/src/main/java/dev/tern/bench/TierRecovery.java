@@ -18,11 +18,11 @@ import java.util.function.Consumer;
  *
  * @param rulesWritten rules that switches added or deleted meanwhile
  */
-public record Recovery(String until, double seconds, long rulesWritten) {
+public record TierRecovery(String until, double seconds, long rulesWritten) {
   private static final Duration LIMIT = Duration.ofMinutes(3);
 
   /** Restarts every controller, until every switch has confirmed a change made afterwards. */
-  static Recovery ofControllers(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
+  static TierRecovery ofControllers(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
     try (var client = new TernClient(cluster.access(), LIMIT)) {
       Startup.awaitInstalled(cluster, client, progress);
       List<LogTail> logs = LogTail.of(cluster);
@@ -34,12 +34,12 @@ public record Recovery(String until, double seconds, long rulesWritten) {
       Startup.awaitInstalled(cluster, client, progress);
       double seconds = secondsSince(start);
       chaos.awaitReady(cluster.controllers());
-      return new Recovery("changes flowed again", seconds, rulesIn(logs));
+      return new TierRecovery("changes flowed again", seconds, rulesIn(logs));
     }
   }
 
   /** Restarts every switch, until each has logged its first fill. */
-  static Recovery ofSwitches(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
+  static TierRecovery ofSwitches(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
     try (var client = new TernClient(cluster.access(), LIMIT)) {
       Startup.awaitInstalled(cluster, client, progress);
     }
@@ -52,7 +52,7 @@ public record Recovery(String until, double seconds, long rulesWritten) {
         throw new IllegalStateException(log.file() + " shows no refill");
       }
     }
-    return new Recovery("every switch was filled", secondsSince(start), rulesIn(logs));
+    return new TierRecovery("every switch was filled", secondsSince(start), rulesIn(logs));
   }
 
   private static double secondsSince(long startNanos) {
