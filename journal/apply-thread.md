@@ -27,7 +27,7 @@ are alternatives. Shenandoah is generational, and on huge pages.
 | --- | --- | --- | --- |
 | version 0.1.0 | 32, 34 | 21, 22 | |
 | flatter tables, and less work | 23, 25 | 16, 17 | kept |
-| looking ahead on the same thread | 17, 20 | 15, 15 | kept |
+| looking ahead on the same thread | 17, 20 | 15, 15 | removed later |
 | the same, with decoding and hashing on a second thread | 18, 21 | 15, 15 | `helper-thread.patch` |
 | decoding, hashing and looking ahead on a second thread | 17, 23 | 15, 16 | `helper-thread.patch` |
 
@@ -50,6 +50,10 @@ the overlap. The kept one reads slots without branching. One loop with a `switch
 the gain again, hence the eleven loops. It also gains 14 to 20% at scale 1, with two or three changes an
 entry. The price is 300 lines that mirror what the state machine reads. They cannot change a result, but
 if they fall out of step nothing fails.
+
+They did fall out of step: seats and interface ids never got a trail. And no run of a whole cluster at ten
+times the size showed that the gain reaches the time to install a change. So `Lookahead` and `Trail` were
+removed. `ad3de4d` still has them. [schema](schema.md) has the times before and after.
 
 **A second thread** gained nothing. The likely reason is that what it decodes or fetches lands in another
 core's cache, and must be fetched again. Looking ahead there also races with the apply thread.

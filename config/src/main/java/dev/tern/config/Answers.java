@@ -58,8 +58,8 @@ final class Answers {
   record Captured(long clock, long logTime, long openedAt, List<Page> pages) {}
 
   /** From the first eight bytes of an entry to its page's number and its offset there. */
-  private final List<Tables.LongToLong> tables =
-      Stream.generate(Tables.LongToLong::new).limit(1 << TABLE_BITS).toList();
+  private final List<Long2LongOpenHashMap> tables =
+      Stream.generate(() -> new Long2LongOpenHashMap(0)).limit(1 << TABLE_BITS).toList();
 
   private final ArrayDeque<Page> closed = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<byte[]> closedByNumber = new Long2ObjectOpenHashMap<>();
@@ -117,11 +117,6 @@ final class Answers {
       append(high, low, body, caller.key(), scratch);
     }
     return result;
-  }
-
-  /** For {@link Lookahead}. */
-  int touch(Key key) {
-    return table(key.high).touch(key.high);
   }
 
   long bytes() {
@@ -240,7 +235,7 @@ final class Answers {
         : Unpooled.wrappedBuffer(closedByNumber.get(number));
   }
 
-  private Tables.LongToLong table(long high) {
+  private Long2LongOpenHashMap table(long high) {
     return tables.get(tableNumber(high));
   }
 

@@ -1,8 +1,10 @@
 package dev.tern.config;
 
 import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -14,34 +16,23 @@ final class Claims {
   /** Odd, so values stay distinct; and random, so no tenant can choose values that collide. */
   static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
 
-  private final Tables.IntTo<Tables.LongToInt> byScope = new Tables.IntTo<>();
+  private final Int2ObjectOpenHashMap<Long2IntOpenHashMap> byScope = new Int2ObjectOpenHashMap<>();
 
   /** The owner, or {@link Resource#NO_KEY}. */
   int owner(int scope, long value) {
-    Tables.LongToInt owners = of(scope);
+    Long2IntOpenHashMap owners = of(scope);
     return owners == null ? Resource.NO_KEY : owners.get(value * SCATTER);
   }
 
   /** In no order. */
   IntCollection owners(int scope) {
-    Tables.LongToInt owners = of(scope);
+    Long2IntOpenHashMap owners = of(scope);
     return owners == null ? IntList.of() : owners.values();
   }
 
   int count(int scope) {
-    Tables.LongToInt owners = of(scope);
+    Long2IntOpenHashMap owners = of(scope);
     return owners == null ? 0 : owners.size();
-  }
-
-  /** For {@link Lookahead}. */
-  int touch(int scope) {
-    return byScope.touch(scope);
-  }
-
-  /** For {@link Lookahead}. */
-  int touch(int scope, long value) {
-    Tables.LongToInt owners = of(scope);
-    return owners == null ? 0 : owners.touch(value * SCATTER);
   }
 
   /** Gives the value to the owner if {@code held}, and otherwise frees it. */
@@ -54,22 +45,22 @@ final class Claims {
   }
 
   private void add(int scope, long value, int owner) {
-    Tables.LongToInt owners = of(scope);
+    Long2IntOpenHashMap owners = of(scope);
     if (owners == null) {
-      owners = new Tables.LongToInt(8);
+      owners = new Long2IntOpenHashMap(8);
       byScope.put(scope, owners);
     }
     owners.put(value * SCATTER, owner);
   }
 
   private void remove(int scope, long value) {
-    Tables.LongToInt owners = of(scope);
+    Long2IntOpenHashMap owners = of(scope);
     if (owners != null && owners.remove(value * SCATTER) != Resource.NO_KEY && owners.isEmpty()) {
       byScope.remove(scope);
     }
   }
 
-  private Tables.@Nullable LongToInt of(int scope) {
+  private @Nullable Long2IntOpenHashMap of(int scope) {
     return byScope.get(scope);
   }
 }

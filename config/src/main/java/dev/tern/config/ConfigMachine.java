@@ -109,18 +109,11 @@ public final class ConfigMachine {
       }
     }
     List<Result> results = new ArrayList<>(commands.size());
-    for (int from = 0; from < commands.size(); from += Lookahead.COMMANDS) {
-      List<Logged> some = new ArrayList<>();
-      for (int i = from; i < Math.min(commands.size(), from + Lookahead.COMMANDS); i++) {
-        some.add(new Logged(commands.get(i)));
-      }
-      state.lookahead.fetch(some);
-      for (Logged command : some) {
-        try {
-          results.add(apply(command, group));
-        } catch (Refusal refusal) {
-          results.add(new Result.Refused(refusal.problem()));
-        }
+    for (byte[] command : commands) {
+      try {
+        results.add(apply(new Logged(command), group));
+      } catch (Refusal refusal) {
+        results.add(new Result.Refused(refusal.problem()));
       }
     }
     var applied = new Applied(results, group.close());

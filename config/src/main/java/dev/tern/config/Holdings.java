@@ -74,11 +74,6 @@ final class Holdings {
     return estimate;
   }
 
-  /** For {@link Lookahead}. */
-  int touch() {
-    return many.slots() + few.slots() + counts[0] + estimate.touch();
-  }
-
   boolean isEmpty() {
     return many.isEmpty() && few.isEmpty();
   }

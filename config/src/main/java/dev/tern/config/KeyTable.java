@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,10 +18,10 @@ final class KeyTable {
   private static final int RUN_BITS = 10;
 
   /** Stands for every part that was never written. */
-  private static final Tables.IntTo<Resource> EMPTY = new Tables.IntTo<>();
+  private static final Int2ObjectOpenHashMap<Resource> EMPTY = new Int2ObjectOpenHashMap<>();
 
   @SuppressWarnings({"unchecked", "rawtypes"})
-  private final Tables.IntTo<Resource>[] parts = new Tables.IntTo[PARTS];
+  private final Int2ObjectOpenHashMap<Resource>[] parts = new Int2ObjectOpenHashMap[PARTS];
 
   private final boolean[] writable = new boolean[PARTS];
   private int size;
@@ -53,7 +54,7 @@ final class KeyTable {
   List<Collection<Resource>> capture() {
     Arrays.fill(writable, false);
     List<Collection<Resource>> all = new ArrayList<>();
-    for (Tables.IntTo<Resource> part : parts) {
+    for (Int2ObjectOpenHashMap<Resource> part : parts) {
       if (!part.isEmpty()) {
         all.add(part.values());
       }
@@ -61,15 +62,10 @@ final class KeyTable {
     return all;
   }
 
-  /** For {@link Lookahead}. */
-  int touch(int key) {
-    return parts[partOf(key)].touch(key);
-  }
-
-  private Tables.IntTo<Resource> toWrite(int key) {
+  private Int2ObjectOpenHashMap<Resource> toWrite(int key) {
     int part = partOf(key);
     if (!writable[part]) {
-      parts[part] = (Tables.IntTo<Resource>) parts[part].clone();
+      parts[part] = parts[part].clone();
       writable[part] = true;
     }
     return parts[part];

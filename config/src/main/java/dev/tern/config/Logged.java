@@ -25,7 +25,6 @@ final class Logged {
   private final byte[] bytes;
   private final int changeFrom;
   private final int opsUntil;
-  private Answers.@Nullable Key key;
 
   Logged(byte[] bytes) {
     this.bytes = bytes;
@@ -56,10 +55,10 @@ final class Logged {
   /** What the change is remembered by, if this is its caller; or null if it has no key. */
   Answers.@Nullable Key key(Access caller) {
     String text = ((Command.Submit) command).change().idempotencyKey();
-    if (text != null && (key == null || key.caller() != caller.key())) {
-      long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
-      key = Answers.Key.of(caller, text, ops ^ preconditionHash);
+    if (text == null) {
+      return null;
     }
-    return key;
+    long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
+    return Answers.Key.of(caller, text, ops ^ preconditionHash);
   }
 }

@@ -41,23 +41,6 @@ final class NameTable {
     return null;
   }
 
-  /** For {@link Lookahead}: reads the slot, without a branch on what is there. */
-  @SuppressWarnings("ReferenceEquality")
-  int touch(int tag) {
-    int slot = home(tag);
-    return tags[slot] + ((Object) resources[slot] == this ? 1 : 0);
-  }
-
-  /** For {@link Lookahead}: a resource with the tag, which is not read. */
-  @Nullable Resource guess(int tag) {
-    for (int slot = home(tag); tags[slot] != 0; slot = after(slot)) {
-      if (tags[slot] == tag) {
-        return resources[slot];
-      }
-    }
-    return null;
-  }
-
   int slots() {
     return tags.length;
   }

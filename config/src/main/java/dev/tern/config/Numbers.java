@@ -17,10 +17,10 @@ final class Numbers {
   private static final int LAST_VNI = (1 << 24) - 1;
 
   /** By subnet, the offset of the address last given out. */
-  final Tables.IntToInt lastOffsets;
+  final Int2IntOpenHashMap lastOffsets;
 
   /** By switch. */
-  final Tables.IntToInt lastOfports;
+  final Int2IntOpenHashMap lastOfports;
 
   final ReleasedOfports ofports;
   final Seats seats;
@@ -28,16 +28,16 @@ final class Numbers {
 
   Numbers() {
     this(
-        new Tables.IntToInt(),
-        new Tables.IntToInt(),
+        new Int2IntOpenHashMap(),
+        new Int2IntOpenHashMap(),
         new ReleasedOfports(),
         new Seats(),
         List.of(wide(), wide(), new KeySpace(LAST_VNI), wide(), wide(), wide()));
   }
 
   private Numbers(
-      Tables.IntToInt lastOffsets,
-      Tables.IntToInt lastOfports,
+      Int2IntOpenHashMap lastOffsets,
+      Int2IntOpenHashMap lastOfports,
       ReleasedOfports ofports,
       Seats seats,
       List<KeySpace> spaces) {
@@ -99,8 +99,8 @@ final class Numbers {
 
   Numbers copy() {
     return new Numbers(
-        (Tables.IntToInt) lastOffsets.clone(),
-        (Tables.IntToInt) lastOfports.clone(),
+        lastOffsets.clone(),
+        lastOfports.clone(),
         ofports.copy(),
         seats.copy(),
         spaces.stream().map(KeySpace::copy).toList());

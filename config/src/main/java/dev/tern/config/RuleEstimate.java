@@ -8,6 +8,7 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 
 /**
@@ -30,7 +31,7 @@ public final class RuleEstimate {
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
    * cache misses than four.
    */
-  private final Tables.LongToInt counts = new Tables.LongToInt(8);
+  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(8);
 
   private int switches;
 
@@ -112,19 +113,6 @@ public final class RuleEstimate {
   /** What a resource puts on its own switch alone. */
   static int localRules(Resource resource) {
     return resource instanceof Port port && port.binding() != null ? LOCAL_PER_PORT : 0;
-  }
-
-  /** For {@link Lookahead}. */
-  int touch() {
-    return counts.size();
-  }
-
-  /** For {@link Lookahead}. */
-  int touch(int group, int switchKey) {
-    return counts.touch(place(ANY_GROUP, switchKey))
-        + counts.touch(place(group, switchKey))
-        + counts.touch(place(group, SWITCHES))
-        + counts.touch(place(group, RULES));
   }
 
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */

@@ -23,7 +23,6 @@ final class State {
   final UpPorts upPorts = new UpPorts();
   final Tokens tokens = new Tokens();
   final Answers answers = new Answers();
-  final Lookahead lookahead = new Lookahead(this);
   Position position = new Position(0, 0, 0);
 
   /** The count of accepted changes. */

@@ -11,6 +11,7 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -37,7 +38,7 @@ final class Store implements Resources {
 
   private final List<KeyTable> byKey = Operation.KINDS.stream().map(_ -> new KeyTable()).toList();
   private final Holdings system = new Holdings();
-  private final Tables.IntTo<Holdings> byTenant = new Tables.IntTo<>();
+  private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
 
   /** These also say which ports are in a subnet, and which on a switch. */
   final Claims ips = new Claims();
@@ -129,11 +130,6 @@ final class Store implements Resources {
 
   Holdings holdings(int tenant) {
     return tenant == Resource.SYSTEM_TENANT ? system : byTenant.getOrDefault(tenant, NOTHING);
-  }
-
-  /** For {@link Lookahead}. */
-  int touchHoldings(int tenant) {
-    return byTenant.touch(tenant);
   }
 
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
