@@ -1,7 +1,6 @@
 package dev.tern.cli;
 
 import dev.tern.client.TernClient;
-import dev.tern.config.Limits;
 import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import java.util.Arrays;
@@ -64,7 +63,7 @@ final class QuotaCommand implements Runnable {
             new Use(
                 catalog.list(kind, tenant).size(),
                 quota == null ? null : quota.asInt(),
-                Limits.count(kind)));
+                kind.limit()));
       }
       output.print(
           uses,
@@ -82,7 +81,7 @@ final class QuotaCommand implements Runnable {
     if (!kind.inTenant()) {
       throw new IllegalArgumentException("there is no quota of " + kind.collection());
     }
-    return kind + "s";
+    return kind.plural();
   }
 
   private static @Nullable Integer count(String text) {

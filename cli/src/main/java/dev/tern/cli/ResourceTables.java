@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.config.Schema;
 import dev.tern.model.Kind;
 import java.io.PrintWriter;
 import java.util.List;
@@ -30,7 +31,8 @@ final class ResourceTables {
 
   /** The values that Tern may have chosen, which the caller needs next. */
   static String allocated(JsonNode resource) {
-    return Stream.of("cidr", "gateway_ip", "ip", "mac", "switch", "ofport", "iface_id")
+    return KindName.find(resource.path("kind").asString("")).stream()
+        .flatMap(kind -> Schema.of(kind).echoed().stream())
         .filter(resource::has)
         .map(field -> field + "=" + resource.get(field).asString())
         .collect(Collectors.joining(" "));
@@ -38,7 +40,7 @@ final class ResourceTables {
 
   private static Table table(Kind kind, List<JsonNode> rows) {
     List<String> columns =
-        Stream.concat(Stream.of("tenant", "name"), columns(kind).stream())
+        Stream.concat(Stream.of("tenant", "name"), Schema.of(kind).columns().stream())
             .filter(field -> rows.stream().anyMatch(row -> row.has(field)))
             .toList();
     Table table =
@@ -50,29 +52,6 @@ final class ResourceTables {
                 .toArray(String[]::new));
     rows.forEach(row -> table.row(columns.stream().map(field -> cell(row.path(field))).toArray()));
     return table;
-  }
-
-  private static List<String> columns(Kind kind) {
-    return switch (kind) {
-      case SWITCH -> List.of("address", "ovsdb", "datapath_id", "tunnel_ip");
-      case TENANT -> List.of("quota");
-      case NETWORK -> List.of();
-      case ROUTER -> List.of("routes");
-      case SUBNET -> List.of("network", "cidr", "gateway_ip", "router");
-      case SECURITY_GROUP -> List.of("rules");
-      case PORT ->
-          List.of(
-              "subnet",
-              "ip",
-              "mac",
-              "switch",
-              "ofport",
-              "filtered",
-              "enabled",
-              "security_groups",
-              "up",
-              "iface_id");
-    };
   }
 
   private static String cell(JsonNode value) {

@@ -4,7 +4,6 @@ import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
-import java.util.List;
 
 /**
  * What an authenticated caller may see and do. A tenant is refused before anything is looked up, so
@@ -14,9 +13,6 @@ import java.util.List;
  */
 public record Access(int key, String tenant) {
   static final Access OPERATOR = new Access(Resource.SYSTEM_TENANT, "");
-
-  private static final List<Field<?>> PLACEMENT =
-      List.of(Field.SWITCH, Field.OFPORT, Field.IFACE_ID);
 
   public boolean isOperator() {
     return key == Resource.SYSTEM_TENANT;
@@ -40,8 +36,8 @@ public record Access(int key, String tenant) {
     if (op.target().kind() == Kind.TENANT && op.verb() == Verb.DELETE) {
       throw new Refusal(Code.FORBIDDEN, "only operators may delete a tenant");
     }
-    for (Field<?> field : PLACEMENT) {
-      if (op.fields().mentions(field)) {
+    for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+      if (field.operatorsOnly && op.fields().mentions(field)) {
         throw operatorsOnly(field);
       }
     }
@@ -55,10 +51,13 @@ public record Access(int key, String tenant) {
     return new Refusal(Code.FORBIDDEN, "only operators may set this").in(field);
   }
 
-  Fields visible(Fields fields) {
+  Fields visible(Kind kind, Fields fields) {
+    if (isOperator()) {
+      return fields;
+    }
     Fields visible = fields;
-    for (int i = 0; !isOperator() && i < PLACEMENT.size(); i++) {
-      visible = visible.with(PLACEMENT.get(i), null);
+    for (Field<?> field : Schema.of(kind).fields.members()) {
+      visible = field.operatorsOnly ? visible.with(field, null) : visible;
     }
     return visible;
   }

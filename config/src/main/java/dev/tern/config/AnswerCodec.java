@@ -38,7 +38,8 @@ final class AnswerCodec {
               return new View(
                   op.target(),
                   Wire.readVarLong(from),
-                  op.fields().withChanges(Fields.decode(from)));
+                  op.fields()
+                      .withChanges(Fields.decode(from, Schema.of(op.target().kind()).fields)));
             }),
         Wire.readList(in, Wire::readVarInt),
         Wire.readList(in, Wire::readVarInt));

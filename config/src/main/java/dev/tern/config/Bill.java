@@ -35,7 +35,7 @@ final class Bill {
   private static final int LEAST_MOVED_PORTS = 200;
 
   private static final List<Field<?>> REGROUPING =
-      List.of(Field.SECURITY_GROUPS, Field.ENABLED, Field.FILTERED);
+      List.of(PortSchema.SECURITY_GROUPS, PortSchema.ENABLED, PortSchema.FILTERED);
 
   /** What happens to one security group. */
   private static final class Filters {
@@ -151,7 +151,7 @@ final class Bill {
   private void port(Operation op, @Nullable Port old) {
     portsNamed++;
     Fields given = op.fields();
-    String to = given.get(Field.SWITCH);
+    String to = given.get(PortSchema.SWITCH);
     boolean wasBound = old != null && old.binding() != null;
     // A port that the catalog lacks may have been bound a moment ago, or earlier in this change.
     boolean unknown = old == null && (op.verb() == Verb.PATCH || portsPlaced > 0);
@@ -169,7 +169,7 @@ final class Bill {
             && old.binding() != null
             && (target != null
                 ? target.key() == old.binding().switchKey()
-                : op.verb() == Verb.PATCH && !given.mentions(Field.SWITCH));
+                : op.verb() == Verb.PATCH && !given.mentions(PortSchema.SWITCH));
     if (old != null && !stays) {
       leave(old);
     }
@@ -177,9 +177,9 @@ final class Bill {
     List<ResourceName> has =
         !isBound
             ? List.of()
-            : op.verb() == Verb.PATCH && !given.mentions(Field.SECURITY_GROUPS)
+            : op.verb() == Verb.PATCH && !given.mentions(PortSchema.SECURITY_GROUPS)
                 ? had
-                : given.getOr(Field.SECURITY_GROUPS, List.of()).stream()
+                : given.getOr(PortSchema.SECURITY_GROUPS, List.of()).stream()
                     .map(group -> op.target().referent(Kind.SECURITY_GROUP, group))
                     .toList();
     if (!stays || op.verb() != Verb.PATCH || REGROUPING.stream().anyMatch(given::mentions)) {
@@ -197,7 +197,8 @@ final class Bill {
 
   private void subnet(Operation op, @Nullable Subnet old, boolean again) {
     shared += (old == null ? 1L : 2L) * counts.subnet();
-    boolean moves = op.fields().mentions(Field.CIDR) || op.fields().mentions(Field.NETWORK);
+    boolean moves =
+        op.fields().mentions(SubnetSchema.CIDR) || op.fields().mentions(SubnetSchema.NETWORK);
     if (moves && (again || old != null || op.verb() == Verb.PATCH)) {
       int ports = old == null ? 0 : before.portsIn(old.key());
       long reached = Math.max(ports + portsNamed, written.size() > 1 ? 0 : LEAST_MOVED_PORTS);
@@ -208,15 +209,15 @@ final class Bill {
 
   private void router(Operation op, @Nullable Router old) {
     long had = old == null ? 0 : old.routes().size();
-    long has = op.fields().getOr(Field.ROUTES, List.of()).size();
+    long has = op.fields().getOr(RouterSchema.ROUTES, List.of()).size();
     toApply += (2 * had + has) * ENTRY;
-    shared += sets(op, Field.ROUTES) ? (had + has) * counts.route() : 0;
+    shared += sets(op, RouterSchema.ROUTES) ? (had + has) * counts.route() : 0;
   }
 
   private void group(Operation op, @Nullable SecurityGroup old) {
-    List<Fields> entries = op.fields().getOr(Field.RULES, List.of());
+    List<Fields> entries = op.fields().getOr(SecurityGroupSchema.RULES, List.of());
     toApply += ((old == null ? 0 : 2L * old.rules().size()) + entries.size()) * ENTRY;
-    if (sets(op, Field.RULES)) {
+    if (sets(op, SecurityGroupSchema.RULES)) {
       Filters group = group(op.target());
       long has = counts.group(entries.stream().mapToInt(this::rules).sum());
       group.rewritten = group.rules + has;
@@ -230,7 +231,8 @@ final class Bill {
 
   private int rules(Fields entry) {
     return counts.entry(
-        entry.getOr(Field.PORT_MIN, 0), entry.getOr(Field.PORT_MAX, SecurityGroup.Rule.LAST_PORT));
+        entry.getOr(SecurityGroupSchema.PORT_MIN, 0),
+        entry.getOr(SecurityGroupSchema.PORT_MAX, SecurityGroup.Rule.LAST_PORT));
   }
 
   private void rewritePorts(int times) {

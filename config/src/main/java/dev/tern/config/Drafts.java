@@ -147,12 +147,18 @@ final class Drafts {
 
   /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
   private static Operation asOperator(Operation op, Draft draft) {
-    if (op.fields().mentions(Field.QUOTA) && !op.fields().sameIn(draft.fields(), Field.QUOTA)) {
-      throw Access.operatorsOnly(Field.QUOTA);
+    if (op.fields().mentions(TenantSchema.QUOTA)
+        && !op.fields().sameIn(draft.fields(), TenantSchema.QUOTA)) {
+      throw Access.operatorsOnly(TenantSchema.QUOTA);
     }
-    return op.verb() == Verb.PUT && draft.live
-        ? op.withFields(op.fields().orFrom(draft.fields(), Field.SWITCH))
-        : op;
+    if (op.verb() != Verb.PUT || !draft.live) {
+      return op;
+    }
+    Fields full = op.fields();
+    for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+      full = field.operatorsOnly && !field.kept ? full.orFrom(draft.fields(), field) : full;
+    }
+    return op.withFields(full);
   }
 
   private void delete(Draft draft, boolean cascade) {
@@ -165,8 +171,9 @@ final class Drafts {
       if (draft.name.kind() == Kind.TENANT) {
         dependant.live = false;
         dependant.replaced = true;
-      } else if (draft.name.name().equals(dependant.fields().get(Field.SWITCH))) {
-        dependant.set(dependant.fields().with(Field.SWITCH, null).with(Field.OFPORT, null));
+      } else if (draft.name.name().equals(dependant.fields().get(PortSchema.SWITCH))) {
+        dependant.set(
+            dependant.fields().with(PortSchema.SWITCH, null).with(PortSchema.OFPORT, null));
         dependant.revised = true;
       }
     }
@@ -179,42 +186,31 @@ final class Drafts {
     Fields given = op.fields();
     draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
-    switch (op.target().kind()) {
-      case SWITCH -> {
-        keep(draft, old, given, Field.ADOPT_FROM);
-        keep(draft, old, given, Field.OVSDB);
+    for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+      if (field.kept && op.verb() == Verb.PUT && !given.mentions(field)) {
+        draft.set(draft.fields().orFrom(old, field));
       }
-      case TENANT -> keep(draft, old, given, Field.QUOTA);
-      case SUBNET -> {
-        keep(draft, old, given, Field.GATEWAY_IP);
-        if (last.get(Field.CIDR) != null && !last.sameIn(draft.fields(), Field.CIDR)) {
-          move(draft, last.require(Field.CIDR), given);
-        }
-      }
-      case PORT -> writePort(draft, old, given);
-      case NETWORK, ROUTER, SECURITY_GROUP -> {}
     }
-  }
-
-  private static void keep(Draft draft, Fields old, Fields given, Field<?> field) {
-    if (!given.mentions(field)) {
-      draft.set(draft.fields().orFrom(old, field));
+    if (op.target().kind() == Kind.PORT) {
+      writePort(draft, old, given);
+    } else if (last.get(SubnetSchema.CIDR) != null
+        && !last.sameIn(draft.fields(), SubnetSchema.CIDR)) {
+      move(draft, last.require(SubnetSchema.CIDR), given);
     }
   }
 
   private void writePort(Draft port, Fields old, Fields given) {
-    keepAllocated(port, old, given, Field.IP, Field.SUBNET);
-    keepAllocated(port, old, given, Field.MAC, Field.SUBNET);
-    keepAllocated(port, old, given, Field.OFPORT, Field.SWITCH);
-    keep(port, old, given, Field.IFACE_ID);
-    port.shifted &= given.get(Field.IP) == null;
-    String switchName = port.fields().get(Field.SWITCH);
+    keepAllocated(port, old, given, PortSchema.IP, PortSchema.SUBNET);
+    keepAllocated(port, old, given, PortSchema.MAC, PortSchema.SUBNET);
+    keepAllocated(port, old, given, PortSchema.OFPORT, PortSchema.SWITCH);
+    port.shifted &= given.get(PortSchema.IP) == null;
+    String switchName = port.fields().get(PortSchema.SWITCH);
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
-    } else if (given.get(Field.OFPORT) == null) {
-      port.set(port.fields().with(Field.OFPORT, null));
+    } else if (given.get(PortSchema.OFPORT) == null) {
+      port.set(port.fields().with(PortSchema.OFPORT, null));
     }
-    mention(port.name.referent(Kind.SUBNET, port.fields().require(Field.SUBNET)), port);
+    mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
   }
 
   private static void keepAllocated(
@@ -229,13 +225,13 @@ final class Drafts {
 
   /** Gives the gateway and the ports the same offsets in the subnet's new range. */
   private void move(Draft subnet, Cidr from, Fields given) {
-    int distance = subnet.fields().require(Field.CIDR).base() - from.base();
-    if (!given.mentions(Field.GATEWAY_IP)) {
-      shift(subnet, Field.GATEWAY_IP, from, distance, subnet);
+    int distance = subnet.fields().require(SubnetSchema.CIDR).base() - from.base();
+    if (!given.mentions(SubnetSchema.GATEWAY_IP)) {
+      shift(subnet, SubnetSchema.GATEWAY_IP, from, distance, subnet);
     }
     for (Draft port : dependants(subnet)) {
-      if (port.live && subnet.name.name().equals(port.fields().get(Field.SUBNET))) {
-        shift(port, Field.IP, from, distance, subnet);
+      if (port.live && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
+        shift(port, PortSchema.IP, from, distance, subnet);
       }
     }
   }
@@ -261,7 +257,7 @@ final class Drafts {
           // Another datapath is another switch, and the old one needs its tombstone.
           draft.replaced |=
               draft.before instanceof Switch old
-                  && old.datapathId() != draft.fields().require(Field.DATAPATH_ID);
+                  && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID);
           if (draft.replaced || changesWhatPortsRepeat(draft, draft.before)) {
             dependants(draft);
           }
@@ -273,15 +269,16 @@ final class Drafts {
   private boolean changesWhatPortsRepeat(Draft draft, Resource before) {
     if (before instanceof Switch old) {
       // The first database gives seats to the ports that were plugged by number.
-      return old.tunnelIp() != draft.fields().require(Field.TUNNEL_IP)
-          || (old.ovsdb() == null && draft.fields().get(Field.OVSDB) != null);
+      return old.tunnelIp() != draft.fields().require(SwitchSchema.TUNNEL_IP)
+          || (old.ovsdb() == null && draft.fields().get(SwitchSchema.OVSDB) != null);
     }
     if (before.kind() != Kind.SUBNET) {
       return false;
     }
-    Draft network = find(draft.name.referent(Kind.NETWORK, draft.fields().require(Field.NETWORK)));
+    Draft network =
+        find(draft.name.referent(Kind.NETWORK, draft.fields().require(SubnetSchema.NETWORK)));
     return (network != null && network.replaced)
-        || !draft.fields().sameIn(new Views(store).fields(before), Field.NETWORK);
+        || !draft.fields().sameIn(new Views(store).fields(before), SubnetSchema.NETWORK);
   }
 
   /** Everything that refers, or did refer during the change, to the parent. */

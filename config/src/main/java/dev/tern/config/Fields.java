@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import static dev.tern.config.Refusal.invalid;
 
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -16,10 +17,14 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * An immutable JSON object with checked, typed members. A field is set, left out, or <em>cleared
- * </em>: written as null, which a patch tells apart from left out.
+ * </em>: written as null, which a patch tells apart from left out. The fields are all of one {@link
+ * FieldSet}, and those of any other count as left out.
  */
 public final class Fields {
-  static final Fields EMPTY = new Fields(0, 0, new Object[0]);
+  static final Fields EMPTY = new Fields(null, 0, 0, new Object[0]);
+
+  /** May be null if no field is set or cleared. */
+  private final @Nullable FieldSet<?> of;
 
   private final long set;
   private final long cleared;
@@ -27,7 +32,8 @@ public final class Fields {
   /** The values of the set fields, by rising id. */
   private final Object[] values;
 
-  private Fields(long set, long cleared, Object[] values) {
+  private Fields(@Nullable FieldSet<?> of, long set, long cleared, Object[] values) {
+    this.of = of;
     this.set = set;
     this.cleared = cleared;
     this.values = values;
@@ -35,10 +41,12 @@ public final class Fields {
 
   /** Collects fields, which must come in the order of their ids. */
   static final class Builder {
+    private final @Nullable FieldSet<?> of;
     private final Object[] values;
     private long set;
 
-    Builder(int most) {
+    Builder(@Nullable FieldSet<?> of, int most) {
+      this.of = of;
       values = new Object[most];
     }
 
@@ -61,7 +69,7 @@ public final class Fields {
     private Fields clearing(long cleared) {
       int count = Long.bitCount(set);
       return new Fields(
-          set, cleared, count == values.length ? values : Arrays.copyOf(values, count));
+          of, set, cleared, count == values.length ? values : Arrays.copyOf(values, count));
     }
   }
 
@@ -79,16 +87,16 @@ public final class Fields {
     return fields;
   }
 
-  static Fields decode(ByteBuf in) {
+  static Fields decode(ByteBuf in, FieldSet<?> of) {
     long header = Wire.readVarLong(in);
     long set = header >>> 1;
     long cleared = (header & 1) == 0 ? 0 : Wire.readVarLong(in);
     Object[] values = new Object[Long.bitCount(set)];
     long rest = set;
     for (int i = 0; i < values.length; i++, rest &= rest - 1) {
-      values[i] = lowest(rest).type().decode().apply(in);
+      values[i] = of.withId(Long.numberOfTrailingZeros(rest)).type().decode().apply(in);
     }
-    return new Fields(set, cleared, values);
+    return new Fields(of, set, cleared, values);
   }
 
   void encode(ByteBuf out) {
@@ -113,7 +121,7 @@ public final class Fields {
 
   @SuppressWarnings("unchecked") // with() is the only way in.
   <T> @Nullable T get(Field<T> field) {
-    return (set & field.bit()) == 0 ? null : (T) values[indexOf(field)];
+    return (set & bitOf(field)) == 0 ? null : (T) values[indexOf(field)];
   }
 
   <T> T getOr(Field<T> field, T fallback) {
@@ -129,11 +137,20 @@ public final class Fields {
   }
 
   boolean clears(Field<?> field) {
-    return (cleared & field.bit()) != 0;
+    return (cleared & bitOf(field)) != 0;
   }
 
   boolean mentions(Field<?> field) {
-    return ((set | cleared) & field.bit()) != 0;
+    return ((set | cleared) & bitOf(field)) != 0;
+  }
+
+  /** The {@link FeatureLevel} that it takes to say this of the field. */
+  <T> int levelOf(Field<T> field) {
+    T value = get(field);
+    if (value != null) {
+      return Math.max(field.level(), field.type().level().applyAsInt(value));
+    }
+    return clears(field) ? field.level() : FeatureLevel.FIRST;
   }
 
   boolean sameIn(Fields other, Field<?> field) {
@@ -146,6 +163,9 @@ public final class Fields {
     if (value == null && !mentions(field)) {
       return this;
     }
+    if (of != null && of != field.set) {
+      throw new IllegalArgumentException(field.name() + " belongs to another object");
+    }
     int index = indexOf(field);
     int after = values.length - index - (had ? 1 : 0);
     Object[] next = Arrays.copyOf(values, index + (value == null ? 0 : 1) + after);
@@ -154,7 +174,10 @@ public final class Fields {
       next[index] = value;
     }
     return new Fields(
-        value == null ? set & ~field.bit() : set | field.bit(), cleared & ~field.bit(), next);
+        field.set,
+        value == null ? set & ~field.bit() : set | field.bit(),
+        cleared & ~field.bit(),
+        next);
   }
 
   /** Takes the field from {@code earlier} if it is not set here. */
@@ -164,12 +187,12 @@ public final class Fields {
 
   /** Equal fields, in which long lists take little memory. */
   Fields packed() {
-    return packed(Field.RULES, Field.RULE).packed(Field.ROUTES, Field.ROUTE);
+    return of == null ? this : of.packed(this);
   }
 
-  private Fields packed(Field<List<Fields>> field, ValueType<Fields> item) {
-    List<Fields> items = get(field);
-    return items == null ? this : with(field, PackedList.of(items, item));
+  /** The entries of all its lists. */
+  int listEntries() {
+    return of == null ? 0 : of.listEntries(this);
   }
 
   /** Applies a JSON merge patch. The result has no cleared field. */
@@ -179,10 +202,11 @@ public final class Fields {
 
   /** What {@link #withChanges} needs to make {@code target} out of this. */
   Fields changesTo(Fields target) {
-    Builder changes = new Builder(target.values.length);
+    Builder changes = new Builder(target.of == null ? of : target.of, target.values.length);
     for (long rest = target.set; rest != 0; rest &= rest - 1) {
-      if (!sameIn(target, lowest(rest))) {
-        target.copy(lowest(rest), changes);
+      Field<?> field = target.lowest(rest);
+      if (!sameIn(target, field)) {
+        target.copy(field, changes);
       }
     }
     return changes.clearing(set & ~target.set);
@@ -201,18 +225,26 @@ public final class Fields {
     Object[] merged = new Object[Long.bitCount(kept)];
     long rest = kept;
     for (int i = 0; i < merged.length; i++, rest &= rest - 1) {
-      Object below = get(lowest(rest));
-      Object above = top.get(lowest(rest));
+      Object below = at(Long.lowestOneBit(rest));
+      Object above = top.at(Long.lowestOneBit(rest));
       merged[i] =
           deep && above instanceof Fields nested
               ? (below instanceof Fields base ? base : EMPTY).patched(nested)
               : Objects.requireNonNullElse(above, below);
     }
-    return new Fields(kept, 0, merged);
+    return new Fields(of == null ? top.of : of, kept, 0, merged);
   }
 
-  private static Field<?> lowest(long bits) {
-    return Field.withId(Long.numberOfTrailingZeros(bits));
+  private @Nullable Object at(long bit) {
+    return (set & bit) == 0 ? null : values[Long.bitCount(set & (bit - 1))];
+  }
+
+  private Field<?> lowest(long bits) {
+    return Objects.requireNonNull(of).withId(Long.numberOfTrailingZeros(bits));
+  }
+
+  private long bitOf(Field<?> field) {
+    return field.set == of ? field.bit() : 0;
   }
 
   private static Field<?> member(String name, List<Field<?>> members, List<String> others) {
@@ -234,7 +266,7 @@ public final class Fields {
   private <T> Fields withParsed(Field<T> field, JsonNode node) {
     try {
       return node.isNull()
-          ? new Fields(set, cleared | field.bit(), values)
+          ? new Fields(field.set, set, cleared | field.bit(), values)
           : with(field, field.type().parse().apply(node));
     } catch (Refusal refusal) {
       throw refusal.in(field);

@@ -11,6 +11,7 @@ import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * "TCFG" | version | block: position, revision, numbers, tokens, the limit on rules if set
  * block: tombstones | block: successions, from version 2 on
- * block: feature levels, seats and the ports that are up, from version 3 on
+ * block: feature levels, seats, the ports that are up and later kinds' keys, from version 3 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
@@ -52,7 +54,6 @@ public final class Image {
   private static final int VERSION = 3;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
-  private static final int PLACE_BITS = 28;
 
   /** Adjoining pages of answers. */
   public static final class Part {
@@ -205,6 +206,7 @@ public final class Image {
                 levels.write(block);
                 numbers.seats.write(block);
                 upPorts.write(block);
+                numbers.writeLaterKeys(block, levels.current());
               }));
     }
     List<Resource> sorted = sorted(live());
@@ -262,6 +264,7 @@ public final class Image {
       state.levels = Levels.read(block);
       state.numbers.seats.read(block);
       state.upPorts.read(block);
+      state.numbers.readLaterKeys(block);
     }
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
@@ -296,14 +299,10 @@ public final class Image {
   /** A stable sort, of numbers: a comparator would miss the cache at each step. */
   private static List<Resource> sorted(Stream<Resource> some, ToLongFunction<Resource> rank) {
     List<Resource> resources = some.toList();
-    long[] order = new long[resources.size()];
-    for (int place = 0; place < order.length; place++) {
-      order[place] = rank.applyAsLong(resources.get(place)) << PLACE_BITS | place;
-    }
-    Arrays.sort(order);
-    return Arrays.stream(order)
-        .mapToObj(entry -> resources.get((int) entry & ((1 << PLACE_BITS) - 1)))
-        .toList();
+    long[] ranks = resources.stream().mapToLong(rank).toArray();
+    int[] places = IntStream.range(0, ranks.length).toArray();
+    LongArrays.radixSortIndirect(places, ranks, true);
+    return Arrays.stream(places).mapToObj(resources::get).toList();
   }
 
   private Stream<Resource> live() {

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
+import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -39,13 +40,18 @@ public final class Levels {
     }
   }
 
-  /** Throws a {@link Refusal} that names the first field whose level is not reached. */
+  /** Throws a {@link Refusal} that names the first kind or field whose level is not reached. */
   public void require(List<Operation> ops) {
     for (int i = 0; current() < FeatureLevel.TOP && i < ops.size(); i++) {
       Operation op = ops.get(i);
-      for (Field<?> field : Field.of(op.target().kind())) {
-        if (field.level() > current() && op.fields().mentions(field)) {
-          throw tooLow(field.level()).in(field).at(i, op.target());
+      Kind kind = op.target().kind();
+      if (kind.level() > current()) {
+        throw tooLow(kind.level()).in("kind").at(i, op.target());
+      }
+      for (Field<?> field : Schema.of(kind).fields.members()) {
+        int level = op.fields().levelOf(field);
+        if (level > current()) {
+          throw tooLow(level).in(field).at(i, op.target());
         }
       }
     }

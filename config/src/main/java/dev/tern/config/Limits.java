@@ -1,7 +1,5 @@
 package dev.tern.config;
 
-import dev.tern.model.Kind;
-
 /**
  * The sizes past which a change is refused. Whatever stays within them compiles. Logs are replayed
  * under these numbers, so one that has been released can change only by a {@link Command}.
@@ -36,13 +34,4 @@ public final class Limits {
   public static final long RULES_PER_CHANGE = 23_000_000;
 
   private Limits() {}
-
-  /** How many resources of a kind a tenant may have, or the cluster if they are in no tenant. */
-  public static int count(Kind kind) {
-    return switch (kind) {
-      case SWITCH, TENANT -> 1_000_000;
-      case NETWORK, ROUTER, SUBNET, SECURITY_GROUP -> 10_000;
-      case PORT -> 20_000;
-    };
-  }
 }

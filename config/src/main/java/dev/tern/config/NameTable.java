@@ -21,7 +21,7 @@ final class NameTable {
   private static final Hasher64 HASHER =
       Hashing.komihash5_0(ThreadLocalRandom.current().nextLong());
 
-  private static final int KIND_BITS = 3;
+  private static final int KIND_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Kind.IDS);
   private static final int KIND_MASK = (1 << KIND_BITS) - 1;
   private static final int FEWEST_SLOTS = 8;
 
@@ -119,11 +119,11 @@ final class NameTable {
     return (slot + 1) & (tags.length - 1);
   }
 
-  static int tag(Kind kind, String name) {
+  private static int tag(Kind kind, String name) {
     return (int) HASHER.hashCharsToLong(name) << KIND_BITS | number(kind);
   }
 
   private static int number(Kind kind) {
-    return Store.index(kind) + 1;
+    return kind.id() + 1;
   }
 }

@@ -7,14 +7,22 @@ import dev.tern.model.Switch;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What allocation remembers beyond the resources: where it stopped, and what may not be reused yet.
  */
 final class Numbers {
   private static final int LAST_VNI = (1 << 24) - 1;
+
+  /** The kinds whose keys are stored in this order. Routers share those of networks. */
+  private static final List<Kind> FIRST_KINDS =
+      List.of(Kind.SWITCH, Kind.TENANT, Kind.NETWORK, Kind.SUBNET, Kind.SECURITY_GROUP, Kind.PORT);
 
   /** By subnet, the offset of the address last given out. */
   final Int2IntOpenHashMap lastOffsets;
@@ -24,7 +32,7 @@ final class Numbers {
 
   final ReleasedOfports ofports;
   final Seats seats;
-  private final List<KeySpace> spaces;
+  private final Map<Kind, KeySpace> spaces;
 
   Numbers() {
     this(
@@ -32,7 +40,7 @@ final class Numbers {
         new Int2IntOpenHashMap(),
         new ReleasedOfports(),
         new Seats(),
-        List.of(wide(), wide(), new KeySpace(LAST_VNI), wide(), wide(), wide()));
+        spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
   }
 
   private Numbers(
@@ -40,7 +48,7 @@ final class Numbers {
       Int2IntOpenHashMap lastOfports,
       ReleasedOfports ofports,
       Seats seats,
-      List<KeySpace> spaces) {
+      Map<Kind, KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
     this.lastOfports = lastOfports;
     this.ofports = ofports;
@@ -49,15 +57,7 @@ final class Numbers {
   }
 
   KeySpace keys(Kind kind) {
-    return spaces.get(
-        switch (kind) {
-          case SWITCH -> 0;
-          case TENANT -> 1;
-          case NETWORK, ROUTER -> 2;
-          case SUBNET -> 3;
-          case SECURITY_GROUP -> 4;
-          case PORT -> 5;
-        });
+    return Objects.requireNonNull(spaces.get(kind == Kind.ROUTER ? Kind.NETWORK : kind));
   }
 
   /** Notes that a resource is gone. */
@@ -78,7 +78,7 @@ final class Numbers {
   void startApart(Identities identities, boolean restored) {
     for (Kind kind : List.of(Kind.NETWORK, Kind.PORT)) {
       KeySpace space = keys(kind);
-      int scope = -1 - Store.index(kind);
+      int scope = -1 - kind.id();
       space.advanceTo(
           restored
               ? identities.farFrom(space.last(), scope, space.most())
@@ -88,13 +88,13 @@ final class Numbers {
   }
 
   void settleKeys(long group) {
-    spaces.forEach(space -> space.settle(group));
+    spaces.values().forEach(space -> space.settle(group));
   }
 
   boolean awaitsSettling() {
     return ofports.awaitsSettling()
         || seats.released.awaitsSettling()
-        || spaces.stream().anyMatch(KeySpace::awaitsSettling);
+        || spaces.values().stream().anyMatch(KeySpace::awaitsSettling);
   }
 
   Numbers copy() {
@@ -103,7 +103,7 @@ final class Numbers {
         lastOfports.clone(),
         ofports.copy(),
         seats.copy(),
-        spaces.stream().map(KeySpace::copy).toList());
+        spaces(kind -> keys(kind).copy()));
   }
 
   /** The seats are written apart, since they came with a later format. */
@@ -115,7 +115,7 @@ final class Numbers {
           (to, entry) -> to.writeInt(entry.getKey()).writeInt(entry.getValue()));
     }
     ofports.write(out);
-    spaces.forEach(space -> space.write(out));
+    FIRST_KINDS.forEach(kind -> keys(kind).write(out));
   }
 
   void read(ByteBuf in) {
@@ -125,10 +125,33 @@ final class Numbers {
       }
     }
     ofports.read(in);
-    spaces.forEach(space -> space.read(in));
+    FIRST_KINDS.forEach(kind -> keys(kind).read(in));
   }
 
-  private static KeySpace wide() {
-    return new KeySpace(Integer.MAX_VALUE);
+  /** Leaves out the kinds above the feature level, which an older member could not read. */
+  void writeLaterKeys(ByteBuf out, int level) {
+    spaces.forEach(
+        (kind, space) -> {
+          if (!FIRST_KINDS.contains(kind) && kind.level() <= level) {
+            space.write(out.writeByte(kind.id()));
+          }
+        });
+  }
+
+  /** Reads to the end of the buffer. */
+  void readLaterKeys(ByteBuf in) {
+    while (in.isReadable()) {
+      keys(Kind.read(in)).read(in);
+    }
+  }
+
+  private static Map<Kind, KeySpace> spaces(Function<Kind, KeySpace> make) {
+    Map<Kind, KeySpace> spaces = new EnumMap<>(Kind.class);
+    for (Kind kind : Kind.values()) {
+      if (kind != Kind.ROUTER) {
+        spaces.put(kind, make.apply(kind));
+      }
+    }
+    return spaces;
   }
 }

@@ -1,6 +1,8 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
+import dev.tern.model.StoredId;
+import dev.tern.model.StoredIds;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
@@ -21,11 +23,24 @@ public record Operation(
   static final List<Verb> VERBS = List.of(Verb.values());
   static final List<Kind> KINDS = List.of(Kind.values());
 
-  /** What to do. The order is stored. */
-  public enum Verb {
-    PUT,
-    PATCH,
-    DELETE;
+  /** What to do. */
+  public enum Verb implements StoredId {
+    PUT(0),
+    PATCH(1),
+    DELETE(2);
+
+    static final StoredIds<Verb> BY_ID = new StoredIds<>("verb", List.of(values()));
+
+    private final int id;
+
+    Verb(int id) {
+      this.id = id;
+    }
+
+    @Override
+    public int id() {
+      return id;
+    }
 
     @Override
     public String toString() {
@@ -36,7 +51,7 @@ public record Operation(
   @Override
   public void writeTo(JsonGenerator json) {
     View.writeName(json.writeStartObject().writeStringProperty("op", verb.toString()), target);
-    fields.writeProperties(json, Field.of(target.kind()));
+    fields.writeProperties(json, Schema.of(target.kind()).fields.members());
     if (ifRevision != ANY_REVISION) {
       json.writeNumberProperty("if_revision", ifRevision);
     }
@@ -51,7 +66,7 @@ public record Operation(
   }
 
   static void encode(ByteBuf out, Operation op) {
-    out.writeByte(VERBS.indexOf(op.verb)).writeByte(KINDS.indexOf(op.target.kind()));
+    out.writeByte(op.verb.id()).writeByte(op.target.kind().id());
     Wire.writeString(out, op.target.tenant());
     Wire.writeString(out, op.target.name());
     Wire.writeVarLong(out, op.ifRevision + 1);
@@ -59,11 +74,13 @@ public record Operation(
   }
 
   static Operation decode(ByteBuf in) {
+    Verb verb = Verb.BY_ID.read(in);
+    Kind kind = Kind.read(in);
     return new Operation(
-        VERBS.get(in.readByte()),
-        new ResourceName(KINDS.get(in.readByte()), Wire.readString(in), Wire.readString(in)),
+        verb,
+        new ResourceName(kind, Wire.readString(in), Wire.readString(in)),
         Wire.readVarLong(in) - 1,
         in.readBoolean(),
-        Fields.decode(in));
+        Fields.decode(in, Schema.of(kind).fields));
   }
 }

@@ -133,10 +133,11 @@ public final class OperationParser {
               "op",
               value -> Operation.VERBS.get(ValueType.indexIn(VERBS, ValueType.string(value))));
       target = target(node);
-      Fields fields =
-          Fields.parse(node, verb == Verb.DELETE ? List.of() : Field.of(target.kind()), ENVELOPE);
-      for (Field<?> field : Field.requiredOf(target.kind())) {
-        if (verb == Verb.PUT || fields.clears(field)) {
+      List<Field<?>> members =
+          verb == Verb.DELETE ? List.of() : Schema.of(target.kind()).fields.members();
+      Fields fields = Fields.parse(node, members, ENVELOPE);
+      for (Field<?> field : members) {
+        if (field.required && (verb == Verb.PUT || fields.clears(field))) {
           fields.require(field);
         }
       }

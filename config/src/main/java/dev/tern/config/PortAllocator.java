@@ -97,7 +97,7 @@ final class PortAllocator {
         step.accept(port);
       } catch (Refusal refusal) {
         ResourceName name = port.draft.name;
-        boolean misfit = Field.CIDR.name().equals(refusal.problem().field());
+        boolean misfit = SubnetSchema.CIDR.name().equals(refusal.problem().field());
         throw refusal.at(
             port.draft.blame,
             misfit ? name.referent(port.subnet.kind(), port.subnet.name()) : name);
@@ -107,29 +107,29 @@ final class PortAllocator {
 
   private void claimFirm(Placed port) {
     Draft draft = port.draft;
-    Integer ip = draft.fields().get(Field.IP);
-    if (ip != null && !draft.isLoose(Field.IP)) {
+    Integer ip = draft.fields().get(PortSchema.IP);
+    if (ip != null && !draft.isLoose(PortSchema.IP)) {
       if (!port.subnet.cidr().hasHost(ip)) {
-        throw Resolver.outside(draft, Field.IP, port.subnet.cidr());
+        throw Resolver.outside(draft, PortSchema.IP, port.subnet.cidr());
       }
-      claimed.add(Claim.ip(port.subnet.key(), ip));
+      claimed.add(PortSchema.IPS.claim(port.subnet.key(), ip));
     }
-    Long mac = draft.fields().get(Field.MAC);
-    if (mac != null && !draft.isLoose(Field.MAC)) {
-      claimed.add(Claim.mac(port.subnet.network(), mac));
+    Long mac = draft.fields().get(PortSchema.MAC);
+    if (mac != null && !draft.isLoose(PortSchema.MAC)) {
+      claimed.add(PortSchema.MACS.claim(port.subnet.network(), mac));
     }
-    Integer ofport = draft.fields().get(Field.OFPORT);
+    Integer ofport = draft.fields().get(PortSchema.OFPORT);
     if (ofport != null && port.switchKey == Resource.NO_KEY) {
-      throw Refusal.invalid("needs a switch").in(Field.OFPORT);
+      throw Refusal.invalid("needs a switch").in(PortSchema.OFPORT);
     }
-    if (ofport != null && !draft.isLoose(Field.OFPORT)) {
-      Claim claim = Claim.ofport(port.switchKey, ofport);
+    if (ofport != null && !draft.isLoose(PortSchema.OFPORT)) {
+      Claim claim = PortSchema.OFPORTS.claim(port.switchKey, ofport);
       long slot = slot(port.switchKey, ofport);
       if (vacatedByAnother(slot, port)) {
         throw new Refusal(
                 Code.CONFLICT,
                 ofport + " passes from one tenant to another; release it in an earlier change")
-            .in(Field.OFPORT);
+            .in(PortSchema.OFPORT);
       }
       if (!store.isTaken(claim)) {
         numbers.ofports.checkSettled(slot, port.tenant);
@@ -142,10 +142,10 @@ final class PortAllocator {
     Draft draft = port.draft;
     keepIf(
         draft,
-        Field.IP,
-        ip -> port.subnet.cidr().hasHost(ip) && take(Claim.ip(port.subnet.key(), ip)));
-    keepIf(draft, Field.MAC, mac -> take(Claim.mac(port.subnet.network(), mac)));
-    keepIf(draft, Field.OFPORT, ofport -> takeOfport(port, ofport));
+        PortSchema.IP,
+        ip -> port.subnet.cidr().hasHost(ip) && take(PortSchema.IPS.claim(port.subnet.key(), ip)));
+    keepIf(draft, PortSchema.MAC, mac -> take(PortSchema.MACS.claim(port.subnet.network(), mac)));
+    keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
   }
 
   private static <T> void keepIf(Draft draft, Field<T> field, Predicate<T> take) {
@@ -158,7 +158,7 @@ final class PortAllocator {
   private void claimNew(Placed port) {
     Draft draft = port.draft;
     Subnet subnet = port.subnet;
-    if (draft.fields().get(Field.IP) == null) {
+    if (draft.fields().get(PortSchema.IP) == null) {
       Cidr cidr = subnet.cidr();
       int offset =
           next(
@@ -166,23 +166,23 @@ final class PortAllocator {
               numbers.lastOffsets,
               subnet.key(),
               (int) cidr.size() - 2,
-              at -> take(Claim.ip(subnet.key(), cidr.base() + at)));
+              at -> take(PortSchema.IPS.claim(subnet.key(), cidr.base() + at)));
       if (offset == 0) {
         throw new Refusal(
                 Code.EXHAUSTED, "subnet " + subnet.name() + " (" + cidr + ") has no free address")
-            .in(Field.IP);
+            .in(PortSchema.IP);
       }
-      draft.set(draft.fields().with(Field.IP, cidr.base() + offset));
+      draft.set(draft.fields().with(PortSchema.IP, cidr.base() + offset));
     }
-    if (draft.fields().get(Field.MAC) == null) {
+    if (draft.fields().get(PortSchema.MAC) == null) {
       int low = draft.key;
-      while (!take(Claim.mac(subnet.network(), mac(low)))) {
+      while (!take(PortSchema.MACS.claim(subnet.network(), mac(low)))) {
         // An odd stride visits every value, and leaves the next ports' own alone.
         low += 0x9e3779b1;
       }
-      draft.set(draft.fields().with(Field.MAC, mac(low)));
+      draft.set(draft.fields().with(PortSchema.MAC, mac(low)));
     }
-    if (draft.fields().get(Field.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
+    if (draft.fields().get(PortSchema.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
       int ofport =
           next(
               lastOfports,
@@ -191,9 +191,10 @@ final class PortAllocator {
               Port.Binding.LAST_OFPORT,
               at -> takeOfport(port, at));
       if (ofport == 0) {
-        throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(Field.OFPORT);
+        throw new Refusal(Code.EXHAUSTED, "the switch has no free port number")
+            .in(PortSchema.OFPORT);
       }
-      draft.set(draft.fields().with(Field.OFPORT, ofport));
+      draft.set(draft.fields().with(PortSchema.OFPORT, ofport));
     }
   }
 
@@ -231,7 +232,7 @@ final class PortAllocator {
     long slot = slot(port.switchKey, ofport);
     if (vacatedByAnother(slot, port)
         || numbers.ofports.resting(slot, port.tenant)
-        || !take(Claim.ofport(port.switchKey, ofport))) {
+        || !take(PortSchema.OFPORTS.claim(port.switchKey, ofport))) {
       return false;
     }
     numbers.ofports.checkSettled(slot, port.tenant);

@@ -109,8 +109,8 @@ public final class Prices {
   private static List<Port> portsRewritten(Catalog catalog, Operation op) {
     if (catalog.find(op.target()) instanceof Switch old
         && (op.verb() == Verb.DELETE
-            || op.fields().getOr(Field.TUNNEL_IP, old.tunnelIp()) != old.tunnelIp()
-            || op.fields().getOr(Field.DATAPATH_ID, old.datapathId()) != old.datapathId())) {
+            || op.fields().getOr(SwitchSchema.TUNNEL_IP, old.tunnelIp()) != old.tunnelIp()
+            || op.fields().getOr(SwitchSchema.DATAPATH_ID, old.datapathId()) != old.datapathId())) {
       return catalog.portsOn(old.key()).map(Port.class::cast).toList();
     }
     return List.of();

@@ -77,7 +77,7 @@ final class ReleasedOfports {
                   + " until group "
                   + unsettled.get(slot).group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
-          .in(Field.OFPORT);
+          .in(PortSchema.OFPORT);
     }
   }
 

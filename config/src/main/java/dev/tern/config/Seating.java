@@ -46,7 +46,7 @@ final class Seating {
 
   /** Takes the port as release 0.2.0 would save it. Every earlier one must be in the store. */
   Port seat(Draft draft, Port port, long revision) {
-    String given = draft.fields().get(Field.IFACE_ID);
+    String given = draft.fields().get(PortSchema.IFACE_ID);
     String ifaceId = given != null ? given : identities.ifaceId(port.key(), revision);
     Binding wanted = port.binding();
     if (wanted == null) {
@@ -72,6 +72,12 @@ final class Seating {
     return port.with(binding, ifaceId);
   }
 
+  /** Moves a bound port to a new seat, in the same zone. */
+  Port afresh(Port port) {
+    Binding had = Objects.requireNonNull(port.binding());
+    return port.with(had.at(next(switchOf(had), port, had), had.zone()), port.ifaceId());
+  }
+
   /** Releases the numbers that no port has now, and makes the next change carry on from here. */
   void commit(long group, long revision) {
     for (var left : vacated.long2IntEntrySet()) {
@@ -95,18 +101,18 @@ final class Seating {
       if (seat != wanted.ofport()
           && !vacated.containsKey(slot)
           && !seats.released.resting(slot, port.tenant())
-          && !store.isTaken(Claim.seat(key, seat))) {
+          && !store.isTaken(PortSchema.SEATS.claim(key, seat))) {
         if (seats.released.unsettled(slot, port.tenant())) {
           throw new Refusal(
                   Code.UNSETTLED,
                   "an internal number is due to be reused, and the switch has not caught up; retry")
-              .in(Field.SWITCH);
+              .in(PortSchema.SWITCH);
         }
         last.put(key, place);
         return seat;
       }
     }
-    throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(Field.SWITCH);
+    throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(PortSchema.SWITCH);
   }
 
   private Switch switchOf(Binding binding) {

@@ -76,9 +76,9 @@ final class SizeCheck {
 
   private void checkCount(Draft draft, Resource resource, int count) {
     Kind kind = resource.kind();
-    if (count > Limits.count(kind)) {
+    if (count > kind.limit()) {
       throw new Refusal(
-          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + Limits.count(kind));
+          Code.TOO_LARGE, having(draft, count) + ", and the limit is " + kind.limit());
     }
     if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
         && count > tenant.quota().of(kind)

@@ -3,20 +3,16 @@ package dev.tern.config;
 import static java.util.Objects.requireNonNull;
 
 import dev.tern.model.Kind;
-import dev.tern.model.Network;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
-import dev.tern.model.SecurityGroup;
-import dev.tern.model.Subnet;
-import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,31 +27,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Store implements Resources {
   private static final Holdings NOTHING = new Holdings();
-  private static final Claims NO_CLAIMS = new Claims();
-
-  /** Stands for a subnet as the owner of its gateway's address. */
-  private static final int GATEWAY = -1;
 
   private final List<KeyTable> byKey = Operation.KINDS.stream().map(_ -> new KeyTable()).toList();
   private final Holdings system = new Holdings();
   private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
 
-  /** These also say which ports are in a subnet, and which on a switch. */
-  final Claims ips = new Claims();
+  private final IdentityHashMap<Unique, Claims> claims = new IdentityHashMap<>();
 
-  final Claims ofports = new Claims();
-  final Claims macs = new Claims();
-  final Claims seats = new Claims();
-  private final Claims ifaceIds = new Claims();
-
-  /** By network or router, the keys of its subnets. */
-  private final Claims subnets = new Claims();
-
-  /** By group, the keys of its ports, and the negated keys of the groups whose rules name it. */
-  final Claims groupUsers = new Claims();
-
-  private final Claims datapaths = new Claims();
-  private final Claims tunnelIps = new Claims();
+  /** By the kind and key that are referred to. A referrer is both the value and its owner. */
+  private final List<Claims> references = Operation.KINDS.stream().map(_ -> new Claims()).toList();
 
   /** By kind, the key that was used last, and its resource or null if it has none. */
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
@@ -63,6 +43,7 @@ final class Store implements Resources {
   private final int[] recentKeys = new int[recent.length];
   private final int[] recentHolders = new int[recent.length];
 
+  /** A kind's place in memory, after the kinds that it refers to. It is never stored. */
   @SuppressWarnings("EnumOrdinal")
   static int index(Kind kind) {
     return kind.ordinal();
@@ -137,16 +118,7 @@ final class Store implements Resources {
     if (resource instanceof Tenant) {
       return holdings(resource.key()).all();
     }
-    if (referring(resource).count(resource.key()) == 0) {
-      return List.of();
-    }
-    long[] sorted = referrerIds(resource).toArray();
-    Arrays.sort(sorted);
-    List<Resource> found = new ArrayList<>(sorted.length);
-    for (long id : sorted) {
-      found.add(get(id));
-    }
-    return found;
+    return referrerIds(resource).sorted().distinct().mapToObj(this::get).toList();
   }
 
   /** The first of the {@link #referrers}, found without sorting or fetching the rest. */
@@ -154,78 +126,37 @@ final class Store implements Resources {
     if (resource instanceof Tenant) {
       return referrers(resource).stream().findFirst();
     }
-    return referring(resource).count(resource.key()) == 0
-        ? Optional.empty()
-        : referrerIds(resource).min().stream().mapToObj(this::get).findFirst();
+    OptionalLong first = referrerIds(resource).min();
+    return first.isPresent() ? Optional.of(get(first.getAsLong())) : Optional.empty();
   }
 
-  private LongStream referrerIds(Resource resource) {
-    return referring(resource)
-        .owners(resource.key())
-        .intStream()
-        .filter(owner -> !(resource instanceof Subnet && owner == GATEWAY))
-        .mapToLong(owner -> referrer(resource, owner));
+  /** In no order. A claim in a resource's own scope, as a subnet has, is no reference. */
+  private LongStream referrerIds(Resource to) {
+    LongStream ids = references.get(index(to.kind())).owners(to.key()).longStream();
+    for (Map.Entry<Unique, Claims> each : claims.entrySet()) {
+      if (each.getKey().refersTo == to.kind()) {
+        LongStream owners = each.getValue().owners(to.key()).longStream();
+        ids = LongStream.concat(ids, owners.filter(owner -> owner != id(to)));
+      }
+    }
+    return ids;
   }
 
   private Resource get(long id) {
     return get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id);
   }
 
-  private static long referrer(Resource to, int owner) {
-    if (to instanceof Network || to instanceof Router) {
-      return id(Kind.SUBNET, owner);
-    }
-    return owner < 0 ? id(Kind.SECURITY_GROUP, -owner) : id(Kind.PORT, owner);
-  }
-
-  private Claims referring(Resource resource) {
-    return switch (resource.kind()) {
-      case SWITCH -> ofports;
-      case NETWORK, ROUTER -> subnets;
-      case SUBNET -> ips;
-      case SECURITY_GROUP -> groupUsers;
-      case TENANT, PORT -> NO_CLAIMS;
-    };
-  }
-
   boolean isTaken(Claim claim) {
     return claims(claim).owner(claim.scope(), claim.value()) != Resource.NO_KEY;
   }
 
-  /** Who has a claim that is taken. */
-  Resource owner(Claim claim) {
-    int owner = claims(claim).owner(claim.scope(), claim.value());
-    return owner == GATEWAY
-        ? get(Kind.SUBNET, claim.scope())
-        : get(claim.scope() == 0 ? Kind.SWITCH : Kind.PORT, owner);
+  @Nullable Resource owner(Claim claim) {
+    long owner = claims(claim).owner(claim.scope(), claim.value());
+    return owner == Resource.NO_KEY ? null : get(owner);
   }
 
   List<Claim> claimsOf(Resource resource) {
-    return switch (resource) {
-      case Switch node ->
-          List.of(
-              new Claim(Field.DATAPATH_ID, 0, node.datapathId()),
-              new Claim(Field.TUNNEL_IP, 0, node.tunnelIp()));
-      case Subnet subnet -> List.of(Claim.ip(subnet.key(), subnet.gatewayIp()));
-      case Port port -> {
-        List<Claim> claims = new ArrayList<>(6);
-        claims.add(Claim.ip(port.subnet(), port.ip()));
-        claims.add(Claim.mac(((Subnet) get(Kind.SUBNET, port.subnet())).network(), port.mac()));
-        Port.Binding at = port.binding();
-        if (at != null) {
-          claims.add(Claim.ofport(at.switchKey(), at.ofport()));
-          claims.add(Claim.seat(at.switchKey(), at.seat()));
-          if (at.zone() != at.seat()) {
-            claims.add(Claim.seat(at.switchKey(), at.zone()));
-          }
-        }
-        if (port.ifaceId() != null) {
-          claims.add(Claim.ifaceId(port.ifaceId()));
-        }
-        yield claims;
-      }
-      case Tenant _, Network _, Router _, SecurityGroup _ -> List.of();
-    };
+    return Schema.of(resource.kind()).claimsOf(resource, this);
   }
 
   void add(Resource resource) {
@@ -265,14 +196,7 @@ final class Store implements Resources {
   }
 
   private Claims claims(Claim claim) {
-    Field<?> field = claim.field();
-    if (claim.scope() == 0) {
-      return field == Field.DATAPATH_ID ? datapaths : tunnelIps;
-    }
-    if (field == Field.IP || field == Field.MAC) {
-      return field == Field.IP ? ips : macs;
-    }
-    return field == Field.OFPORT ? ofports : field == Field.SWITCH ? seats : ifaceIds;
+    return claims.computeIfAbsent(claim.unique(), _ -> new Claims());
   }
 
   static int holder(Resource resource) {
@@ -281,31 +205,12 @@ final class Store implements Resources {
 
   /** Enters the resource's claims and references, or takes them out. */
   private void link(Resource resource, boolean present) {
-    int key = resource.key();
+    long id = id(resource);
     for (Claim claim : claimsOf(resource)) {
-      int owner = resource instanceof Subnet ? GATEWAY : key;
-      claims(claim).set(claim.scope(), claim.value(), owner, present);
+      claims(claim).set(claim.scope(), claim.value(), id, present);
     }
-    switch (resource) {
-      case Subnet subnet -> {
-        subnets.set(subnet.network(), key, key, present);
-        if (subnet.routed()) {
-          subnets.set(subnet.router(), key, key, present);
-        }
-      }
-      case SecurityGroup group -> {
-        for (SecurityGroup.Rule rule : group.rules()) {
-          if (rule.remoteGroup() != Resource.NO_KEY) {
-            groupUsers.set(rule.remoteGroup(), -key, -key, present);
-          }
-        }
-      }
-      case Port port -> {
-        for (int group : port.securityGroups()) {
-          groupUsers.set(group, key, key, present);
-        }
-      }
-      case Switch _, Tenant _, Network _, Router _ -> {}
-    }
+    Schema.of(resource.kind())
+        .findReferences(
+            resource, (kind, key) -> references.get(index(kind)).set(key, id, id, present));
   }
 }

@@ -149,7 +149,7 @@ final class Transaction {
             new View(
                 draft.name,
                 revision,
-                access.visible(new Views(store).fields(draft.after).packed())));
+                access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
       }
     }
     return new Result.Accepted(group, views, reached(false), reached(true));
@@ -223,11 +223,11 @@ final class Transaction {
         resource = seating.seat(draft, port, revision);
       }
       for (Claim claim : store.claimsOf(resource)) {
-        if (store.isTaken(claim)) {
-          Resource owner = store.owner(claim);
+        Resource owner = store.owner(claim);
+        if (owner != null) {
           String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
-              .in(resource instanceof Subnet ? Field.GATEWAY_IP : claim.field());
+              .in(resource instanceof Subnet ? SubnetSchema.GATEWAY_IP : claim.unique().field);
         }
       }
       if (resource instanceof Subnet subnet) {
@@ -259,7 +259,7 @@ final class Transaction {
                   + kind
                   + " "
                   + store.get(kind, parent).name())
-          .in(Field.CIDR);
+          .in(SubnetSchema.CIDR);
     }
   }
 

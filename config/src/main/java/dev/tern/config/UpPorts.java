@@ -1,9 +1,7 @@
 package dev.tern.config;
 
-import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
-import dev.tern.model.Resource;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -71,9 +69,7 @@ public final class UpPorts {
     concerned.addAll(reported);
     IntSet after = new IntOpenHashSet();
     for (int seat : concerned) {
-      int key = store.seats.owner(switchKey, seat);
-      if (key != Resource.NO_KEY
-          && store.get(Kind.PORT, key) instanceof Port port
+      if (store.owner(PortSchema.SEATS.claim(switchKey, seat)) instanceof Port port
           && port.binding() != null
           && port.binding().seat() == seat) {
         boolean up = reported.contains(seat);

@@ -6,41 +6,58 @@ import static dev.tern.node.Suggestions.quote;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.model.StoredId;
+import dev.tern.model.StoredIds;
 import dev.tern.model.SwitchAddress;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Json;
 import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
+import java.util.function.ToIntFunction;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * One type of field value in its two spellings. JSON comes from callers and is checked; bytes come
  * from the log and are trusted.
+ *
+ * @param describe gives a new JSON Schema
+ * @param level gives the {@link FeatureLevel} that a value needs
  */
 record ValueType<T>(
     Function<JsonNode, T> parse,
     BiConsumer<JsonGenerator, T> print,
     BiConsumer<ByteBuf, T> encode,
-    Function<ByteBuf, T> decode) {
+    Function<ByteBuf, T> decode,
+    Function<Schema.Form, ObjectNode> describe,
+    ToIntFunction<T> level) {
+  /** One of the values of a {@link #choice}, with its id in the log. */
+  record Word<E extends Enum<E>>(int id, E value, int level) implements StoredId {}
+
   static final ValueType<String> NAME =
-      text(Literals::name, name -> name, Wire::writeString, Wire::readString);
+      text(Literals::name, name -> name, Wire::writeString, Wire::readString)
+          .described(_ -> keyword("$ref", "#/components/schemas/Name"));
   static final ValueType<String> IFACE_ID =
-      text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId);
+      text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId)
+          .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
   static final ValueType<Integer> IP =
-      text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt);
+      text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt)
+          .with("format", "ipv4");
   static final ValueType<Long> MAC =
       text(Literals::portMac, Addresses::mac, Wire::writeVarLong, Wire::readVarLong);
   static final ValueType<Long> HEX_ID =
-      text(Literals::hexId, HexFormat.of()::toHexDigits, ByteBuf::writeLong, ByteBuf::readLong);
+      text(Literals::hexId, HexFormat.of()::toHexDigits, ByteBuf::writeLong, ByteBuf::readLong)
+          .with("pattern", "^[0-9a-fA-F]{16}$");
   static final ValueType<SwitchAddress> LISTENER =
       text(
           Literals::listener,
@@ -57,14 +74,16 @@ record ValueType<T>(
           ValueType::flag,
           JsonGenerator::writeBoolean,
           ByteBuf::writeBoolean,
-          ByteBuf::readBoolean);
+          ByteBuf::readBoolean,
+          _ -> keyword("type", "boolean"),
+          _ -> FeatureLevel.FIRST);
 
   static ValueType<Cidr> range(Function<String, Cidr> parse) {
-    return text(
-        parse,
-        Cidr::toString,
-        (out, cidr) -> out.writeInt(cidr.base()).writeByte(cidr.prefix()),
-        in -> new Cidr(in.readInt(), in.readByte()));
+    return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)
+        .described(
+            _ ->
+                keyword("type", "string")
+                    .set("examples", Json.MAPPER.createArrayNode().add("10.0.1.0/24")));
   }
 
   static ValueType<Integer> number(int least, int most) {
@@ -72,22 +91,27 @@ record ValueType<T>(
         node -> (int) whole(node, least, most),
         (json, value) -> json.writeNumber(value.intValue()),
         (out, value) -> Wire.writeVarLong(out, value),
-        Wire::readVarInt);
+        Wire::readVarInt,
+        _ -> keyword("type", "integer").put("minimum", least).put("maximum", most),
+        _ -> FeatureLevel.FIRST);
   }
 
   /** One of a few words, in any case. */
-  @SafeVarargs
-  static <E extends Enum<E>> ValueType<E> choice(E... values) {
-    List<E> all = List.of(values);
+  static <E extends Enum<E>> ValueType<E> choice(List<Word<E>> all) {
+    var byId = new StoredIds<>("value", all);
+    List<E> values = all.stream().map(Word::value).toList();
     List<String> words =
-        Arrays.stream(values).map(value -> value.name().toLowerCase(Locale.ROOT)).toList();
-    return text(
-        word -> all.get(indexIn(words, word)),
-        value -> words.get(all.indexOf(value)),
-        (out, value) -> out.writeByte(all.indexOf(value)),
-        in -> all.get(in.readByte()));
+        values.stream().map(value -> value.name().toLowerCase(Locale.ROOT)).toList();
+    return new ValueType<>(
+        node -> values.get(indexIn(words, string(node).strip())),
+        (json, value) -> json.writeString(words.get(values.indexOf(value))),
+        (out, value) -> out.writeByte(all.get(values.indexOf(value)).id()),
+        in -> byId.read(in).value(),
+        _ -> Json.MAPPER.createObjectNode().set("enum", Json.MAPPER.valueToTree(words)),
+        value -> all.get(values.indexOf(value)).level());
   }
 
+  /** A patch replaces a list whole. */
   static <T> ValueType<List<T>> list(ValueType<T> item, int most) {
     return new ValueType<>(
         node -> PackedList.of(item.parseAll(node, most), item),
@@ -97,23 +121,55 @@ record ValueType<T>(
           json.writeEndArray();
         },
         (out, values) -> PackedList.write(out, values, item),
-        in -> PackedList.read(in, item));
+        in -> PackedList.read(in, item),
+        form ->
+            keyword("type", "array")
+                .put("maxItems", most)
+                .set(
+                    "items",
+                    item.describe.apply(form == Schema.Form.PATCH ? Schema.Form.PUT : form)),
+        values -> values.stream().mapToInt(item.level).max().orElse(FeatureLevel.FIRST));
   }
 
-  static ValueType<Fields> object(List<Field<?>> members) {
+  static ValueType<Fields> object(FieldSet<?> set) {
     return new ValueType<>(
-        node -> Fields.parse(node, members, List.of()),
+        node -> Fields.parse(node, set.members(), List.of()),
         (json, fields) -> {
-          fields.writeProperties(json.writeStartObject(), members);
+          fields.writeProperties(json.writeStartObject(), set.members());
           json.writeEndObject();
         },
         (out, fields) -> fields.encode(out),
-        Fields::decode);
+        in -> Fields.decode(in, set),
+        form -> set.describe(form).put("additionalProperties", false),
+        fields ->
+            set.members().stream().mapToInt(fields::levelOf).max().orElse(FeatureLevel.FIRST));
   }
 
   /** This type, with a further check on what callers send. */
-  ValueType<T> checked(UnaryOperator<T> check) {
-    return new ValueType<>(parse.andThen(check), print, encode, decode);
+  ValueType<T> checked(Consumer<T> check) {
+    return new ValueType<>(
+        node -> {
+          T value = parse.apply(node);
+          check.accept(value);
+          return value;
+        },
+        print,
+        encode,
+        decode,
+        describe,
+        level);
+  }
+
+  private ValueType<T> described(Function<Schema.Form, ObjectNode> schema) {
+    return new ValueType<>(parse, print, encode, decode, schema, level);
+  }
+
+  private ValueType<T> with(String keyword, String value) {
+    return described(form -> describe.apply(form).put(keyword, value));
+  }
+
+  private static ObjectNode keyword(String name, String value) {
+    return Json.MAPPER.createObjectNode().put(name, value);
   }
 
   static int indexIn(List<String> words, String word) {
@@ -208,6 +264,8 @@ record ValueType<T>(
         node -> parse.apply(string(node).strip()),
         (json, value) -> json.writeString(spell.apply(value)),
         encode,
-        decode);
+        decode,
+        _ -> keyword("type", "string"),
+        _ -> FeatureLevel.FIRST);
   }
 }

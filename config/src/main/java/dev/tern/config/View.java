@@ -1,28 +1,24 @@
 package dev.tern.config;
 
-import java.util.List;
 import tools.jackson.core.JsonGenerator;
 
 /** A resource as one caller may see it, with names for its references. Any thread may print it. */
 public record View(ResourceName id, long revision, Fields fields) implements JsonWritable {
   /** For a port. */
   public View withUp(boolean up) {
-    return new View(id, revision, fields.with(Field.UP, up));
+    return new View(id, revision, fields.with(PortSchema.UP, up));
   }
 
   @Override
   public void writeTo(JsonGenerator json) {
     writeName(json.writeStartObject(), id);
-    fields.writeProperties(json, Field.of(id.kind()));
+    fields.writeProperties(json, Schema.of(id.kind()).fields.members());
     json.writeNumberProperty("revision", revision).writeEndObject();
   }
 
   /** One, and one more for each entry of its lists. What it costs to print follows from this. */
   public int items() {
-    return 1
-        + fields.getOr(Field.RULES, List.of()).size()
-        + fields.getOr(Field.ROUTES, List.of()).size()
-        + fields.getOr(Field.SECURITY_GROUPS, List.of()).size();
+    return 1 + fields.listEntries();
   }
 
   static void writeName(JsonGenerator json, ResourceName id) {

@@ -53,7 +53,9 @@ class ApplyCostTest {
     View read = driver.machine.get(Caller.OPERATOR, first.id());
     assertThat(List.of(first.toJson(), again.toJson())).containsOnly(read.toJson());
     assertThat(List.of(first.fields(), again.fields(), decoded.change().ops().getFirst().fields()))
-        .allSatisfy(fields -> assertThat(fields.get(Field.RULES)).isInstanceOf(PackedList.class));
+        .allSatisfy(
+            fields ->
+                assertThat(fields.get(SecurityGroupSchema.RULES)).isInstanceOf(PackedList.class));
   }
 
   @Test

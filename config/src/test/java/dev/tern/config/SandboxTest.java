@@ -63,7 +63,7 @@ class SandboxTest {
             new ResourceName(Kind.SECURITY_GROUP, "acme", "g"),
             Operation.ANY_REVISION,
             false,
-            Fields.EMPTY.with(Field.RULES, notARule)));
+            Fields.EMPTY.with(SecurityGroupSchema.RULES, notARule)));
     assertThatThrownBy(() -> sandbox.dryRun(Caller.OPERATOR, ops, null))
         .isInstanceOf(ClassCastException.class);
     assertThat(driver.image()).isEqualTo(before);

@@ -1,5 +1,7 @@
 package dev.tern.model;
 
+import io.netty.buffer.ByteBuf;
+
 /** An IPv4 range. The bits of {@code base} past the prefix are zero. */
 public record Cidr(int base, int prefix) {
   public Cidr {
@@ -42,5 +44,13 @@ public record Cidr(int base, int prefix) {
   @Override
   public String toString() {
     return Addresses.ip(base) + "/" + prefix;
+  }
+
+  public ByteBuf writeTo(ByteBuf out) {
+    return out.writeInt(base).writeByte(prefix);
+  }
+
+  public static Cidr read(ByteBuf in) {
+    return new Cidr(in.readInt(), in.readByte());
   }
 }

@@ -70,8 +70,7 @@ public sealed interface ConfigRecord {
       int type = in.readByte();
       return switch (type) {
         case PUT_V1 -> new Put(ResourceCodec.read(in));
-        case DELETE_V1 ->
-            new Delete(ResourceCodec.readKind(in), Wire.readVarInt(in), Wire.readVarInt(in));
+        case DELETE_V1 -> new Delete(Kind.read(in), Wire.readVarInt(in), Wire.readVarInt(in));
         default -> throw new ProtocolException("unknown type of configuration record: " + type);
       };
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {

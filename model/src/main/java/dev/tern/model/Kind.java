@@ -1,27 +1,81 @@
 package dev.tern.model;
 
+import dev.tern.node.FeatureLevel;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 
-/** The kinds of resource. A kind refers only to itself and earlier kinds. The order is stored. */
-public enum Kind {
-  SWITCH("switches"),
-  TENANT("tenants"),
-  NETWORK("networks"),
-  ROUTER("routers"),
-  SUBNET("subnets"),
-  SECURITY_GROUP("security-groups"),
-  PORT("ports");
+/**
+ * The kinds of resource, each with its stored id, its collection, the {@link FeatureLevel} that
+ * brought it, its limit, and its reader. A kind refers only to itself and to those above it.
+ */
+public enum Kind implements StoredId {
+  SWITCH(0, "switches", FeatureLevel.FIRST, 1_000_000, Switch::read),
+  TENANT(1, "tenants", FeatureLevel.FIRST, 1_000_000, Tenant::read),
+  NETWORK(2, "networks", FeatureLevel.FIRST, 10_000, Network::read),
+  ROUTER(3, "routers", FeatureLevel.FIRST, 10_000, Router::read),
+  SUBNET(4, "subnets", FeatureLevel.FIRST, 10_000, Subnet::read),
+  SECURITY_GROUP(5, "security-groups", FeatureLevel.FIRST, 10_000, SecurityGroup::read),
+  PORT(6, "ports", FeatureLevel.FIRST, 20_000, Port::read);
+
+  /** Every stored id is below this. */
+  public static final int IDS = 63;
+
+  private static final StoredIds<Kind> BY_ID = new StoredIds<>("kind", List.of(values()));
+
+  /** Reads what {@link Resource#writeFields} wrote, up to any additions. */
+  interface Reader {
+    Resource read(int tenant, int key, String name, long revision, ByteBuf in);
+  }
 
   private final String label = name().toLowerCase(Locale.ROOT);
+  private final int id;
   private final String collection;
+  private final int level;
+  private final int limit;
 
-  Kind(String collection) {
+  @SuppressWarnings("ImmutableEnumChecker") // A static method.
+  final Reader reader;
+
+  Kind(int id, String collection, int level, int limit, Reader reader) {
+    this.id = Objects.checkIndex(id, IDS);
     this.collection = collection;
+    this.level = level;
+    this.limit = limit;
+    this.reader = reader;
+  }
+
+  /** Reads a stored id. */
+  public static Kind read(ByteBuf in) {
+    return BY_ID.read(in);
+  }
+
+  @Override
+  public int id() {
+    return id;
+  }
+
+  public int level() {
+    return level;
+  }
+
+  /**
+   * How many a tenant may have, or the cluster if they are in no tenant. Logs are replayed under
+   * this number, so it cannot change once it is released.
+   */
+  public int limit() {
+    return limit;
   }
 
   /** The kind's segment in a URL, such as {@code security-groups}. */
   public String collection() {
     return collection;
+  }
+
+  /** The kind's member in a quota, such as {@code security_groups}. */
+  public String plural() {
+    return collection.replace('-', '_');
   }
 
   /** Whether resources of this kind live inside a tenant. */

@@ -1,5 +1,7 @@
 package dev.tern.model;
 
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ public record Port(
     boolean enabled,
     @Nullable String ifaceId)
     implements Resource {
+  private static final int IFACE_ID_TAG = 2;
+  private static final int SEAT_TAG = 3;
+
   /**
    * Where a port is plugged in. The switch's tunnel address is repeated here, so that a logical
    * controller needs no table of switches.
@@ -69,5 +74,53 @@ public record Port(
   @Override
   public Kind kind() {
     return Kind.PORT;
+  }
+
+  @Override
+  public void writeFields(ByteBuf out) {
+    Wire.writeVarLong(out, subnet);
+    out.writeInt(ip).writeLong(mac).writeBoolean(binding != null);
+    if (binding != null) {
+      Wire.writeVarLong(out, binding.switchKey);
+      out.writeInt(binding.tunnelIp).writeShort(binding.ofport);
+    }
+    Wire.writeList(out, securityGroups, (to, group) -> Wire.writeVarLong(to, group));
+    out.writeBoolean(filtered).writeBoolean(enabled);
+    if (ifaceId != null) {
+      Wire.writeString(out.writeByte(IFACE_ID_TAG), ifaceId);
+    }
+    if (binding != null && !binding.byNumber()) {
+      out.writeByte(SEAT_TAG).writeShort(binding.seat).writeShort(binding.zone);
+    }
+  }
+
+  static Port read(int tenant, int key, String name, long revision, ByteBuf in) {
+    return new Port(
+        tenant,
+        key,
+        name,
+        revision,
+        Wire.readVarInt(in),
+        in.readInt(),
+        in.readLong(),
+        in.readBoolean()
+            ? new Binding(Wire.readVarInt(in), in.readInt(), in.readUnsignedShort())
+            : null,
+        List.copyOf(Wire.readList(in, Wire::readVarInt)),
+        in.readBoolean(),
+        in.readBoolean(),
+        null);
+  }
+
+  @Override
+  public @Nullable Port withAddition(int tag, ByteBuf in) {
+    return switch (tag) {
+      case IFACE_ID_TAG -> with(binding, Wire.readString(in));
+      case SEAT_TAG ->
+          binding == null
+              ? null
+              : with(binding.at(in.readUnsignedShort(), in.readUnsignedShort()), ifaceId);
+      default -> null;
+    };
   }
 }

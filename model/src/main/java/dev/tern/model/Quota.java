@@ -1,20 +1,25 @@
 package dev.tern.model;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /** How many resources of each kind an operator lets a tenant have. */
-public record Quota(int networks, int routers, int subnets, int securityGroups, int ports) {
+public record Quota(Map<Kind, Integer> counts) {
   /** Leaves only the cluster's own limit in force. */
   public static final int UNSET = Integer.MAX_VALUE;
 
-  public static final Quota NONE = new Quota(UNSET, UNSET, UNSET, UNSET, UNSET);
+  public static final Quota NONE = new Quota(Map.of());
 
   public int of(Kind kind) {
-    return switch (kind) {
-      case NETWORK -> networks;
-      case ROUTER -> routers;
-      case SUBNET -> subnets;
-      case SECURITY_GROUP -> securityGroups;
-      case PORT -> ports;
-      case SWITCH, TENANT -> UNSET;
-    };
+    return counts.getOrDefault(kind, UNSET);
+  }
+
+  public Quota with(Kind kind, int count) {
+    if (count == of(kind)) {
+      return this;
+    }
+    Map<Kind, Integer> changed = new HashMap<>(counts);
+    var _ = count == UNSET ? changed.remove(kind) : changed.put(kind, count);
+    return new Quota(Map.copyOf(changed));
   }
 }

@@ -1,5 +1,8 @@
 package dev.tern.model;
 
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A saved resource: immutable, with every default filled in and every reference resolved to a key.
  *
@@ -26,4 +29,12 @@ public sealed interface Resource
 
   /** Rises with every write to the resource, and never repeats for a name. */
   long revision();
+
+  /** Writes what follows the revision, as {@link ResourceCodec} describes. */
+  void writeFields(ByteBuf out);
+
+  /** This resource with the addition whose value comes next, or null if the tag is not known. */
+  default @Nullable Resource withAddition(int tag, ByteBuf in) {
+    return null;
+  }
 }

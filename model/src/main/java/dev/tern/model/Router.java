@@ -1,5 +1,7 @@
 package dev.tern.model;
 
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 
 /**
@@ -15,5 +17,16 @@ public record Router(int tenant, int key, String name, long revision, List<Route
   @Override
   public Kind kind() {
     return Kind.ROUTER;
+  }
+
+  @Override
+  public void writeFields(ByteBuf out) {
+    Wire.writeList(
+        out, routes, (to, route) -> route.destination.writeTo(to).writeInt(route.nexthop));
+  }
+
+  static Router read(int tenant, int key, String name, long revision, ByteBuf in) {
+    List<Route> routes = Wire.readList(in, from -> new Route(Cidr.read(from), from.readInt()));
+    return new Router(tenant, key, name, revision, List.copyOf(routes));
   }
 }

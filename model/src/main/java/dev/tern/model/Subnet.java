@@ -1,5 +1,7 @@
 package dev.tern.model;
 
+import io.netty.buffer.ByteBuf;
+
 /**
  * A range of addresses on a network. It overlaps no other subnet of its network or router.
  *
@@ -23,5 +25,15 @@ public record Subnet(
 
   public boolean routed() {
     return router != NO_KEY;
+  }
+
+  @Override
+  public void writeFields(ByteBuf out) {
+    cidr.writeTo(out.writeInt(network)).writeInt(gatewayIp).writeInt(router);
+  }
+
+  static Subnet read(int tenant, int key, String name, long revision, ByteBuf in) {
+    return new Subnet(
+        tenant, key, name, revision, in.readInt(), Cidr.read(in), in.readInt(), in.readInt());
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.model;
 
+import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ public record Switch(
     boolean deleted,
     @Nullable SwitchAddress ovsdb)
     implements Resource {
+  private static final int OVSDB_TAG = 1;
+
   @Override
   public Kind kind() {
     return Kind.SWITCH;
@@ -40,7 +43,7 @@ public record Switch(
         key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true, ovsdb);
   }
 
-  Switch withOvsdb(SwitchAddress listener) {
+  private Switch withOvsdb(SwitchAddress listener) {
     return new Switch(
         key,
         name,
@@ -52,5 +55,33 @@ public record Switch(
         adoptFrom,
         deleted,
         listener);
+  }
+
+  @Override
+  public void writeFields(ByteBuf out) {
+    address.writeTo(out).writeLong(datapathId).writeInt(tunnelIp);
+    out.writeLong(createdGroup).writeLong(adoptFrom).writeBoolean(deleted);
+    if (ovsdb != null) {
+      ovsdb.writeTo(out.writeByte(OVSDB_TAG));
+    }
+  }
+
+  static Switch read(int tenant, int key, String name, long revision, ByteBuf in) {
+    return new Switch(
+        key,
+        name,
+        revision,
+        SwitchAddress.read(in),
+        in.readLong(),
+        in.readInt(),
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        null);
+  }
+
+  @Override
+  public @Nullable Switch withAddition(int tag, ByteBuf in) {
+    return tag == OVSDB_TAG ? withOvsdb(SwitchAddress.read(in)) : null;
   }
 }

@@ -1,0 +1,153 @@
+package dev.tern.config;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Port.Binding;
+import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A port in the API. {@link PortAllocator} and {@link Seating} choose what a caller leaves out. */
+final class PortSchema extends Schema<Port> {
+  private static final FieldSet<Port> FIELDS = new FieldSet<>();
+
+  static final Field<String> SUBNET =
+      FIELDS.reference(0, "subnet", Kind.SUBNET, Port::subnet).required();
+  static final Field<Integer> IP =
+      FIELDS.value(1, "ip", ValueType.IP, Port::ip).kept().echoed().about("Allocated if left out.");
+  static final Field<Long> MAC =
+      FIELDS
+          .value(2, "mac", ValueType.MAC, Port::mac)
+          .kept()
+          .echoed()
+          .about("Allocated if left out.");
+  static final Field<String> SWITCH =
+      FIELDS.reference(3, "switch", Kind.SWITCH, PortSchema::switchKey).operatorsOnly().echoed();
+  static final Field<Integer> OFPORT =
+      FIELDS
+          .value(4, "ofport", ValueType.number(1, Binding.LAST_OFPORT), PortSchema::ofport)
+          .operatorsOnly()
+          .kept()
+          .echoed()
+          .about("Allocated if left out.");
+  static final Field<String> IFACE_ID =
+      FIELDS
+          .value(32, "iface_id", ValueType.IFACE_ID, Port::ifaceId)
+          .since(FeatureLevel.IDENTITY)
+          .operatorsOnly()
+          .kept()
+          .echoed()
+          .column(3)
+          .about(
+              "What the hypervisor writes in the interface's external_ids:iface-id. Unique in"
+                  + " the cluster; a UUID if left out.");
+  static final Field<List<String>> SECURITY_GROUPS =
+      FIELDS
+          .references(
+              5,
+              "security_groups",
+              Kind.SECURITY_GROUP,
+              Limits.GROUPS_PER_PORT,
+              Port::securityGroups)
+          .column(1);
+  static final Field<Boolean> FILTERED =
+      FIELDS.value(6, "filtered", ValueType.FLAG, Port::filtered).byDefault(true);
+  static final Field<Boolean> ENABLED =
+      FIELDS.value(7, "enabled", ValueType.FLAG, Port::enabled).byDefault(true);
+  static final Field<Boolean> UP =
+      FIELDS
+          .readOnly(34, "up", ValueType.FLAG)
+          .since(FeatureLevel.IDENTITY)
+          .column(2)
+          .about(
+              "An interface with the port's iface_id is plugged in on its switch, and its rules"
+                  + " are there. Reads and wait=up show it.");
+  static final Field<Boolean> BY_NUMBER =
+      FIELDS
+          .readOnly(35, "by_number", ValueType.FLAG)
+          .since(FeatureLevel.IDENTITY)
+          .noColumn()
+          .about(
+              "Operators only. The port was bound under release 0.2.0, and serves the interface"
+                  + " at its ofport until its switch gets an ovsdb.");
+
+  /** In a subnet, whose gateway has one too. */
+  static final Unique IPS = new Unique(IP, ip -> Addresses.ip((int) ip), SUBNET);
+
+  /** In a network. */
+  static final Unique MACS = new Unique(MAC, Addresses::mac);
+
+  static final Unique OFPORTS = new Unique(OFPORT, Long::toString, SWITCH);
+
+  /** Seats and zones, on a switch. */
+  static final Unique SEATS = new Unique(SWITCH, Long::toString);
+
+  /** A hash stands for the id. The scope only spreads them, so that no table grows large. */
+  private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
+
+  static final PortSchema INSTANCE = new PortSchema();
+
+  private PortSchema() {
+    super(Port.class, FIELDS);
+  }
+
+  @Override
+  Port build(Written it) {
+    return new Port(
+        it.tenant(),
+        it.key(),
+        it.name(),
+        it.revision(),
+        it.keyOf(SUBNET),
+        it.get(IP),
+        it.get(MAC),
+        binding(it),
+        it.keysOf(SECURITY_GROUPS),
+        it.get(FILTERED),
+        it.get(ENABLED),
+        null);
+  }
+
+  @Override
+  List<Claim> claims(Port port, Resources others) {
+    List<Claim> claims = new ArrayList<>(6);
+    claims.add(IPS.claim(port.subnet(), port.ip()));
+    claims.add(MACS.claim(((Subnet) others.get(Kind.SUBNET, port.subnet())).network(), port.mac()));
+    Binding at = port.binding();
+    if (at != null) {
+      claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));
+      claims.add(SEATS.claim(at.switchKey(), at.seat()));
+      if (at.zone() != at.seat()) {
+        claims.add(SEATS.claim(at.switchKey(), at.zone()));
+      }
+    }
+    if (port.ifaceId() != null) {
+      long hash = Digests.HASH.hashCharsToLong(port.ifaceId());
+      claims.add(IFACE_IDS.claim(1 + (int) (hash >>> 58), hash));
+    }
+    return claims;
+  }
+
+  private static @Nullable Binding binding(Written it) {
+    int key = it.keyOf(SWITCH);
+    if (key == Resource.NO_KEY) {
+      return null;
+    }
+    Switch node = (Switch) it.resolver().store().get(Kind.SWITCH, key);
+    return new Binding(key, node.tunnelIp(), it.get(OFPORT));
+  }
+
+  private static int switchKey(Port port) {
+    return port.binding() == null ? Resource.NO_KEY : port.binding().switchKey();
+  }
+
+  private static @Nullable Integer ofport(Port port) {
+    return port.binding() == null ? null : port.binding().ofport();
+  }
+}

@@ -1,0 +1,77 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import java.util.Comparator;
+import java.util.List;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What the API and the state machine know of one {@link Kind}. Parsing, the log's bytes, views, the
+ * indexes of references and claims, the CLI's columns and the OpenAPI document all follow from it.
+ */
+public abstract class Schema<R extends Resource> {
+  /** Where a kind's fields appear. A write may give null for any that is not required. */
+  public enum Form {
+    SAVED,
+    PUT,
+    PATCH
+  }
+
+  final Class<R> type;
+  final FieldSet<R> fields;
+
+  Schema(Class<R> type, FieldSet<R> fields) {
+    this.type = type;
+    this.fields = fields;
+  }
+
+  public static Schema<?> of(Kind kind) {
+    return switch (kind) {
+      case SWITCH -> SwitchSchema.INSTANCE;
+      case TENANT -> TenantSchema.INSTANCE;
+      case NETWORK -> NetworkSchema.INSTANCE;
+      case ROUTER -> RouterSchema.INSTANCE;
+      case SUBNET -> SubnetSchema.INSTANCE;
+      case SECURITY_GROUP -> SecurityGroupSchema.INSTANCE;
+      case PORT -> PortSchema.INSTANCE;
+    };
+  }
+
+  /** The resource to save, or a {@link Refusal}. */
+  abstract R build(Written written);
+
+  /** The values that no other resource may have meanwhile. */
+  abstract List<Claim> claims(R resource, Resources others);
+
+  /** The JSON Schema of the kind's own fields. It allows other members. */
+  public final ObjectNode describe(Form form) {
+    return fields.describe(form);
+  }
+
+  /** The fields that a table shows. */
+  public final List<String> columns() {
+    return fields.members().stream()
+        .filter(field -> field.column >= 0)
+        .sorted(Comparator.comparingInt(field -> field.column))
+        .map(Field::name)
+        .toList();
+  }
+
+  /** The fields that a caller needs to see after a write. */
+  public final List<String> echoed() {
+    return fields.members().stream().filter(field -> field.echoed).map(Field::name).toList();
+  }
+
+  final Fields fieldsOf(Resource resource, Resources others) {
+    return fields.of(type.cast(resource), others);
+  }
+
+  final List<Claim> claimsOf(Resource resource, Resources others) {
+    return claims(type.cast(resource), others);
+  }
+
+  final void findReferences(Resource resource, FieldSet.References references) {
+    fields.findReferences(type.cast(resource), references);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tern.config;
+
+import static dev.tern.config.Refusal.invalid;
+
+import dev.tern.config.ValueType.Word;
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.SecurityGroup;
+import dev.tern.model.SecurityGroup.Direction;
+import dev.tern.model.SecurityGroup.Protocol;
+import dev.tern.model.SecurityGroup.Rule;
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A security group in the API. */
+final class SecurityGroupSchema extends Schema<SecurityGroup> {
+  private static final FieldSet<SecurityGroup> FIELDS = new FieldSet<>();
+
+  private static final FieldSet<Rule> RULE = new FieldSet<>();
+  private static final ValueType<Integer> PORT = ValueType.number(0, Rule.LAST_PORT);
+  private static final ValueType<Direction> DIRECTIONS =
+      ValueType.choice(
+          List.of(
+              new Word<>(0, Direction.INGRESS, FeatureLevel.FIRST),
+              new Word<>(1, Direction.EGRESS, FeatureLevel.FIRST)));
+  private static final ValueType<Protocol> PROTOCOLS =
+      ValueType.choice(
+          List.of(
+              new Word<>(0, Protocol.TCP, FeatureLevel.FIRST),
+              new Word<>(1, Protocol.UDP, FeatureLevel.FIRST),
+              new Word<>(2, Protocol.ICMP, FeatureLevel.FIRST)));
+
+  static final Field<Direction> DIRECTION =
+      RULE.value(8, "direction", DIRECTIONS, Rule::direction).required();
+  static final Field<Protocol> PROTOCOL =
+      RULE.value(
+          9,
+          "protocol",
+          PROTOCOLS,
+          rule -> rule.protocol() == Protocol.ANY ? null : rule.protocol());
+  static final Field<Integer> PORT_MIN =
+      RULE.value(10, "port_min", PORT, rule -> rule.allPorts() ? null : rule.portMin());
+  static final Field<Integer> PORT_MAX =
+      RULE.value(11, "port_max", PORT, rule -> rule.allPorts() ? null : rule.portMax());
+  static final Field<Cidr> REMOTE_CIDR =
+      RULE.value(12, "remote_cidr", ValueType.range(Literals::cidr), Rule::remoteCidr);
+  static final Field<String> REMOTE_GROUP =
+      RULE.reference(13, "remote_group", Kind.SECURITY_GROUP, Rule::remoteGroup);
+
+  static final Field<List<Fields>> RULES =
+      FIELDS.objects(
+          14,
+          "rules",
+          RULE,
+          Limits.RULES_PER_GROUP,
+          SecurityGroup::rules,
+          SecurityGroupSchema::checkRule,
+          _ -> {});
+
+  static final SecurityGroupSchema INSTANCE = new SecurityGroupSchema();
+
+  private SecurityGroupSchema() {
+    super(SecurityGroup.class, FIELDS);
+  }
+
+  @Override
+  SecurityGroup build(Written it) {
+    List<Rule> rules = new ArrayList<>();
+    for (Fields rule : it.fields().getOr(RULES, List.of())) {
+      String remote = rule.get(REMOTE_GROUP);
+      rules.add(
+          new Rule(
+              rule.require(DIRECTION),
+              rule.getOr(PROTOCOL, Protocol.ANY),
+              rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0)),
+              rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT)),
+              rule.get(REMOTE_CIDR),
+              remote == null
+                  ? Resource.NO_KEY
+                  : it.resolver()
+                      .key(
+                          it.draft(),
+                          "rules[" + rules.size() + "].remote_group",
+                          REMOTE_GROUP,
+                          remote)));
+    }
+    return new SecurityGroup(it.tenant(), it.key(), it.name(), it.revision(), List.copyOf(rules));
+  }
+
+  @Override
+  List<Claim> claims(SecurityGroup group, Resources others) {
+    return List.of();
+  }
+
+  private static void checkRule(Fields rule) {
+    rule.require(DIRECTION);
+    Protocol protocol = rule.get(PROTOCOL);
+    Integer min = rule.get(PORT_MIN);
+    Integer max = rule.get(PORT_MAX);
+    if ((min != null || max != null) && protocol != Protocol.TCP && protocol != Protocol.UDP) {
+      throw invalid("ports need a protocol of tcp or udp").in(min != null ? PORT_MIN : PORT_MAX);
+    }
+    if (min != null && max != null && min > max) {
+      throw invalid(min + " is above port_max, " + max).in(PORT_MIN);
+    }
+    if (rule.get(REMOTE_CIDR) != null && rule.get(REMOTE_GROUP) != null) {
+      throw invalid("a rule has remote_cidr or remote_group, not both").in(REMOTE_GROUP);
+    }
+  }
+}

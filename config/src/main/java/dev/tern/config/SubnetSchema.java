@@ -1,0 +1,55 @@
+package dev.tern.config;
+
+import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Subnet;
+import java.util.List;
+
+/** A subnet in the API. {@link Drafts} moves its ports with it. */
+final class SubnetSchema extends Schema<Subnet> {
+  private static final FieldSet<Subnet> FIELDS = new FieldSet<>();
+
+  static final Field<String> NETWORK =
+      FIELDS.reference(15, "network", Kind.NETWORK, Subnet::network).required();
+  static final Field<Cidr> CIDR =
+      FIELDS
+          .value(16, "cidr", ValueType.range(Literals::subnetCidr), Subnet::cidr)
+          .required()
+          .echoed();
+  static final Field<Integer> GATEWAY_IP =
+      FIELDS
+          .value(17, "gateway_ip", ValueType.IP, Subnet::gatewayIp)
+          .kept()
+          .echoed()
+          .about("By default the first host.");
+  static final Field<String> ROUTER = FIELDS.reference(18, "router", Kind.ROUTER, Subnet::router);
+
+  static final SubnetSchema INSTANCE = new SubnetSchema();
+
+  private SubnetSchema() {
+    super(Subnet.class, FIELDS);
+  }
+
+  @Override
+  Subnet build(Written it) {
+    Cidr cidr = it.get(CIDR);
+    int gateway = it.fields().getOr(GATEWAY_IP, cidr.base() + 1);
+    if (!cidr.hasHost(gateway)) {
+      throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
+    }
+    return new Subnet(
+        it.tenant(),
+        it.key(),
+        it.name(),
+        it.revision(),
+        it.keyOf(NETWORK),
+        cidr,
+        gateway,
+        it.keyOf(ROUTER));
+  }
+
+  @Override
+  List<Claim> claims(Subnet subnet, Resources others) {
+    return List.of(PortSchema.IPS.claim(subnet.key(), subnet.gatewayIp()));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.tern.config;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Switch;
+import dev.tern.model.SwitchAddress;
+import dev.tern.node.FeatureLevel;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A switch in the API. */
+final class SwitchSchema extends Schema<Switch> {
+  private static final FieldSet<Switch> FIELDS = new FieldSet<>();
+
+  static final Field<SwitchAddress> ADDRESS =
+      FIELDS
+          .value(22, "address", ValueType.LISTENER, Switch::address)
+          .required()
+          .about("The OpenFlow listener: tcp:HOST:PORT or ssl:HOST:PORT.");
+  static final Field<SwitchAddress> OVSDB =
+      FIELDS
+          .value(33, "ovsdb", ValueType.LISTENER, Switch::ovsdb)
+          .since(FeatureLevel.IDENTITY)
+          .kept()
+          .about(
+              "The database listener: tcp:HOST:PORT or ssl:HOST:PORT. Without it no interface"
+                  + " gets traffic. Kept if left out.");
+  static final Field<Long> DATAPATH_ID =
+      FIELDS.value(23, "datapath_id", ValueType.HEX_ID, Switch::datapathId).required();
+  static final Field<Integer> TUNNEL_IP =
+      FIELDS.value(24, "tunnel_ip", ValueType.IP, Switch::tunnelIp).required();
+  static final Field<Long> ADOPT_FROM =
+      FIELDS
+          .value(25, "adopt_from", ValueType.HEX_ID, SwitchSchema::adoptFrom)
+          .kept()
+          .noColumn()
+          .about("The id of another cluster whose rules on this switch may be replaced.");
+
+  private static final Unique DATAPATHS = new Unique(DATAPATH_ID, HexFormat.of()::toHexDigits);
+  private static final Unique TUNNEL_IPS = new Unique(TUNNEL_IP, ip -> Addresses.ip((int) ip));
+
+  static final SwitchSchema INSTANCE = new SwitchSchema();
+
+  private SwitchSchema() {
+    super(Switch.class, FIELDS);
+  }
+
+  @Override
+  Switch build(Written it) {
+    return new Switch(
+        it.key(),
+        it.name(),
+        it.revision(),
+        it.get(ADDRESS),
+        it.get(DATAPATH_ID),
+        it.get(TUNNEL_IP),
+        it.draft().continued() instanceof Switch old ? old.createdGroup() : it.resolver().group(),
+        it.fields().getOr(ADOPT_FROM, 0L),
+        false,
+        it.fields().get(OVSDB));
+  }
+
+  @Override
+  List<Claim> claims(Switch node, Resources others) {
+    return List.of(
+        DATAPATHS.claim(Unique.CLUSTER, node.datapathId()),
+        TUNNEL_IPS.claim(Unique.CLUSTER, node.tunnelIp()));
+  }
+
+  private static @Nullable Long adoptFrom(Switch node) {
+    return node.adoptFrom() == 0 ? null : node.adoptFrom();
+  }
+}

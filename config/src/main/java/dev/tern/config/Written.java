@@ -1,0 +1,43 @@
+package dev.tern.config;
+
+import dev.tern.model.Resource;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a change leaves under one name, from which a {@link Schema} builds the resource. */
+record Written(Resolver resolver, Draft draft, int tenant, long revision) {
+  int key() {
+    return draft.key;
+  }
+
+  String name() {
+    return draft.name.name();
+  }
+
+  Fields fields() {
+    return draft.fields();
+  }
+
+  /** A field that is required, allocated, or has a default. */
+  <T> T get(Field<T> field) {
+    T byDefault = field.byDefault;
+    return byDefault == null ? fields().require(field) : fields().getOr(field, byDefault);
+  }
+
+  /** The key of what a reference names, or {@link Resource#NO_KEY}. */
+  int keyOf(Field<String> reference) {
+    return resolver.key(draft, reference);
+  }
+
+  /** The keys of what a list names, each once. */
+  List<Integer> keysOf(Field<List<String>> references) {
+    List<Integer> keys = new ArrayList<>(2);
+    for (String name : fields().getOr(references, List.of())) {
+      int key = resolver.key(draft, references.name(), references, name);
+      if (!keys.contains(key)) {
+        keys.add(key);
+      }
+    }
+    return List.copyOf(keys);
+  }
+}
