@@ -5,6 +5,7 @@ import dev.tern.config.Group;
 import dev.tern.config.Image;
 import dev.tern.model.ConfigRecord;
 import dev.tern.node.Endpoint;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
@@ -87,6 +88,18 @@ public final class GroupPublisher implements SnapshotSource {
   @Override
   public boolean offersSnapshots() {
     return caughtUp.getAsBoolean();
+  }
+
+  /** The level rises before the first group that needs it is published. */
+  @Override
+  public int producedVersion() {
+    return machine.levels().current();
+  }
+
+  /** A logical controller names its release's top feature level, or 0 up to release 0.2.0. */
+  @Override
+  public boolean readableAt(int consumedVersion) {
+    return Math.max(consumedVersion, FeatureLevel.FIRST) >= producedVersion();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.tern.logical;
 import dev.tern.model.ConfigRecord;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.Replica;
@@ -72,6 +73,11 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
     int inputs = status.sendersConnected().stream().mapToInt(count -> count).sum();
     return new LogicalController.ShardStatus(
         shard.index(), status.loaded(), status.group(), inputs);
+  }
+
+  @Override
+  public int consumedVersion() {
+    return FeatureLevel.TOP;
   }
 
   @Override

@@ -30,8 +30,8 @@ public interface GroupConsumer {
   default void idle() {}
 
   /**
-   * Senders whose {@link SnapshotSource#producedVersion} differs refuse this receiver, so it never
-   * applies one version's changes to another's snapshot.
+   * Senders whose records are not {@link SnapshotSource#readableAt} this version refuse this
+   * receiver, so it never misreads them, or applies one version's changes to another's snapshot.
    */
   default int consumedVersion() {
     return 0;

@@ -15,7 +15,7 @@ public sealed interface Message {
   /**
    * Who asks.
    *
-   * @param recordVersion the {@link GroupConsumer#consumedVersion} that the sender must have too
+   * @param recordVersion the {@link GroupConsumer#consumedVersion}
    */
   record Receiver(Shard shard, int recordVersion) {}
 

@@ -33,4 +33,9 @@ public interface SnapshotSource {
   default int producedVersion() {
     return 0;
   }
+
+  /** Whether a receiver of this version reads the records aright. It is asked before each write. */
+  default boolean readableAt(int consumedVersion) {
+    return consumedVersion == producedVersion();
+  }
 }

@@ -29,6 +29,7 @@ final class Subscriber implements LinkHandler {
   private @Nullable Link link;
   private Shard destination = new Shard(0, 1);
   private Lane lane = Lane.PROMPT;
+  private int recordVersion;
 
   /** Where the receiver will stand once {@link #writer} is done; null when not subscribed. */
   private @Nullable Position cursor;
@@ -75,15 +76,19 @@ final class Subscriber implements LinkHandler {
 
   private Shard served(Message.Receiver receiver) {
     Shard shard = receiver.shard();
-    if (receiver.recordVersion() != snapshots.producedVersion()) {
-      throw new ProtocolException(
-          "it is of another release: it wants records of version %d, and these are of version %d"
-              .formatted(receiver.recordVersion(), snapshots.producedVersion()));
+    recordVersion = receiver.recordVersion();
+    if (!snapshots.readableAt(recordVersion)) {
+      throw new ProtocolException(anotherRelease());
     }
     if (!snapshots.serves(shard)) {
       throw new ProtocolException("shard " + shard + " belongs to another cluster file");
     }
     return shard;
+  }
+
+  private String anotherRelease() {
+    return "it is of another release: it wants records of version %d, and these are of version %d"
+        .formatted(recordVersion, snapshots.producedVersion());
   }
 
   private void capture(Shard shard, int wanted) {
@@ -145,6 +150,11 @@ final class Subscriber implements LinkHandler {
   /** Writes one turn's worth of what the receiver lacks. */
   void pump() {
     if (link == null || !link.writable() || (writer == null && !nextGroup())) {
+      return;
+    }
+    if (!snapshots.readableAt(recordVersion)) {
+      forget();
+      link.close(anotherRelease());
       return;
     }
     ByteBuf out = link.buffer(1024);
