@@ -279,13 +279,20 @@ public final class Usher {
   }
 
   private void report() {
+    Bridge bridge = bridge();
     var now =
-        new Sighting(
-            bridge() != null && chart != null ? rightlyHeld(chart.seats()) : null, trouble());
+        new Sighting(bridge != null && chart != null ? taken(bridge, chart) : null, trouble());
     if (!now.equals(reported)) {
       reported = now;
       listener.sighted(now);
     }
+  }
+
+  /** Seating is not over while a request stands, since that would outlive the device. */
+  private Set<Seat> taken(Bridge bridge, Chart by) {
+    Set<Seat> taken = rightlyHeld(by.seats());
+    bridge.interfaces().forEach(each -> taken.remove(new Seat(each.request(), each.mark())));
+    return taken;
   }
 
   private @Nullable String trouble() {

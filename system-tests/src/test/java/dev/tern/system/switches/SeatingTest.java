@@ -224,6 +224,23 @@ class SeatingTest {
     awaitUp("fenced");
   }
 
+  /** The request would outlive the device, and seat the next one of that name. */
+  @Test
+  void aPortIsNotUpWhileItsInterfaceStillAsksForTheSeat() {
+    int seat = bind("asking");
+    String fence = vsctl("get bridge br-int external_ids:tern-fence").replace("\"", "");
+    vsctl("set bridge br-int external_ids:tern-fence=\"" + fence + "00000\"");
+    try {
+      plug("asking", "external_ids:iface-id=asking", "ofport_request=" + seat);
+      assertThat(number("asking")).isEqualTo(seat);
+      assertThat(Waiting.until(Duration.ofSeconds(1), () -> up("asking"))).isFalse();
+    } finally {
+      vsctl("set bridge br-int external_ids:tern-fence=\"" + fence + "\"");
+    }
+    awaitUp("asking");
+    assertThat(vsctl("get interface asking ofport_request")).isEqualTo("[]");
+  }
+
   @Test
   void aWriteThatWasDelayedPastABundleThatGivesASeatIsRefused() throws Exception {
     plug("stale");
