@@ -62,6 +62,7 @@ public final class Peers {
   private final List<Loop.Handle> handles = new ArrayList<>();
   private final Set<String> strangers = new TreeSet<>();
   private final Set<String> turnedAway = new TreeSet<>();
+  private final Set<String> unheeded = new TreeSet<>();
   private List<Member> listed = List.of();
   private Roster own;
   private volatile List<Member> voters = List.of();
@@ -140,6 +141,16 @@ public final class Peers {
     return lists(name)
         || Stream.concat(Stream.of(own), rosters())
             .anyMatch(roster -> roster.voters().contains(name));
+  }
+
+  /** A member that missed a change of members cannot tell a new one from a removed one. */
+  void ignored(String name) {
+    if (unheeded.add(name)) {
+      LOG.warn(
+          "ignoring {}, which is neither in the cluster file nor a known member; if it is a member,"
+              + " restart this controller with a cluster file that lists it",
+          name);
+    }
   }
 
   private Stream<Roster> rosters() {
