@@ -52,10 +52,10 @@ final class AdoptCommand implements Callable<Integer> {
     }
     try (TernClient client = change.connect()) {
       List<ObjectNode> ops =
-          owners(new Catalog(client)).entrySet().stream()
+          owners(new ResourceFinder(client)).entrySet().stream()
               .map(
                   owner ->
-                      Catalog.op("patch", ResourceName.ofSwitch(owner.getKey()))
+                      ResourceFinder.op("patch", ResourceName.ofSwitch(owner.getKey()))
                           .put("adopt_from", owner.getValue()))
               .toList();
       if (ops.isEmpty()) {
@@ -69,7 +69,7 @@ final class AdoptCommand implements Callable<Integer> {
   }
 
   /** For each switch to adopt, the cluster to take it from. */
-  private Map<String, String> owners(Catalog catalog) {
+  private Map<String, String> owners(ResourceFinder catalog) {
     Map<String, String> owners = new TreeMap<>();
     if (from != null) {
       for (String name : all ? catalog.names(Kind.SWITCH) : names) {

@@ -132,12 +132,12 @@ final class ChangeOptions {
   }
 
   private static void describe(PrintWriter out, List<? extends JsonNode> ops, JsonNode answer) {
-    Table table = new Table("OP", "RESOURCE", "");
+    TextTable table = new TextTable("OP", "RESOURCE", "");
     for (JsonNode op : ops) {
       if (op.path("op").asString("").equalsIgnoreCase("delete")) {
         table.row(
             "delete",
-            Catalog.nameOf(op),
+            ResourceFinder.nameOf(op),
             op.path("cascade").asBoolean(false) ? "with cascade" : "");
       }
     }
@@ -145,7 +145,8 @@ final class ChangeOptions {
         .path("resources")
         .forEach(
             resource ->
-                table.row("write", Catalog.nameOf(resource), ResourceTables.allocated(resource)));
+                table.row(
+                    "write", ResourceFinder.nameOf(resource), ResourceTables.allocated(resource)));
     table.print(out);
   }
 }

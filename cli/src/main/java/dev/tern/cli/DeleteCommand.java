@@ -61,9 +61,9 @@ final class DeleteCommand implements Callable<Integer> {
     try (TernClient client = change.connect()) {
       List<ObjectNode> ops =
           names.stream()
-              .map(name -> new Catalog(client).resolve(kind, name, tenant.name))
+              .map(name -> new ResourceFinder(client).resolve(kind, name, tenant.name))
               .distinct()
-              .map(target -> Catalog.op("delete", target).put("cascade", cascade))
+              .map(target -> ResourceFinder.op("delete", target).put("cascade", cascade))
               .toList();
       return change.report(output, ops, change.submit(client, ops));
     }

@@ -63,14 +63,14 @@ final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (TernClient client = change.connect()) {
-      Catalog catalog = new Catalog(client);
+      ResourceFinder catalog = new ResourceFinder(client);
       List<String> sources = names.stream().distinct().toList();
       List<String> targets = targets(catalog);
       List<Drained> drained = Parallel.map(sources, name -> drain(catalog, name, targets));
       output.print(
           Map.of("switches", drained),
           out -> {
-            Table table = new Table("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
+            TextTable table = new TextTable("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
             for (Drained each : drained) {
               each.changes.forEach(
                   answer ->
@@ -105,7 +105,7 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   /** Also checks every name, so that a typing mistake moves nothing. */
-  private List<String> targets(Catalog catalog) {
+  private List<String> targets(ResourceFinder catalog) {
     if (unbind && !to.isEmpty()) {
       throw new IllegalArgumentException("give --to or --unbind, not both");
     }
@@ -131,7 +131,7 @@ final class DrainCommand implements Callable<Integer> {
     return List.copyOf(others);
   }
 
-  private Drained drain(Catalog catalog, String name, List<String> targets) {
+  private Drained drain(ResourceFinder catalog, String name, List<String> targets) {
     Drained drained = new Drained(name, new ArrayList<>());
     for (int round = 0; round < ROUNDS; round++) {
       List<ObjectNode> ops =
@@ -161,7 +161,7 @@ final class DrainCommand implements Callable<Integer> {
   /** The revision keeps this from undoing a migration that someone else made meanwhile. */
   private ObjectNode move(JsonNode port, List<String> targets) {
     ObjectNode op =
-        Catalog.op("patch", Catalog.nameOf(port))
+        ResourceFinder.op("patch", ResourceFinder.nameOf(port))
             .put("if_revision", port.path("revision").asLong());
     return unbind
         ? op.putNull("switch")

@@ -78,7 +78,7 @@ final class GetCommand implements Callable<Integer> {
     }
     long deadline = System.nanoTime() + timeout.toNanos();
     try (TernClient api = client.connect(awaitUp ? timeout : Duration.ZERO)) {
-      Catalog catalog = new Catalog(api);
+      ResourceFinder catalog = new ResourceFinder(api);
       List<JsonNode> found =
           all
               ? everything(catalog)
@@ -101,12 +101,12 @@ final class GetCommand implements Callable<Integer> {
     }
   }
 
-  private JsonNode get(Catalog catalog, ResourceName name, long deadline) {
+  private JsonNode get(ResourceFinder catalog, ResourceName name, long deadline) {
     long millis = Math.max(0, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
     return catalog.get(name, awaitUp ? "?wait=up&timeout=" + millis + "ms" : "");
   }
 
-  private List<JsonNode> list(Catalog catalog, Kind kind) {
+  private List<JsonNode> list(ResourceFinder catalog, Kind kind) {
     if (switchName != null) {
       return catalog.portsOn(switchName).stream()
           .filter(port -> tenant.name == null || tenant.name.equals(port.path("tenant").asString()))
@@ -115,7 +115,7 @@ final class GetCommand implements Callable<Integer> {
     return kind.inTenant() ? owned(catalog, kind) : catalog.list(kind, "");
   }
 
-  private List<JsonNode> owned(Catalog catalog, Kind kind) {
+  private List<JsonNode> owned(ResourceFinder catalog, Kind kind) {
     if (tenant.name != null) {
       return catalog.list(kind, tenant.name);
     }
@@ -130,7 +130,7 @@ final class GetCommand implements Callable<Integer> {
   }
 
   /** Each tenant, followed by what it owns. */
-  private List<JsonNode> everything(Catalog catalog) {
+  private List<JsonNode> everything(ResourceFinder catalog) {
     List<JsonNode> tenants =
         tenant.name == null
             ? catalog.list(Kind.TENANT, "")
@@ -149,7 +149,7 @@ final class GetCommand implements Callable<Integer> {
   }
 
   /** A tenant that nobody named may be deleted while the others are listed. */
-  private static List<JsonNode> listIfThere(Catalog catalog, Kind kind, String owner) {
+  private static List<JsonNode> listIfThere(ResourceFinder catalog, Kind kind, String owner) {
     try {
       return catalog.list(kind, owner);
     } catch (RefusedException refused) {

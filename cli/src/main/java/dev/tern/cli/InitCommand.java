@@ -104,7 +104,7 @@ final class InitCommand implements Runnable {
     output.print(
         cluster,
         out -> {
-          var table = new Table("NODE", "HOST", "PORT");
+          var table = new TextTable("NODE", "HOST", "PORT");
           cluster.members().forEach(node -> table.row(node.name(), node.host(), node.port()));
           table.print(out);
           out.println("\nEvery node needs " + file + ".");

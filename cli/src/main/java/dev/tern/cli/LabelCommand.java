@@ -103,7 +103,7 @@ final class LabelCommand implements Callable<Integer> {
     }
     try (TernClient api = client.connect(timeout);
         var host = new NettyHost(cluster, controller)) {
-      var catalog = new Catalog(api);
+      var catalog = new ResourceFinder(api);
       List<JsonNode> switches =
           (all
                   ? catalog.list(Kind.SWITCH, "")
@@ -121,7 +121,7 @@ final class LabelCommand implements Callable<Integer> {
   /**
    * One at a time until one has shown that the controllers can seat, and none after one has not.
    */
-  private List<Outcome> labelInTurn(Catalog catalog, Loop loop, List<JsonNode> switches) {
+  private List<Outcome> labelInTurn(ResourceFinder catalog, Loop loop, List<JsonNode> switches) {
     var outcomes = new ArrayList<Outcome>();
     while (outcomes.size() < switches.size()
         && outcomes.stream().noneMatch(Outcome::cutsMachinesOff)) {
@@ -138,7 +138,7 @@ final class LabelCommand implements Callable<Integer> {
     return outcomes;
   }
 
-  private Outcome label(Catalog catalog, Loop loop, JsonNode node) {
+  private Outcome label(ResourceFinder catalog, Loop loop, JsonNode node) {
     String name = node.path("name").asString();
     String address = node.path("address").asString();
     String schemeAndHost = address.substring(0, address.lastIndexOf(':'));
@@ -179,10 +179,12 @@ final class LabelCommand implements Callable<Integer> {
 
   private void save(TernClient api, String name, String ovsdb, List<Labelling.Match> matches) {
     var ops = new ArrayList<JsonNode>();
-    ops.add(Catalog.op("patch", ResourceName.ofSwitch(name)).put("ovsdb", ovsdb));
+    ops.add(ResourceFinder.op("patch", ResourceName.ofSwitch(name)).put("ovsdb", ovsdb));
     for (Labelling.Match match : matches) {
       if (!match.ifaceId().equals(match.port().path("iface_id").asString())) {
-        ops.add(Catalog.op("patch", Catalog.nameOf(match.port())).put("iface_id", match.ifaceId()));
+        ops.add(
+            ResourceFinder.op("patch", ResourceFinder.nameOf(match.port()))
+                .put("iface_id", match.ifaceId()));
       }
     }
     api.call("POST", "/v1/changes" + (dryRun ? "?dry_run=true" : ""), Map.of("ops", ops));
@@ -191,7 +193,7 @@ final class LabelCommand implements Callable<Integer> {
   /** Returns what went wrong, if a port that carried traffic does not come up. */
   private @Nullable String awaitUp(TernClient api, List<Labelling.Match> matches) {
     for (Labelling.Match match : matches) {
-      ResourceName port = Catalog.nameOf(match.port());
+      ResourceName port = ResourceFinder.nameOf(match.port());
       String wait = "?wait=up&timeout=" + timeout.toMillis() + "ms";
       if (match.plugged().present()
           && match.port().path("enabled").asBoolean(true)
@@ -205,8 +207,8 @@ final class LabelCommand implements Callable<Integer> {
   }
 
   private void describe(PrintWriter out, List<Outcome> outcomes, int untouched) {
-    var ports = new Table("SWITCH", "PORT", "OFPORT", "INTERFACE", "IFACE_ID");
-    var failures = new Table("SWITCH", "FAILURE");
+    var ports = new TextTable("SWITCH", "PORT", "OFPORT", "INTERFACE", "IFACE_ID");
+    var failures = new TextTable("SWITCH", "FAILURE");
     int failed = 0;
     for (Outcome outcome : outcomes) {
       for (Labelled each : outcome.ports) {

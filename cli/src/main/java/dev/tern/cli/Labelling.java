@@ -1,9 +1,9 @@
 package dev.tern.cli;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Database;
 import dev.tern.chassis.ovsdb.Interface;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
 import dev.tern.node.Loop;
@@ -78,7 +78,7 @@ final class Labelling implements Database.Listener {
   }
 
   private void label(Bridge now) {
-    var transaction = new Transaction(now);
+    var transaction = new BridgeTransaction(now);
     var matches = new ArrayList<Match>();
     for (JsonNode port : ports) {
       Interface plugged = at(now, port.path("ofport").asInt());

@@ -42,7 +42,7 @@ final class MembersCommand {
           Map.of("items", views),
           out -> {
             var table =
-                new Table("ADDRESS", "NODE", "ROLE", "TERM", "ENTRIES", "MEMBERS", "PROBLEM");
+                new TextTable("ADDRESS", "NODE", "ROLE", "TERM", "ENTRIES", "MEMBERS", "PROBLEM");
             for (JsonNode view : views) {
               table.row(
                   view.path("address").asString(),

@@ -45,11 +45,11 @@ final class QuotaCommand implements Runnable {
   @Override
   public void run() {
     ResourceName name = ResourceName.ofTenant(tenant);
-    ObjectNode patch = Catalog.op("patch", name);
+    ObjectNode patch = ResourceFinder.op("patch", name);
     ObjectNode wanted = patch.putObject("quota");
     quotas.forEach((kind, count) -> wanted.put(member(KindName.parse(kind)), count(count)));
     try (TernClient api = client.connect()) {
-      Catalog catalog = new Catalog(api);
+      ResourceFinder catalog = new ResourceFinder(api);
       JsonNode saved =
           (quotas.isEmpty()
                   ? catalog.get(name)
@@ -68,7 +68,7 @@ final class QuotaCommand implements Runnable {
       output.print(
           uses,
           out -> {
-            Table table = new Table("KIND", "USED", "QUOTA", "LIMIT");
+            TextTable table = new TextTable("KIND", "USED", "QUOTA", "LIMIT");
             uses.forEach(
                 (kind, use) ->
                     table.row(kind, use.used, use.quota == null ? "none" : use.quota, use.limit));

@@ -38,13 +38,13 @@ final class ResourceTables {
         .collect(Collectors.joining(" "));
   }
 
-  private static Table table(Kind kind, List<JsonNode> rows) {
+  private static TextTable table(Kind kind, List<JsonNode> rows) {
     List<String> columns =
         Stream.concat(Stream.of("tenant", "name"), Schema.of(kind).columns().stream())
             .filter(field -> rows.stream().anyMatch(row -> row.has(field)))
             .toList();
-    Table table =
-        new Table(
+    TextTable table =
+        new TextTable(
             columns.stream()
                 .map(
                     field ->

@@ -25,7 +25,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static void print(JsonNode status, PrintWriter out) {
-    var nodes = new Table("NODE", "ROLE", "STATE", "GROUP", "LAG", "");
+    var nodes = new TextTable("NODE", "ROLE", "STATE", "GROUP", "LAG", "");
     for (JsonNode node : status.path("nodes")) {
       nodes.row(
           cell(node, "name"),
@@ -47,7 +47,7 @@ final class StatusCommand implements Callable<Integer> {
       return;
     }
     out.println();
-    var switches = new Table("SWITCH", "LAG", "REASON");
+    var switches = new TextTable("SWITCH", "LAG", "REASON");
     lagging
         .valueStream()
         .limit(MOST_SWITCHES_SHOWN)

@@ -101,7 +101,7 @@ final class TraceCommand implements Runnable {
       throw new IllegalArgumentException("give only one of --tcp, --udp, --icmp and --arp");
     }
     try (TernClient api = client.connect()) {
-      ResourceName port = new Catalog(api).resolve(Kind.PORT, from, tenant.name);
+      ResourceName port = new ResourceFinder(api).resolve(Kind.PORT, from, tenant.name);
       String ownTenant = port.tenant() + "/";
       query.put("to", to.startsWith(ownTenant) ? to.substring(ownTenant.length()) : to);
       JsonNode answer =

@@ -69,7 +69,7 @@ public final class Database implements LinkHandler {
   }
 
   /** Sends a transaction. The next must wait for its answer. */
-  public void transact(Transaction transaction) {
+  public void transact(BridgeTransaction transaction) {
     var parameters = new ArrayList<Object>(List.of(NAME));
     parameters.addAll(transaction.operations());
     call("transact", parameters);

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Database;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
 import dev.tern.node.Loop;
@@ -33,7 +33,7 @@ final class DatabaseLink implements Database.Listener {
   private @Nullable Bridge bridge;
   private boolean awaited = true;
   private @Nullable String trouble;
-  private @Nullable Transaction open;
+  private @Nullable BridgeTransaction open;
   private @Nullable String refusal;
 
   /** The summary of a transaction that has been refused since the last tick. */
@@ -87,7 +87,7 @@ final class DatabaseLink implements Database.Listener {
   }
 
   /** Sends the transaction, unless the same was refused since the last tick. */
-  void write(Transaction transaction) {
+  void write(BridgeTransaction transaction) {
     if (database != null && !transaction.summary().equals(lastRefused)) {
       open = transaction;
       database.transact(transaction);

@@ -1,7 +1,7 @@
 package dev.tern.chassis.seat;
 
 import dev.tern.chassis.ovsdb.Bridge;
-import dev.tern.chassis.ovsdb.Transaction;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ record Fence(long cluster, long group) {
     return standing != null && standing.cluster == cluster && standing.group >= group;
   }
 
-  void raise(Transaction transaction) {
+  void raise(BridgeTransaction transaction) {
     transaction.note(KEY, "%016x:%d".formatted(cluster, group));
   }
 }

@@ -1,8 +1,8 @@
 package dev.tern.chassis.seat;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Interface;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.universal.Seat;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,14 +28,14 @@ final class Moves {
 
   private final Bridge bridge;
   private final IntPredicate muted;
-  private final Transaction transaction;
+  private final BridgeTransaction transaction;
   private final Set<Integer> numbersInUse = new HashSet<>();
   private int lastParked = Seat.FIRST - 1;
 
   private Moves(Bridge bridge, IntPredicate muted) {
     this.bridge = bridge;
     this.muted = muted;
-    this.transaction = new Transaction(bridge);
+    this.transaction = new BridgeTransaction(bridge);
     for (Interface each : bridge.interfaces()) {
       numbersInUse.add(each.ofport());
       numbersInUse.add(each.request());
@@ -43,15 +43,15 @@ final class Moves {
   }
 
   /** Seats each interface that has a seat, and moves every other off the reserved numbers. */
-  static Transaction seating(Bridge bridge, Set<Seat> seats, IntPredicate muted) {
+  static BridgeTransaction seating(Bridge bridge, Set<Seat> seats, IntPredicate muted) {
     var moves = new Moves(bridge, muted);
     moves.seat(seats);
     return moves.transaction;
   }
 
   /** Gives the bridge the tunnel and the {@code fail_mode} that the rules need. */
-  static Transaction mending(Bridge bridge) {
-    var transaction = new Transaction(bridge);
+  static BridgeTransaction mending(Bridge bridge) {
+    var transaction = new BridgeTransaction(bridge);
     if (!bridge.failMode().equals("secure")) {
       transaction.setFailMode("secure");
       return transaction;

@@ -3,8 +3,8 @@ package dev.tern.chassis.seat;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Interface;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.Loop;
@@ -57,7 +57,7 @@ public final class Usher {
   private @Nullable Sighting reported;
   private @Nullable Fence askedPast;
 
-  private @Nullable Handover handover;
+  private @Nullable SeatHandover handover;
   private long handoverBegan;
   private @Nullable Runnable commit;
   private Loop.@Nullable Handle alarm;
@@ -143,11 +143,11 @@ public final class Usher {
   }
 
   /** A bundle with this effect, which ends at this group, is being sent. */
-  public void beginHandover(Seats effect, long cluster, long group) {
+  public void beginHandover(SeatChanges effect, long cluster, long group) {
     endHandover();
     Set<Seat> given = effect.given();
     if (!given.isEmpty()) {
-      handover = new Handover(given, new Fence(cluster, group));
+      handover = new SeatHandover(given, new Fence(cluster, group));
       handoverBegan = loop.nanoTime();
       act();
     }
@@ -205,7 +205,7 @@ public final class Usher {
     }
   }
 
-  private long patience(Handover pending) {
+  private long patience(SeatHandover pending) {
     Bridge bridge = bridge();
     if (bridge != null) {
       return pending.preparation(bridge).isEmpty() ? 0 : PATIENCE_NANOS;
@@ -243,12 +243,12 @@ public final class Usher {
       return;
     }
     if (handover != null) {
-      Transaction preparation = handover.preparation(bridge);
+      BridgeTransaction preparation = handover.preparation(bridge);
       if (!preparation.isEmpty()) {
         database.write(preparation);
       }
     } else if (chart != null) {
-      Transaction step = Moves.seating(bridge, chart.seats(), occupants::muted);
+      BridgeTransaction step = Moves.seating(bridge, chart.seats(), occupants::muted);
       step = step.isEmpty() ? Moves.mending(bridge) : step;
       if (step.isEmpty()) {
         database.satisfied();

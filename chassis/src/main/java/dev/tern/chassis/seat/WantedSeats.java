@@ -32,7 +32,7 @@ public final class WantedSeats {
 
   /** Starts from the table as it is at the group. */
   public WantedSeats(DesiredTable table, long group, Consumer<@Nullable Chart> usher) {
-    this.seats = Seats.in(table.fill()).given();
+    this.seats = SeatChanges.in(table.fill()).given();
     this.changedAt = group;
     this.usher = usher;
   }
@@ -42,7 +42,7 @@ public final class WantedSeats {
     if (update.local().size() == 0) {
       return false;
     }
-    Seats effect = Seats.in(List.of(update.local()));
+    SeatChanges effect = SeatChanges.in(List.of(update.local()));
     boolean changed = seats.removeAll(effect.takenAway());
     changed |= seats.addAll(effect.given());
     if (changed) {

@@ -1,6 +1,6 @@
 package dev.tern.chassis.session;
 
-import dev.tern.chassis.seat.Seats;
+import dev.tern.chassis.seat.SeatChanges;
 import dev.tern.chassis.seat.Usher;
 import dev.tern.chassis.session.Job.Outcome;
 import dev.tern.chassis.table.Delta;
@@ -195,7 +195,7 @@ final class JobRun {
   /** Tells the usher of the seats that the edits give, beyond those that the rules give already. */
   private void handOver(List<RuleEdit> edits, List<EncodedRule> held, Version target) {
     if (usher != null) {
-      usher.beginHandover(Seats.in(edits).beyond(held), target.cluster(), target.group());
+      usher.beginHandover(SeatChanges.in(edits).beyond(held), target.cluster(), target.group());
     }
   }
 

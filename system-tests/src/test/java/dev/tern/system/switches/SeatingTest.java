@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Database;
 import dev.tern.chassis.ovsdb.Interface;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
@@ -252,7 +252,7 @@ class SeatingTest {
               .filter(i -> i.name().equals("stale"))
               .findFirst()
               .orElseThrow();
-      var transaction = new Transaction(seen);
+      var transaction = new BridgeTransaction(seen);
       transaction.move(stale, bind("newer"));
       writer.loop.execute(() -> writer.database.transact(transaction));
       assertThat(writer.outcome.get(60, TimeUnit.SECONDS)).isEqualTo("overtaken");

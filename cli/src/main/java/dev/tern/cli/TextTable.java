@@ -6,16 +6,16 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Text in aligned columns. Control characters in a cell never reach the terminal. */
-final class Table {
+final class TextTable {
   private final List<List<String>> rows = new ArrayList<>();
   private final int[] widths;
 
-  Table(String... headings) {
+  TextTable(String... headings) {
     widths = new int[headings.length];
     row((Object[]) headings);
   }
 
-  Table row(Object... values) {
+  TextTable row(Object... values) {
     List<String> cells = Arrays.stream(values).map(v -> printable(String.valueOf(v))).toList();
     for (int i = 0; i < cells.size(); i++) {
       widths[i] = Math.max(widths[i], cells.get(i).length());

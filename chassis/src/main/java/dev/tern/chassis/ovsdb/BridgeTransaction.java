@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * Changes to one bridge, made all together or not at all. They fail if the {@code external_ids} of
  * the bridge, or of an interface that they touch, are no longer as they were seen.
  */
-public final class Transaction {
+public final class BridgeTransaction {
   private static final String INTERFACE = "Interface";
   private static final String BRIDGE = "Bridge";
   private static final String IDS = "external_ids";
@@ -19,7 +19,7 @@ public final class Transaction {
   private final List<Object> writes = new ArrayList<>();
   private final List<String> summary = new ArrayList<>();
 
-  public Transaction(Bridge bridge) {
+  public BridgeTransaction(Bridge bridge) {
     this.bridge = bridge;
     expectIds(BRIDGE, bridge.uuid(), bridge.externalIds());
   }

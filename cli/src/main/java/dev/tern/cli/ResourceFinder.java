@@ -13,7 +13,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads resources through the API, and works out which one a typed name means. */
-record Catalog(TernClient client) {
+record ResourceFinder(TernClient client) {
   private static final int PAGE = 1_000;
 
   /** The start of an operation. */

@@ -1,17 +1,17 @@
 package dev.tern.chassis.seat;
 
 import dev.tern.chassis.ovsdb.Bridge;
+import dev.tern.chassis.ovsdb.BridgeTransaction;
 import dev.tern.chassis.ovsdb.Interface;
-import dev.tern.chassis.ovsdb.Transaction;
 import dev.tern.universal.Seat;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** The seats that a bundle is about to give to interfaces that did not have them. */
-record Handover(Set<Seat> seats, Fence fence) {
+record SeatHandover(Set<Seat> seats, Fence fence) {
   /** Ends every other interface's request for those seats, and fences out whoever might ask. */
-  Transaction preparation(Bridge bridge) {
-    var transaction = new Transaction(bridge);
+  BridgeTransaction preparation(Bridge bridge) {
+    var transaction = new BridgeTransaction(bridge);
     Set<Integer> numbers = seats.stream().map(Seat::number).collect(Collectors.toSet());
     for (Interface each : bridge.interfaces()) {
       if (numbers.contains(each.request())

@@ -10,14 +10,14 @@ import java.util.List;
 import java.util.Set;
 
 /** The net effect of some changes to a table on its seats. */
-public final class Seats {
+public final class SeatChanges {
   private final Object2IntLinkedOpenHashMap<Seat> net = new Object2IntLinkedOpenHashMap<>();
 
-  private Seats() {}
+  private SeatChanges() {}
 
   /** Of edits to one switch, in any order. */
-  public static Seats in(List<RuleEdit> edits) {
-    var seats = new Seats();
+  public static SeatChanges in(List<RuleEdit> edits) {
+    var seats = new SeatChanges();
     for (RuleEdit edit : edits) {
       seats.count(edit.removed(), -1);
       seats.count(edit.added(), 1);
@@ -26,7 +26,7 @@ public final class Seats {
   }
 
   /** Takes off those that a table gives already. */
-  public Seats beyond(List<EncodedRule> table) {
+  public SeatChanges beyond(List<EncodedRule> table) {
     table.forEach(rule -> count(rule, -1));
     return this;
   }
