@@ -57,6 +57,7 @@ final class Bill {
   private final Set<String> joined = new HashSet<>(2);
   private final Int2IntMap leaving = new Int2IntOpenHashMap(2);
   private long toApply;
+  private long toSuggest;
   private int portsNamed;
   private int portsPlaced;
 
@@ -89,7 +90,7 @@ final class Bill {
     for (Int2IntMap.Entry gone : leaving.int2IntEntrySet()) {
       crossing += gone.getIntValue() >= before.portsOn(gone.getIntKey()) ? 1 : 0;
     }
-    long work = toApply + local * (1 + COMPILED);
+    long work = toApply + toSuggest + local * (1 + COMPILED);
     long touched = shared > 0 || wholes > 0 ? switches : 0;
     work += switches == 0 ? 0 : shared * (switches + COMPILED);
     // A switch gets all the tenant's rules with its first port, and loses them with the last.
@@ -125,6 +126,10 @@ final class Bill {
     touch();
     ResourceName name = op.target();
     Resource old = catalog.find(name);
+    if (old == null && op.verb() != Verb.PUT) {
+      // The answer will suggest the nearest name.
+      toSuggest = (long) Math.min(before.resources, 2 * Catalog.NEIGHBOURS) * name.name().length();
+    }
     if (name.kind() == Kind.PORT) {
       port(op, (Port) old);
       return;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /**
  * Says what {@link Work} a request is, before anything is saved. It goes by a recent {@link
@@ -26,7 +27,9 @@ public final class Prices {
 
   private static final long FRESH_NANOS_PER_RESOURCE = 20_000;
 
-  private record Measured(Footprint footprint, int ports, long untilNanos) {}
+  private static final long KEPT_NANOS = 2_000_000_000;
+
+  private record Measured(Footprint footprint, List<?> stamps, int ports, long untilNanos) {}
 
   private final Map<Integer, Measured> measured = new ConcurrentHashMap<>();
   private final RuleCounts counts;
@@ -77,10 +80,10 @@ public final class Prices {
     return footprint.resources * Work.ENTRY + footprint.toCompile();
   }
 
-  /** Forgets what is too old to use. */
+  /** Forgets the tenants that have stopped asking. */
   public void sweep() {
     long now = nanoTime.getAsLong();
-    measured.values().removeIf(old -> now - old.untilNanos > 0);
+    measured.values().removeIf(old -> now - old.untilNanos > KEPT_NANOS);
   }
 
   private Bill bill(Catalog catalog, Map<String, Bill> bills, String tenant) {
@@ -98,12 +101,21 @@ public final class Prices {
     int ports = catalog.count(tenant, Kind.PORT);
     Measured known = measured.get(tenant);
     if (known == null || now - known.untilNanos > 0 || ports > known.ports + known.ports / 8 + 8) {
-      var footprint = new Footprint(extents, catalog.resourcesOf(tenant));
+      List<?> stamps = catalog.stamps(tenant);
+      Footprint footprint =
+          known != null && identical(known.stamps, stamps)
+              ? known.footprint
+              : new Footprint(extents, catalog.resourcesOf(tenant));
       long fresh = FRESH_NANOS + footprint.resources * FRESH_NANOS_PER_RESOURCE;
-      known = new Measured(footprint, ports, now + fresh);
+      known = new Measured(footprint, stamps, ports, now + fresh);
       measured.put(tenant, known);
     }
     return known.footprint;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean identical(List<?> some, List<?> others) {
+    return IntStream.range(0, some.size()).allMatch(i -> some.get(i) == others.get(i));
   }
 
   private static List<Port> portsRewritten(Catalog catalog, Operation op) {
