@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -238,13 +239,19 @@ final class Comparison {
     conversations.subList(0, Math.max(0, conversations.size() - CONVERSATIONS)).clear();
     boolean serverFirst = !probes.chance(3);
     for (boolean server : List.of(serverFirst, !serverFirst)) {
-      List<Conversation> over =
-          conversations.stream().filter(each -> !goesOn(each, server)).toList();
-      compare(
-          conversations.stream()
-              .flatMap(
-                  each -> server ? again(each.server, each.reply) : again(each.client, each.ask))
-              .toList());
+      var over =
+          new ArrayList<>(conversations.stream().filter(each -> !goesOn(each, server)).toList());
+      Map<Sent, Conversation> next = new LinkedHashMap<>();
+      for (Conversation each : conversations) {
+        (server ? again(each.server, each.reply) : again(each.client, each.ask))
+            .ifPresent(sent -> next.put(sent, each));
+      }
+      for (Verdict verdict : compare(List.copyOf(next.keySet()))) {
+        // The model cannot tell what the switches learn from a verdict that it leaves open.
+        if (verdict.arrival.filter(to -> !to.certain()).isPresent()) {
+          over.add(next.get(verdict.sent));
+        }
+      }
       conversations.removeAll(over);
     }
   }
@@ -262,8 +269,8 @@ final class Comparison {
     return intent.named(was.tenant(), was.name());
   }
 
-  private Stream<Sent> again(Machine was, Datagram packet) {
-    return now(was).flatMap(plugging::of).map(plug -> new Sent(plug, packet.again())).stream();
+  private Optional<Sent> again(Machine was, Datagram packet) {
+    return now(was).flatMap(plugging::of).map(plug -> new Sent(plug, packet.again()));
   }
 
   private boolean unchanged(Machine was) {
@@ -299,7 +306,9 @@ final class Comparison {
         }
       }
     }
-    assertThat(missing).as("lost, while these came out unasked: %s", unexpected).isEmpty();
+    assertThat(missing.stream().map(this::explain))
+        .as("lost, while these came out unasked: %s", unexpected)
+        .isEmpty();
     assertThat(unexpected)
         .as(() -> "frames that should have been dropped: " + suspects(expected, unexpected))
         .isEmpty();
@@ -307,16 +316,18 @@ final class Comparison {
     return expected;
   }
 
-  /** The verdicts on the packets that these frames were, their senders, and their connections. */
+  /** The verdicts on the packets that these frames were. */
   private List<String> suspects(List<Verdict> all, List<String> frames) {
     return all.stream()
         .filter(each -> frames.stream().anyMatch(frame -> frame.endsWith(tail(each.sent.packet))))
-        .map(
-            each ->
-                "\n%s\n%s\n%s"
-                    .formatted(
-                        each, plugging.owner(each.sent.plug, intent), tracked(each.sent.packet)))
+        .map(this::explain)
         .toList();
+  }
+
+  private String explain(Verdict verdict) {
+    return "\n%s\n%s\n%s"
+        .formatted(
+            verdict, plugging.owner(verdict.sent.plug, intent), tracked(verdict.sent.packet));
   }
 
   /** All from the IP addresses on, which no switch changes. */

@@ -43,6 +43,11 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
       return text(port, "iface_id");
     }
 
+    /** To the other end of a connection, a port with a new MAC is another port. */
+    String identity() {
+      return label() + " " + mac();
+    }
+
     String switchName() {
       return text(port, "switch");
     }

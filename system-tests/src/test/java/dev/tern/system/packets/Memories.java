@@ -37,13 +37,13 @@ final class Memories {
 
   void received(Machine port, Datagram first, Machine peer) {
     Key key = Key.of(port, first);
-    peers.putIfAbsent(key, peer.label());
+    peers.putIfAbsent(key, peer.identity());
     guesses.remove(key);
   }
 
   void sent(Machine port, Datagram packet, Machine peer) {
     Key key = Key.of(port, packet);
-    if (peers.putIfAbsent(key, peer.label()) == null && packet.kind() != Datagram.Kind.SYN) {
+    if (peers.putIfAbsent(key, peer.identity()) == null && packet.kind() != Datagram.Kind.SYN) {
       guesses.add(key);
     }
   }
@@ -53,7 +53,7 @@ final class Memories {
     return peer(port, first).isPresent() && !guesses.contains(Key.of(port, first));
   }
 
-  /** The label of the port that was at the other end, if this one knows the connection. */
+  /** The identity of the port that was at the other end, if this one knows the connection. */
   Optional<String> peer(Machine port, Datagram first) {
     return Optional.ofNullable(peers.get(Key.of(port, first)));
   }

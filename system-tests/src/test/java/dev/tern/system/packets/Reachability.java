@@ -168,16 +168,16 @@ final class Reachability {
     Datagram first = new Datagram(packet.kind(), packet.to(), packet.from(), 0);
     Optional<String> sendersPeer = memories.peer(sender, first);
     Optional<String> receiversPeer = memories.peer(receiver, first);
-    if (sendersPeer.filter(peer -> !peer.equals(receiver.label())).isPresent()
-        || receiversPeer.filter(peer -> !peer.equals(sender.label())).isPresent()) {
-      // One end has taken over another port's address. What the other remembers counts for it
-      // alone.
+    boolean reply = sendersPeer.isPresent() || receiversPeer.isPresent();
+    if ((reply && !packet.to().ip().equals(receiver.ip()))
+        || sendersPeer.filter(peer -> !peer.equals(receiver.identity())).isPresent()
+        || receiversPeer.filter(peer -> !peer.equals(sender.identity())).isPresent()) {
+      // An address has left its port. What one end remembers no longer counts for the other.
       cases.accept("a predecessor's connection");
       return Optional.of(new Arrival(receiver, packet, false))
           .filter(
               _ -> passes(receiver, false, receiversPeer.isPresent(), packet, Optional.of(sender)));
     }
-    boolean reply = sendersPeer.isPresent() || receiversPeer.isPresent();
     boolean answer = packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK;
     if (answer
         && ((sender.filtered() && sendersPeer.isEmpty())

@@ -1,0 +1,56 @@
+# Testing with real stacks, and on the kernel
+
+**Problem.** Release 0.2.0 passed its packet tests, yet leaked between tenants and broke connections as soon as real machines
+used it. The tests sent hand-made frames through dummy ports, always plugged in rightly. Their model described what the compiler
+did after a migration, where it should have said what a tenant expects. No test ran the kernel's datapath.
+
+| option | verdict |
+| --- | --- |
+| Scenarios in Python, beside the namespaces | A second cluster fixture, and the seeded model in Java could not use it |
+| Controllers and tests inside QEMU | Not tried: under emulation even `ovs-vsctl -V` takes 0.3 s |
+| **Scenarios in Java; a small Python rack that only owns namespaces and sockets** | Chosen. The rack runs here or in the guest behind the same pipe, so each scenario is written once |
+
+The guest mounts this machine's `/usr`, so there is no image to build, and both datapaths run the same Open vSwitch.
+
+## What fails on 0.2.0
+
+We copied the tests onto 0.2.0, and changed only how a machine is rightly plugged in: by number.
+
+| test | user space | kernel |
+| --- | --- | --- |
+| `TrafficTest` | 0 of 6 | 0 of 6 |
+| `PluggingTest` | 16 of 21; 2 more use fields that it lacks | not run |
+| `ConnectionsTest` | 22 of 29 | 13 of the 26 then written; 4 more met a fault in the rack |
+| `OddPacketTest` | 6 of 14: fragments | 5 of 14: IP protocol 0, and fragmented pings; 4 more met that fault |
+| `NoisyNeighbourTest`, with a table of 66,536 | 3 of 4 | 4 of 4 |
+| the seeded model, with one kind of trouble at a time | plugging mistakes; open connections | odd packets |
+
+Two of the 16 plugging failures came before we mended a check that counted a tenant's own ARP reply as a leak, so they prove
+nothing.
+
+## What they found in the new code
+
+All three showed only on the kernel's datapath.
+
+- A packet that lies about its IP length gets its sender's next packets dropped. No rule can prevent it; see
+  [the limits](../docs/pipeline.md#limits-of-the-datapaths). The tests expect only that other senders are unharmed.
+- A flood of new flows kept another tenant from connecting for 15 s, because the kernel queues all ports' cache misses together.
+  There the test expects only that cached flows go on, and that new ones work afterwards.
+- A port was `up` while its interface still had an `ofport_request`. With the controllers killed at that moment, the next tap of
+  that name got the seat, and another tenant's packets. A port is now `up` only once the request is gone.
+
+## Wrong guesses
+
+**Knowing that a packet was dropped.** A timeout for each of 19,000 verdicts is too slow, so the rack waits until the switch's
+threads sleep. At first it looked twice at their states. On a very busy machine one run lost a frame, probably because a packet
+passes among several handler threads. It now also compares their counts of context switches, which shows that all slept at one moment.
+
+**Who remembers a connection.** The model first let an end learn a connection by sending on it. But a switch that has forgotten
+cannot tell an opener's packet from a reply, and is sure only once it has received one. Where neither end is sure, or a port's IP or
+MAC has changed, the model now permits what today's rules allow, promises nothing, and ends that conversation. Seeds 0, 3, 4 and 5
+each showed one such case. Every other verdict on an ordinary packet is exact.
+
+## Cost
+
+On a shared machine, the five classes with real stacks took about 3.5 minutes in user space. On the kernel a guest takes about 40 s
+to be ready, and a test 7 to 20 s. That is too slow for CI, so it is one command, `tools/kernel-test`.
