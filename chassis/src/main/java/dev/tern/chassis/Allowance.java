@@ -102,7 +102,7 @@ final class Allowance {
 
   /** The same for a switch of an older release, which goes on serving it meanwhile. */
   boolean takeTakeover(SwitchControl control) {
-    return take(control, waiting.isEmpty() && hasRoom(), takeovers);
+    return take(control, hasRoomForTakeover(), takeovers);
   }
 
   /**
@@ -141,7 +141,7 @@ final class Allowance {
     if (!waiting.isEmpty()) {
       return hasRoom() ? waiting.removeFirst() : null;
     }
-    if (!takeovers.isEmpty() && hasRoom()) {
+    if (!takeovers.isEmpty() && hasRoomForTakeover()) {
       return takeovers.removeFirst();
     }
     return !unchecked.isEmpty() && hasRoomForCheck() ? unchecked.removeFirst() : null;
@@ -152,6 +152,15 @@ final class Allowance {
   }
 
   private boolean hasRoom() {
-    return resyncs < (yielding ? Math.max(1, pace.resyncs() / 4) : pace.resyncs());
+    return resyncs < room();
+  }
+
+  /** A quarter is kept for the resyncs that changes wait for. */
+  private boolean hasRoomForTakeover() {
+    return waiting.isEmpty() && resyncs < Math.max(1, room() * 3 / 4);
+  }
+
+  private int room() {
+    return yielding ? Math.max(1, pace.resyncs() / 4) : pace.resyncs();
   }
 }

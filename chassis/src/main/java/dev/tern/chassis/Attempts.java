@@ -40,6 +40,10 @@ final class Attempts {
     return job != null;
   }
 
+  boolean reading() {
+    return job instanceof Job.Read;
+  }
+
   boolean stuck() {
     return stuck;
   }

@@ -269,6 +269,7 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void done(Job.Outcome outcome) {
+    boolean onlyRead = attempts.reading();
     attempts.finish(outcome.refusal(), fleet.now());
     if (previewed != null) {
       Delta delta = Objects.requireNonNull(outcome.difference());
@@ -279,7 +280,7 @@ final class SwitchControl implements Session.Listener {
     }
     Version before = ours();
     boolean wasWrong = trust.wrong();
-    contested = author == Author.OLDER_RELEASE && outcome.refusal() == null;
+    contested = onlyRead ? contested : author == Author.OLDER_RELEASE && outcome.refusal() == null;
     holds(outcome.held());
     Version after = ours();
     if (outcome.checked()) {
@@ -538,6 +539,8 @@ final class SwitchControl implements Session.Listener {
       compareTable(false);
     } else if (contested && fleet.allowance().takeClaim(this, head())) {
       start(new Job.Advance(held, held.withRules(fleet.rulesVersion()), List.of(), 0, 0), 0, true);
+    } else {
+      readNowAndThen(); // If the twin takes it over, the older release stops serving it.
     }
   }
 

@@ -11,6 +11,8 @@ import dev.tern.node.sim.SimHost;
 import dev.tern.openflow.EncodedRule;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +33,11 @@ class UpgradeTest {
   }
 
   private long takenOver() {
-    return bed.machines.stream().filter(each -> each.version().rules() > Bed.RULES).count();
+    return bed.machines.stream().filter(UpgradeTest::takenOver).count();
+  }
+
+  private static boolean takenOver(ModelSwitch machine) {
+    return machine.version().rules() > Bed.RULES;
   }
 
   @ParameterizedTest
@@ -85,6 +91,30 @@ class UpgradeTest {
     early.deleteByHand(lost);
     bed.until(() -> early.rules().contains(lost));
     assertThat(takenOver()).isLessThan(SWITCHES / 2);
+  }
+
+  /** As when twins trade a switch just after one of them has taken it over. */
+  @Test
+  void aSwitchInLineThatAnotherReplicaTookOverDoesNotWaitForItsTurn() {
+    // So patient that a paused switch keeps the only room for a takeover.
+    var slow = new Bed(4, SWITCHES, Map.of("chassis_resyncs", 2L, "chassis_takeover_ms", 5000L));
+    slow.converge();
+    slow.startNewerTier("new", 2);
+    slow.until(() -> slow.machines.stream().filter(UpgradeTest::takenOver).count() >= 8);
+    int key =
+        IntStream.iterate(SWITCHES, each -> each - 1)
+            .filter(each -> !takenOver(slow.machine(each)))
+            .findFirst()
+            .orElseThrow();
+    ModelSwitch last = slow.machine(key);
+    slow.machines.stream().filter(each -> !each.equals(last)).forEach(each -> each.host().pause());
+    slow.world.run(ofMillis(100));
+    Version old = last.version();
+    assertThat(old.rules()).isEqualTo(Bed.RULES);
+    last.replaceByHand(
+        Stream.concat(last.rules().stream(), Stream.of(old.withRules(Bed.RULES + 1).rule()))
+            .toList());
+    assertThat(slow.install(slow.plug(2, key, 1), 2)).isLessThan(ofMillis(1500));
   }
 
   @Test
