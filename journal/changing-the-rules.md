@@ -37,3 +37,7 @@ delivery and delay throughout.
 | 80, claiming always | about 50 | 0.9 s | none | none |
 | 4,000, one line | 57 to 383 | 11 s or more | 91 of 201,600 | none |
 | 4,000, two lines | 62 to 154; the switches got 5,000 bundles a second, of the usual 80,000 | 30 s | 5,408 of 241,496 | none |
+| 4,000, with waiting switches read again | 56 to 156 | 15 s, of which up to 14 s before it was saved | none, counted from the save | none |
+
+In that last run the input controllers answered 61,107 requests with 429, the takeover took about 70 s, and the load ended just before the
+old tier stopped. No run has had the machine to itself.
