@@ -4,6 +4,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 failed. Figures are those of the time; [performance.md](../docs/performance.md) has the current ones.
 Options that were built and lost are in [experiments/](../experiments).
 
+Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
+[figures-0.2.0](figures-0.2.0.md) keeps that release's runs.
+
 | entry | decision |
 | --- | --- |
 | [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
@@ -40,3 +43,15 @@ Options that were built and lost are in [experiments/](../experiments).
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
 | [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
+| [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
+| [port-up](port-up.md) | Where a port's `up` lives |
+| [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
+| [restore](restore.md) | Keys, MACs and seats after a restore |
+| [feature-level](feature-level.md) | One feature level, and new fields beside an old release |
+| [certificates](certificates.md) | Certificates of former nodes, and their end |
+| [failed-sync](failed-sync.md) | Not trusting what the page cache holds after a failed sync |
+| [frontier](frontier.md) | A large change holds up only the switches that it writes |
+| [views](views.md) | Reads and dry runs off the apply thread; ETags |
+| [held-bytes](held-bytes.md) | One bound on the bodies and answers in memory |
+| [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
+| [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |

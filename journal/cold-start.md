@@ -99,7 +99,7 @@ input controller 0.6 cores, hence ten. That let the nine controllers reach 20 GB
 where collections are slow for lack of CPU, not of room. So garbage may take twice the live heap or
 700 MB at most, and what is allocated during a collection does not count as live.
 
-These defaults as a whole were not timed on the quiet machine; [performance.md](../docs/performance.md) has
+These defaults as a whole were not timed on the quiet machine; [figures-0.2.0.md](figures-0.2.0.md) has
 what they give.
 
 ## Wrong guesses

@@ -33,7 +33,7 @@ nothing.
 All three showed only on the kernel's datapath.
 
 - A packet that lies about its IP length gets its sender's next packets dropped. No rule can prevent it; see
-  [the limits](../docs/pipeline.md#limits-of-the-datapaths). The tests expect only that other senders are unharmed.
+  [the limits](../docs/switches.md#limits-of-open-vswitch). The tests expect only that other senders are unharmed.
 - A flood of new flows kept another tenant from connecting for 15 s, because the kernel queues all ports' cache misses together.
   There the test expects only that cached flows go on, and that new ones work afterwards.
 - A port was `up` while its interface still had an `ofport_request`. With the controllers killed at that moment, the next tap of

@@ -1,7 +1,7 @@
 # Scaling out
 
 The bottlenecks in the order they appeared, from 25 machines to 163. The machines and the current
-figures are in [scaling.md](../docs/scaling.md). Each figure here is one run, on hosts that other work
+figures are in [figures-0.2.0.md](figures-0.2.0.md#scaling). Each figure here is one run, on hosts that other work
 shares.
 
 ## 1. The network, not the controllers
@@ -137,7 +137,7 @@ that trails now answers 503.
 
 The first replacement under load broke the 1 s aim with 2.6 s. Chassis controllers report only to the
 input controllers in their own file, so the new one was ready, saved changes, and let every wait run
-for 10 s. The [procedure](../docs/recovery.md#replace-a-machine) had given clients its address first,
+for 10 s. The [procedure](../docs/recovery.md#replace-or-add-an-input-controller) had given clients its address first,
 and now does so last. Having chassis controllers learn the members from the log would remove the step,
 and was not built.
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plots of docs/performance.md from docs/images/plots.json. Takes no arguments.
+"""Draws the plots of journal/figures-0.2.0.md from docs/images/plots.json. Takes no arguments.
 
 The figures there come from `tern bench --json`: check.install, check.per_second and events.
 """
