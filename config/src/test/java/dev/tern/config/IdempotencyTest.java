@@ -57,6 +57,11 @@ class IdempotencyTest {
 
   @Test
   void manyKeysAreFoundAgainAndTakeLittleRoom() {
+    assertThat(bytesForEachOfManyKeys(Driver.ofRelease020().addTenants())).isLessThan(64);
+    assertThat(bytesForEachOfManyKeys(driver)).as("with an interface id").isLessThan(64 + 17);
+  }
+
+  private static long bytesForEachOfManyKeys(Driver driver) {
     int count = 5_000;
     for (int i = 0; i < count; i++) {
       driver.send(OPERATOR, "k" + i, CREATE);
@@ -65,8 +70,7 @@ class IdempotencyTest {
     for (int i = 0; i < count; i++) {
       assertThat(Driver.accepted(driver.send(OPERATOR, "k" + i, CREATE)).group()).isEqualTo(4 + i);
     }
-    // An interface id takes 17 bytes.
-    assertThat(driver.machine.rememberedBytes()).isLessThan((64L + 17) * count);
+    return driver.machine.rememberedBytes() / count;
   }
 
   private void pass(int seconds) {

@@ -19,7 +19,7 @@ class RewriteLimitTest {
   private static final String TO_OTHER_RANGE = "patch subnet %s/s {cidr: '10.9.0.0/16'}";
   private static final String DELETE = "delete tenant %s {cascade: true}";
 
-  private final Driver driver = Driver.ofRelease020();
+  private Driver driver = new Driver();
 
   @BeforeEach
   void switches() {
@@ -75,6 +75,7 @@ class RewriteLimitTest {
 
   @Test
   void theLargestTenantCanStillBeEditedMovedAndDeleted() {
+    limit(Long.MAX_VALUE);
     driver.accept(tenant("t", 19_000));
     limit(Limits.RULES_PER_CHANGE);
     driver.accept(ports("t", 19_000, 20_000));
@@ -155,6 +156,8 @@ class RewriteLimitTest {
 
   @Test
   void whatWasSavedBeforeTheLimitReplaysAndIsStillAnswered() {
+    driver = Driver.ofRelease020();
+    switches();
     List<Group> groups = new ArrayList<>(List.of(driver.lastGroup));
     driver.accept(tenant("t", 12_000));
     groups.add(driver.lastGroup);

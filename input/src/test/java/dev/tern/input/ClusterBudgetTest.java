@@ -71,7 +71,7 @@ class ClusterBudgetTest {
     // A flood goes on. Its work is fresh, but would refill the whole floor at once.
     for (int step = 0; step < 5; step++) {
       long written = group;
-      now += 3 * SECOND / 2;
+      now += 2 * SECOND - 1;
       save("t", 90, 1);
       assertThat(fullAt(now, replica(0, written))).isTrue();
     }
