@@ -159,7 +159,9 @@ final class Fleet implements RuleStore.Listener {
       servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
     }
     commonlyUnwritten = median(unwritten);
-    if (allowance.mayAudit() && !auditOrder.isEmpty() && auditOrder.getFirst().offerAudit()) {
+    if (allowance.mayAudit()
+        && !auditOrder.isEmpty()
+        && auditOrder.getFirst().jobs().offerAudit()) {
       auditOrder.addLast(auditOrder.getFirst());
     }
     decide();
@@ -208,7 +210,7 @@ final class Fleet implements RuleStore.Listener {
   private void publish() {
     for (SwitchControl control : toReport) {
       control.queuedToReport = false;
-      LaggingSwitch entry = control.report();
+      LaggingSwitch entry = control.diagnosis().report();
       LaggingSwitch old =
           entry == null
               ? context.lagging.remove(control.key)
@@ -223,7 +225,7 @@ final class Fleet implements RuleStore.Listener {
   void consider(Adoption question) {
     SwitchControl control = switches.get(question.switchKey());
     if (control != null) {
-      control.consider(question);
+      control.jobs().consider(question);
     }
   }
 

@@ -1,0 +1,78 @@
+package dev.tern.chassis;
+
+import dev.tern.chassis.seat.Sighting;
+import dev.tern.chassis.seat.WantedSeats;
+import dev.tern.chassis.seat.WantedSeats.Knowledge;
+import dev.tern.chassis.session.Version;
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.SeatReport;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a real switch's {@link WantedSeats}, and tells input controllers which are taken. */
+final class SeatKeeper {
+  private final Fleet fleet;
+  private final SwitchState known;
+
+  /** Null unless a real switch is connected. */
+  private @Nullable WantedSeats wanted;
+
+  SeatKeeper(Fleet fleet, SwitchState known) {
+    this.fleet = fleet;
+    this.known = known;
+  }
+
+  /** Returns whether the update changes a seat. */
+  boolean add(Update update) {
+    return wanted != null && wanted.add(update);
+  }
+
+  void sighted(Sighting sighting) {
+    if (wanted == null) {
+      wanted =
+          new WantedSeats(known.table, known.head(), Objects.requireNonNull(known.session)::follow);
+    }
+    wanted.sighted(sighting);
+  }
+
+  void chartWanted() {
+    Objects.requireNonNull(wanted).chartWanted();
+  }
+
+  void disconnected() {
+    wanted = null;
+    reportSeats(null);
+  }
+
+  void review() {
+    if (wanted == null) {
+      return;
+    }
+    Version held = known.ours();
+    Knowledge knowledge;
+    if (known.silent || known.record.deleted() || !known.trust.vouches()) {
+      knowledge = Knowledge.NONE;
+    } else if (held != null && held.group() <= known.head() && known.duty.driving()) {
+      knowledge = Knowledge.FIRST_HAND;
+    } else {
+      knowledge =
+          held != null || known.author == Author.UNKNOWN ? Knowledge.FROM_TWIN : Knowledge.NONE;
+    }
+    wanted.review(knowledge, fleet.cluster(), known.head(), known.backlog.oldestGroup());
+    boolean overrulesTwin =
+        known.serving && knowledge == Knowledge.NONE && known.record.ovsdb() != null;
+    reportSeats(overrulesTwin ? IntSet.of() : wanted.taken());
+  }
+
+  private void reportSeats(@Nullable IntSet taken) {
+    var report = taken == null ? null : new SeatReport(fleet.cluster(), known.serving, taken);
+    if (fleet.inputs().seats(known.record.key(), report)) {
+      fleet.progressed();
+    }
+  }
+
+  @Nullable String bridgeTrouble() {
+    return wanted == null ? null : wanted.trouble();
+  }
+}
