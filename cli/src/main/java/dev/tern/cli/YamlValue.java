@@ -1,16 +1,20 @@
 package dev.tern.cli;
 
 import dev.tern.config.Limits;
+import dev.tern.config.Schema;
+import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -36,10 +40,8 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record YamlValue(String file, int line, Node node, int depth) {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-  private static final Set<String> NUMBERS =
-      Set.of("ofport", "port_min", "port_max", "if_revision", "revision", "quota");
-  private static final Set<String> FLAGS =
-      Set.of("filtered", "enabled", "cascade", "up", "by_number");
+  private static final Map<Kind, JsonNode> OPERATIONS =
+      Arrays.stream(Kind.values()).collect(Collectors.toMap(kind -> kind, YamlValue::operation));
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
@@ -126,8 +128,11 @@ record YamlValue(String file, int line, Node node, int depth) {
     return at;
   }
 
+  /** Takes this for an operation, whose kind tells the types of its fields. */
   JsonNode toJson() {
-    return toJson("");
+    YamlValue kind = members().get("kind");
+    String typed = kind != null && kind.node instanceof ScalarNode ? kind.text() : "";
+    return toJson(KindName.find(typed).map(OPERATIONS::get).orElse(JSON.missingNode()));
   }
 
   String place() {
@@ -138,25 +143,36 @@ record YamlValue(String file, int line, Node node, int depth) {
     return new IllegalArgumentException(place() + ": " + cause);
   }
 
-  private JsonNode toJson(String field) {
+  private static JsonNode operation(Kind kind) {
+    ObjectNode schema = Schema.of(kind).describe(Schema.Form.SAVED);
+    ObjectNode properties = schema.withObjectProperty("properties");
+    properties.putObject("if_revision").put("type", "integer");
+    properties.putObject("revision").put("type", "integer");
+    properties.putObject("cascade").put("type", "boolean");
+    return schema;
+  }
+
+  private JsonNode toJson(JsonNode schema) {
     if (node instanceof MappingNode) {
       ObjectNode object = JSON.objectNode();
       members()
           .forEach(
-              (key, value) -> object.set(key, value.toJson(field.equals("quota") ? field : key)));
+              (key, value) -> object.set(key, value.toJson(schema.path("properties").path(key))));
       return object;
     }
     if (isList()) {
-      return JSON.arrayNode().addAll(items().stream().map(item -> item.toJson(field)).toList());
+      return JSON.arrayNode()
+          .addAll(items().stream().map(item -> item.toJson(schema.path("items"))).toList());
     }
     if (isNull()) {
       return JSON.nullNode();
     }
     String word = text().strip().toLowerCase(Locale.ROOT);
-    if (NUMBERS.contains(field) && word.matches("[-+]?[0-9]{1,18}(\\.0+)?")) {
+    String type = schema.path("type").asString("");
+    if (type.equals("integer") && word.matches("[-+]?[0-9]{1,18}(\\.0+)?")) {
       return JSON.numberNode(Long.parseLong(word.replaceFirst("\\..*", "")));
     }
-    return FLAGS.contains(field) && (YES.contains(word) || NO.contains(word))
+    return type.equals("boolean") && (YES.contains(word) || NO.contains(word))
         ? JSON.booleanNode(YES.contains(word))
         : JSON.stringNode(text());
   }

@@ -55,7 +55,11 @@ class OperationFilesTest {
   @Test
   void typesAValueByItsField() throws IOException {
     assertThat(
-            read("{kind: switch, name: no, datapath_id: 0000000000000010, switch: ~, quota: {security_groups: 2}, security_groups: [2]}"
+            read("""
+    - {kind: switch, name: no, datapath_id: 0000000000000010}
+    - {kind: tenant, name: t, quota: {security_groups: 2}}
+    - {kind: port, tenant: t, name: p, switch: ~, security_groups: [2]}
+    """
                     .getBytes(UTF_8))
                 .ops()
                 .toString())

@@ -134,7 +134,9 @@ public final class ConfigMachine {
     state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
-    group.keep();
+    if (changes.isEmpty()) {
+      group.keep();
+    }
     List<Result> results =
         changes.stream().map(change -> group.submit(Access.OPERATOR, change, null)).toList();
     return new Applied(results, group.close());

@@ -23,6 +23,9 @@ final class Field<T> {
   /** The kind of resource that it names, if any. */
   @Nullable Kind target;
 
+  /** The fields of the object or objects that it holds, if any. */
+  @Nullable FieldSet<?> inner;
+
   /** Whether a {@link Unique} finds the resources that name the target in this field. */
   boolean foundByClaim;
 

@@ -114,8 +114,10 @@ final class FieldSet<R> {
             inner.findReferences(object, references);
           }
         });
+    Field<Fields> field = add(id, name, ValueType.object(inner));
+    field.inner = inner;
     return show(
-        add(id, name, ValueType.object(inner)),
+        field,
         (saved, others) -> {
           E object = value.apply(saved);
           return object == null ? null : inner.of(object, others);
@@ -138,6 +140,7 @@ final class FieldSet<R> {
       Consumer<List<Fields>> checkAll) {
     ValueType<Fields> item = ValueType.object(inner).checked(checkEach);
     Field<List<Fields>> field = add(id, name, ValueType.list(item, most).checked(checkAll));
+    field.inner = inner;
     lists.add(new Listed<>(field, item));
     referring.add(
         (saved, references) ->

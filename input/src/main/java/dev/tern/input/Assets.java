@@ -21,18 +21,30 @@ final class Assets {
           "/status.css", load("status.css", "text/css; charset=utf-8"),
           "/status.js", load("status.js", SCRIPT),
           "/charts.js", load("charts.js", SCRIPT),
-          "/v1/openapi.json", load("openapi.json", Response.JSON));
+          "/v1/openapi.json", serve(apiDocument(), Response.JSON));
 
   @Nullable Response find(String path) {
     return byPath.get(path);
   }
 
+  static byte[] apiDocument() {
+    return ApiDocument.completed(read("openapi.json"));
+  }
+
   private static Response load(String name, String contentType) {
+    return serve(read(name), contentType);
+  }
+
+  private static Response serve(byte[] body, String contentType) {
+    return Response.of(contentType, body)
+        .withHeader("Content-Security-Policy", POLICY)
+        .withHeader("X-Content-Type-Options", "nosniff")
+        .withHeader("Cache-Control", "no-cache");
+  }
+
+  private static byte[] read(String name) {
     try (InputStream in = Objects.requireNonNull(Assets.class.getResourceAsStream(name), name)) {
-      return Response.of(contentType, in.readAllBytes())
-          .withHeader("Content-Security-Policy", POLICY)
-          .withHeader("X-Content-Type-Options", "nosniff")
-          .withHeader("Cache-Control", "no-cache");
+      return in.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -7,9 +7,6 @@ import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.dialect.Dialects;
 import dev.tern.node.Json;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -29,7 +26,7 @@ import tools.jackson.databind.JsonNode;
  */
 public record CheckedApi(URI base, String token) {
   private static final String DOCUMENT_ID = "urn:tern:openapi";
-  private static final String DOCUMENT_TEXT = documentText();
+  private static final String DOCUMENT_TEXT = new String(Assets.apiDocument(), UTF_8);
   static final JsonNode DOCUMENT = Json.MAPPER.readTree(DOCUMENT_TEXT);
   private static final SchemaRegistry SCHEMAS =
       SchemaRegistry.withDialect(
@@ -146,11 +143,11 @@ public record CheckedApi(URI base, String token) {
     return DOCUMENT.at(at).path("$ref").asString("#" + at).substring(1);
   }
 
-  private static String documentText() {
-    try (InputStream in = InputController.class.getResourceAsStream("openapi.json")) {
-      return new String(in.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Whether the JSON fits one of the document's schemas. */
+  static boolean fits(String schema, String json) {
+    return SCHEMAS
+        .getSchema(SchemaLocation.of(DOCUMENT_ID + "#/components/schemas/" + schema))
+        .validate(Json.MAPPER.readTree(json.replace('\'', '"')))
+        .isEmpty();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.client.TernClient;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Image;
+import dev.tern.config.Schema;
 import dev.tern.consensus.disk.Backups;
 import dev.tern.consensus.disk.NoteFile;
 import dev.tern.consensus.disk.SnapshotFile;
@@ -124,18 +125,18 @@ class StoredFormatTest {
 
   @Test
   void theNewestFormatHasEveryKindAndField() throws IOException {
-    JsonNode schemas =
-        Json.MAPPER
-            .readTree(Cli.ROOT.resolve("input/src/main/resources/dev/tern/input/openapi.json"))
-            .at("/components/schemas");
     JsonNode stored = Json.MAPPER.readTree(RESOURCES.resolve("format-3/expected.json"));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =
-        schemas
-            .propertyStream()
-            .filter(schema -> schema.getKey().endsWith("Fields"))
-            .flatMap(schema -> schema.getValue().path("properties").propertyNames().stream())
+        Stream.of(Kind.values())
+            .flatMap(
+                kind ->
+                    Schema.of(kind)
+                        .describe(Schema.Form.SAVED)
+                        .path("properties")
+                        .propertyNames()
+                        .stream())
             .toList();
     assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
   }

@@ -1,0 +1,180 @@
+package dev.tern.input;
+
+import dev.tern.config.Operation.Verb;
+import dev.tern.config.Schema;
+import dev.tern.config.Schema.Form;
+import dev.tern.model.Kind;
+import dev.tern.node.Json;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The OpenAPI document: {@code openapi.json}, with the calls and schemas of each kind of resource
+ * added from its {@link Schema}.
+ */
+final class ApiDocument {
+  private static final List<String> WRITE_PARAMETERS =
+      List.of(
+          "changeWait", "timeout", "dry_run", "key", "if_match", "if_none_match", "if_revision");
+
+  private final ObjectNode paths;
+  private final ObjectNode schemas;
+
+  private ApiDocument(ObjectNode document) {
+    paths = document.withObjectProperty("paths");
+    schemas = document.withObject("/components/schemas");
+  }
+
+  static byte[] completed(byte[] written) {
+    ObjectNode document = (ObjectNode) Json.MAPPER.readTree(written);
+    var additions = new ApiDocument(document);
+    for (Kind kind : Kind.values()) {
+      additions.addSchemas(kind);
+      additions.addCalls(kind);
+    }
+    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(document);
+  }
+
+  private void addSchemas(Kind kind) {
+    String type = camel(kind.toString());
+    schemas.withObjectProperty("Kind").withArrayProperty("enum").add(kind.toString());
+    if (kind.inTenant()) {
+      schemas.withObjectProperty("KindInTenant").withArrayProperty("enum").add(kind.toString());
+    }
+    Schema<?> schema = Schema.of(kind);
+    schemas.set(type + "Fields", schema.describe(Form.PUT));
+    schemas.set(
+        type + "Patch",
+        schema.describe(Form.PATCH).put("description", "A JSON merge patch: null clears a field."));
+
+    ObjectNode saved = named(kind, schema.describe(Form.SAVED));
+    require(saved, "revision", node().put("type", "integer"));
+    addChoice("Resource", type, saved);
+
+    for (Verb verb : Verb.values()) {
+      ObjectNode operation =
+          named(
+              kind,
+              switch (verb) {
+                case PUT -> schema.describe(Form.PUT);
+                case PATCH -> schema.describe(Form.PATCH);
+                case DELETE -> node().put("type", "object");
+              });
+      require(operation, "op", node().put("const", verb.toString()));
+      ObjectNode properties = operation.withObjectProperty("properties");
+      properties
+          .putObject("if_revision")
+          .put("type", "integer")
+          .put("minimum", 0)
+          .put("description", "The revision that the resource must have; 0 if it must not exist.");
+      properties
+          .putObject("revision")
+          .put("type", "integer")
+          .put("description", "Ignored, so that what was read can be written back.");
+      if (verb == Verb.DELETE && !kind.inTenant()) {
+        properties.putObject("cascade").put("type", "boolean");
+      }
+      addChoice("Operation", camel(verb.toString()) + type, operation);
+    }
+  }
+
+  private void addChoice(String union, String name, ObjectNode schema) {
+    schemas.set(name, schema);
+    schemas.withObjectProperty(union).withArrayProperty("oneOf").add(ref("schemas", name));
+  }
+
+  /** Adds the members that say which resource it is, and allows no unknown ones. */
+  private static ObjectNode named(Kind kind, ObjectNode schema) {
+    require(schema, "kind", node().put("const", kind.toString()));
+    if (kind.inTenant()) {
+      require(schema, "tenant", ref("schemas", "Name"));
+    }
+    require(schema, "name", ref("schemas", "Name"));
+    return schema.put("additionalProperties", false);
+  }
+
+  private static void require(ObjectNode schema, String name, ObjectNode member) {
+    schema.withObjectProperty("properties").set(name, member);
+    schema.withArrayProperty("required").add(name);
+  }
+
+  private void addCalls(Kind kind) {
+    String type = camel(kind.toString());
+    String one = "a " + kind.toString().replace('_', ' ');
+    ObjectNode collection = paths.putObject(ResourceRoutes.collection(kind));
+    ObjectNode item = paths.putObject(ResourceRoutes.item(kind));
+    if (kind.inTenant()) {
+      takes(collection, List.of("tenant"));
+      takes(item, List.of("tenant"));
+    }
+    takes(item, List.of("name"));
+
+    ObjectNode page = node().put("type", "object").put("additionalProperties", false);
+    require(page, "items", node().put("type", "array").set("items", ref("schemas", type)));
+    page.withObjectProperty("properties").putObject("next").put("type", "string");
+    String summary = "List " + kind.plural().replace('_', ' ') + " by name";
+    ObjectNode list = call("list" + camel(kind.plural()), summary, kind == Kind.SWITCH, ok(page));
+    collection.set("get", takes(list, List.of("limit", "after")));
+
+    ObjectNode get =
+        call("get" + type, "Read " + one, kind == Kind.SWITCH, ok(ref("schemas", type)));
+    item.set("get", kind == Kind.PORT ? takes(get, List.of("portWait", "timeout")) : get);
+
+    item.set(
+        "put",
+        write(Verb.PUT, kind, "Create or replace " + one)
+            .set("requestBody", json(ref("schemas", type + "Fields"))));
+    item.set(
+        "patch",
+        write(Verb.PATCH, kind, "Merge a patch into " + one)
+            .set("requestBody", json(ref("schemas", type + "Patch"))));
+    ObjectNode delete = write(Verb.DELETE, kind, "Delete " + one);
+    item.set("delete", kind.inTenant() ? delete : takes(delete, List.of("cascade")));
+  }
+
+  private static ObjectNode write(Verb verb, Kind kind, String summary) {
+    boolean forOperators = kind == Kind.SWITCH || (kind == Kind.TENANT && verb == Verb.DELETE);
+    String id = verb + camel(kind.toString());
+    return takes(call(id, summary, forOperators, ref("responses", "Changed")), WRITE_PARAMETERS);
+  }
+
+  private static ObjectNode call(
+      String id, String summary, boolean forOperators, ObjectNode success) {
+    ObjectNode call = node().put("operationId", id).put("summary", summary);
+    call.putArray("tags").add(forOperators ? "operators" : "tenants");
+    call.putObject("responses").set("200", success).set("default", ref("responses", "Problem"));
+    return call;
+  }
+
+  private static ObjectNode takes(ObjectNode pathOrCall, List<String> parameters) {
+    parameters.forEach(
+        name -> pathOrCall.withArrayProperty("parameters").add(ref("parameters", name)));
+    return pathOrCall;
+  }
+
+  private static ObjectNode ok(ObjectNode schema) {
+    return json(schema).put("description", "OK");
+  }
+
+  private static ObjectNode json(ObjectNode schema) {
+    ObjectNode body = node();
+    body.putObject("content").putObject("application/json").set("schema", schema);
+    return body;
+  }
+
+  private static ObjectNode ref(String section, String name) {
+    return node().put("$ref", "#/components/" + section + "/" + name);
+  }
+
+  private static ObjectNode node() {
+    return Json.MAPPER.createObjectNode();
+  }
+
+  private static String camel(String words) {
+    return Stream.of(words.split("_", -1))
+        .map(word -> Character.toUpperCase(word.charAt(0)) + word.substring(1))
+        .collect(Collectors.joining());
+  }
+}
