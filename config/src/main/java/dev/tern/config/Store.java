@@ -6,14 +6,13 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,12 @@ final class Store implements Resources {
   private final Holdings system = new Holdings();
   private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
 
-  private final IdentityHashMap<Unique, Claims> claims = new IdentityHashMap<>();
+  /** By {@link Unique#index}, each made on first use. */
+  private @Nullable Claims[] claims = new Claims[0];
+
+  /** By kind, those of the {@link #claims} that also count as references to it. */
+  private final List<List<Claims>> referringClaims =
+      Operation.KINDS.stream().<List<Claims>>map(_ -> new ArrayList<>()).toList();
 
   /** By the kind and key that are referred to. A referrer is both the value and its owner. */
   private final List<Claims> references = Operation.KINDS.stream().map(_ -> new Claims()).toList();
@@ -118,7 +122,7 @@ final class Store implements Resources {
     if (resource instanceof Tenant) {
       return holdings(resource.key()).all();
     }
-    return referrerIds(resource).sorted().distinct().mapToObj(this::get).toList();
+    return referrerIds(resource).longStream().sorted().distinct().mapToObj(this::get).toList();
   }
 
   /** The first of the {@link #referrers}, found without sorting or fetching the rest. */
@@ -126,19 +130,20 @@ final class Store implements Resources {
     if (resource instanceof Tenant) {
       return referrers(resource).stream().findFirst();
     }
-    OptionalLong first = referrerIds(resource).min();
-    return first.isPresent() ? Optional.of(get(first.getAsLong())) : Optional.empty();
+    LongList ids = referrerIds(resource);
+    return ids.isEmpty()
+        ? Optional.empty()
+        : Optional.of(get(ids.longStream().min().orElseThrow()));
   }
 
   /** In no order. A claim in a resource's own scope, as a subnet has, is no reference. */
-  private LongStream referrerIds(Resource to) {
-    LongStream ids = references.get(index(to.kind())).owners(to.key()).longStream();
-    for (Map.Entry<Unique, Claims> each : claims.entrySet()) {
-      if (each.getKey().refersTo == to.kind()) {
-        LongStream owners = each.getValue().owners(to.key()).longStream();
-        ids = LongStream.concat(ids, owners.filter(owner -> owner != id(to)));
-      }
+  private LongList referrerIds(Resource to) {
+    LongList ids = new LongArrayList();
+    for (Claims scopes : referringClaims.get(index(to.kind()))) {
+      scopes.forEachOwner(to.key(), ids::add);
     }
+    ids.rem(id(to));
+    references.get(index(to.kind())).forEachOwner(to.key(), ids::add);
     return ids;
   }
 
@@ -160,6 +165,11 @@ final class Store implements Resources {
   }
 
   void add(Resource resource) {
+    add(resource, claimsOf(resource));
+  }
+
+  /** For a caller that has the {@link #claimsOf} the resource at hand. */
+  void add(Resource resource, List<Claim> claimed) {
     keyed(resource.kind()).add(resource);
     keep(resource);
     int holder = holder(resource);
@@ -167,7 +177,7 @@ final class Store implements Resources {
             ? system
             : byTenant.computeIfAbsent(holder, _ -> new Holdings()))
         .add(resource);
-    link(resource, true);
+    link(resource, claimed, true);
   }
 
   /** Takes out the very object that was added. */
@@ -181,7 +191,7 @@ final class Store implements Resources {
     if (holdings.isEmpty()) {
       byTenant.remove(holder(resource));
     }
-    link(resource, false);
+    link(resource, claimsOf(resource), false);
   }
 
   /** Every resource, in no order. Later changes leave the collections alone. */
@@ -196,7 +206,17 @@ final class Store implements Resources {
   }
 
   private Claims claims(Claim claim) {
-    return claims.computeIfAbsent(claim.unique(), _ -> new Claims());
+    Unique unique = claim.unique();
+    Claims table = unique.index < claims.length ? claims[unique.index] : null;
+    if (table == null) {
+      table = new Claims();
+      claims = Arrays.copyOf(claims, Math.max(claims.length, unique.index + 1));
+      claims[unique.index] = table;
+      if (unique.refersTo != null) {
+        referringClaims.get(index(unique.refersTo)).add(table);
+      }
+    }
+    return table;
   }
 
   static int holder(Resource resource) {
@@ -204,9 +224,9 @@ final class Store implements Resources {
   }
 
   /** Enters the resource's claims and references, or takes them out. */
-  private void link(Resource resource, boolean present) {
+  private void link(Resource resource, List<Claim> claimed, boolean present) {
     long id = id(resource);
-    for (Claim claim : claimsOf(resource)) {
+    for (Claim claim : claimed) {
       claims(claim).set(claim.scope(), claim.value(), id, present);
     }
     Schema.of(resource.kind())

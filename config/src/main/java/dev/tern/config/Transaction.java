@@ -222,7 +222,8 @@ final class Transaction {
       if (seating != null && resource instanceof Port port) {
         resource = seating.seat(draft, port, revision);
       }
-      for (Claim claim : store.claimsOf(resource)) {
+      List<Claim> claims = store.claimsOf(resource);
+      for (Claim claim : claims) {
         Resource owner = store.owner(claim);
         if (owner != null) {
           String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
@@ -235,7 +236,7 @@ final class Transaction {
         checkOverlap(subnet, Kind.ROUTER, subnet.router());
       }
       long filtersBefore = store.placedFilters(resource.tenant());
-      store.add(resource);
+      store.add(resource, claims);
       added.add(resource);
       filtersPlaced += store.placedFilters(resource.tenant()) - filtersBefore;
       SizeCheck.checkFiltersPlaced(filtersPlaced);

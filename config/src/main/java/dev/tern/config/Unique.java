@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,11 @@ import org.jspecify.annotations.Nullable;
 final class Unique {
   /** The scope of a value that is unique in the whole cluster. */
   static final int CLUSTER = 0;
+
+  private static final AtomicInteger DECLARED = new AtomicInteger();
+
+  /** Its place among a store's tables. It may differ in another process. */
+  final int index = DECLARED.getAndIncrement();
 
   /** Where a clash is reported. */
   final Field<?> field;
