@@ -122,7 +122,11 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
       requests.flush();
       String line = answers.readLine();
       if (line == null) {
-        throw new IllegalStateException("the rack has ended: " + Files.readString(log));
+        throw new IllegalStateException(
+            "the rack ended with code "
+                + process.onExit().join().exitValue()
+                + ": "
+                + Files.readString(log));
       }
       JsonNode answer = Json.MAPPER.readTree(line);
       if (answer.has("error")) {
