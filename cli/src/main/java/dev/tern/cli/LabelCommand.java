@@ -85,6 +85,12 @@ final class LabelCommand implements Callable<Integer> {
       description = "Read the databases and show the labels, but write nothing.")
   boolean dryRun;
 
+  @Option(
+      names = "--restored",
+      description =
+          "After restoring a backup from before the labelling, and before 'tern adopt': take each interface for the port that has its number, unless its attached-mac differs. Check the dry run first.")
+  boolean restored;
+
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
@@ -150,7 +156,7 @@ final class LabelCommand implements Callable<Integer> {
           name, List.of(), false, "its ports have no iface_id yet; finish the upgrade first");
     }
     List<JsonNode> ports =
-        bound.stream().filter(port -> port.path("by_number").asBoolean(false)).toList();
+        bound.stream().filter(port -> restored || port.path("by_number").asBoolean(false)).toList();
     List<Labelling.Match> matches;
     try {
       var database = new Endpoint(host, ovsdbPort, address.startsWith("ssl:"));
@@ -164,7 +170,8 @@ final class LabelCommand implements Callable<Integer> {
     } catch (RefusedException e) {
       return new Outcome(name, labelled, false, e.getMessage());
     }
-    return new Outcome(name, labelled, !dryRun, dryRun ? null : awaitUp(catalog.client(), matches));
+    return new Outcome(
+        name, labelled, !dryRun, dryRun || restored ? null : awaitUp(catalog.client(), matches));
   }
 
   private static Labelled labelled(JsonNode port, List<Labelling.Match> matches) {

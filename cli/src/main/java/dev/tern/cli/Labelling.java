@@ -43,7 +43,7 @@ final class Labelling implements Database.Listener {
   }
 
   /**
-   * Labels the interfaces of these ports, which must be plugged by number.
+   * Labels the interfaces of these ports, which are or were plugged by number.
    *
    * @throws IllegalStateException if the database cannot be read or written
    */
@@ -82,7 +82,7 @@ final class Labelling implements Database.Listener {
     var matches = new ArrayList<Match>();
     for (JsonNode port : ports) {
       Interface plugged = at(now, port.path("ofport").asInt());
-      if (plugged != null) {
+      if (plugged != null && (port.has("by_number") || !hasOtherMac(plugged, port))) {
         String label = plugged.label();
         matches.add(
             new Match(port, plugged, label == null ? port.path("iface_id").asString() : label));
@@ -97,6 +97,12 @@ final class Labelling implements Database.Listener {
       writing = true;
       database.transact(transaction);
     }
+  }
+
+  /** A restored port's number may have passed to another machine since the backup. */
+  private static boolean hasOtherMac(Interface plugged, JsonNode port) {
+    String mac = plugged.externalIds().get("attached-mac");
+    return mac != null && !mac.equalsIgnoreCase(port.path("mac").asString());
   }
 
   /** The interface that has the number or, failing that, will have it when its device is back. */

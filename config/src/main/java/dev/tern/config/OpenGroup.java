@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,8 +78,20 @@ final class OpenGroup implements Transaction.Effects {
       state.numbers.startApart(state.identities(), state.revision > 0);
     }
     if (identifies) {
-      identifyPorts();
+      rewritePorts(
+          old -> old.with(old.binding(), state.identities().ifaceId(old.key(), old.revision())));
     }
+    if (fresh) {
+      distrustNumbers();
+    }
+  }
+
+  /** Since the backup, another tenant's machine may have been plugged in at a port's number. */
+  private void distrustNumbers() {
+    var seating = new Seating(state.store, state.numbers.seats, state.identities());
+    rewritePorts(
+        port -> port.binding() != null && port.binding().byNumber() ? seating.afresh(port) : port);
+    seating.commit(state.position.group() + 1, state.revision);
   }
 
   void keep() {
@@ -95,7 +108,7 @@ final class OpenGroup implements Transaction.Effects {
     keep();
   }
 
-  private void identifyPorts() {
+  private void rewritePorts(UnaryOperator<Port> rewrite) {
     List<Resource> ports =
         state.store.keyed(Kind.PORT).capture().stream()
             .flatMap(Collection::stream)
@@ -103,11 +116,13 @@ final class OpenGroup implements Transaction.Effects {
             .toList();
     for (Resource resource : ports) {
       Port old = (Port) resource;
-      Port port = old.with(old.binding(), state.identities().ifaceId(old.key(), old.revision()));
-      state.store.remove(old);
-      state.store.add(port);
-      effect.saved(port, false);
-      kept = true;
+      Port port = rewrite.apply(old);
+      if (!port.equals(old)) {
+        state.store.remove(old);
+        state.store.add(port);
+        effect.saved(port, false);
+        kept = true;
+      }
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interface ids, seats and zones: in a new cluster, across an upgrade, and after a restore. */
 class IdentityTest {
@@ -203,6 +205,25 @@ class IdentityTest {
       driver.machine.found(random.nextLong());
       assertThat(giveOut()).doesNotContainAnyElementsOf(old);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoredClusterTrustsNoNumber(boolean upgradedBeforeTheBackup) {
+    driver = Driver.ofRelease020().addTenants();
+    driver.accept("put port acme/a" + ON_1, "put port bolt/b" + ON_1);
+    if (upgradedBeforeTheBackup) {
+      driver.apply(new Command.RaiseLevel(FeatureLevel.IDENTITY));
+    }
+    Binding before = port("a").binding();
+    assertThat(before.byNumber()).isTrue();
+
+    driver.machine.found(0x5eed_0000_0000L);
+    driver.reload();
+
+    assertThat(port("a").binding().seat()).isGreaterThan(32_768);
+    assertThat(port("a").binding().ofport()).isEqualTo(before.ofport());
+    assertThat(port("a").binding().zone()).isEqualTo(before.zone());
   }
 
   @Test

@@ -84,6 +84,12 @@ class StoredFormatTest {
               .doesNotHaveDuplicates();
           listed.path("ports").forEach(port -> ((ObjectNode) port).remove(SINCE_FORMAT_3));
         }
+        if (source.equals("backup")) {
+          // A restored cluster trusts no number.
+          expected
+              .findParents("by_number")
+              .forEach(port -> ((ObjectNode) port).remove("by_number"));
+        }
         assertThat(listed).isEqualTo(expected);
         if (format >= 2) {
           for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
