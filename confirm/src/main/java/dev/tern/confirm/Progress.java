@@ -55,7 +55,6 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
       inFlight.put(Wire.readVarInt(in), head - Wire.readVarLong(in));
     }
     recovered.addAll(Wire.readList(in, Wire::readVarInt));
-    return new Progress(
-        cluster, head, written, inFlight, in.isReadable() ? Wire.readVarLong(in) : 0);
+    return new Progress(cluster, head, written, inFlight, Wire.readVarLong(in));
   }
 }
