@@ -66,7 +66,8 @@ public final class Literals {
     for (int i = 0; fits && i < text.length(); i++) {
       char c = text.charAt(i);
       boolean dash = i == 8 || i == 13 || i == 18 || i == 23;
-      fits = dash ? c == '-' : (c >= '0' && c <= '9') || (c >= 'a' && c <= 'f');
+      // A table and a bit tell digits and small letters, where comparisons would be mispredicted.
+      fits = dash ? c == '-' : HexFormat.isHexDigit(c) && (c & 0x20) != 0;
     }
     return fits;
   }

@@ -226,7 +226,10 @@ final class Transaction {
       for (Claim claim : claims) {
         Resource owner = store.owner(claim);
         if (owner != null) {
-          String holder = (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner);
+          String holder =
+              access.isOperator() || owner.tenant() == access.key()
+                  ? (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner)
+                  : "another tenant";
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
               .in(resource instanceof Subnet ? SubnetSchema.GATEWAY_IP : claim.unique().field);
         }

@@ -1,2 +1,15 @@
-/** The replicated state machine: validates changes and allocates addresses and keys. */
+/**
+ * The replicated state machine: validates changes and allocates addresses and keys. Start at the
+ * first class of each job:
+ *
+ * <ul>
+ *   <li>Declaring kinds: {@link Schema} and its subclasses, {@link FieldSet}, {@link Unique}.
+ *   <li>Reading requests: {@link OperationParser}, {@link Literals}.
+ *   <li>Applying the log: {@link ConfigMachine}, {@link Command}, {@link Transaction}.
+ *   <li>Giving out numbers: {@link Numbers}, {@link PortAllocator}, {@link Seating}.
+ *   <li>Keeping the state: {@link State}, {@link Store}, {@link Answers}, {@link Image}.
+ *   <li>Serving other threads: {@link Catalog}, {@link Sandbox}.
+ *   <li>Limiting and pricing work: {@link SizeCheck}, {@link Prices}.
+ * </ul>
+ */
 package dev.tern.config;
