@@ -255,7 +255,7 @@ def repair_late_and_say_nothing(history, arrivals):
     wrong = quick_repair(history)
     wrong.end = wrong.start + 5 * SECOND
     for line in history.lines["status"]:
-        line.listed = []
+        line.listed = ""
 
 
 @breaks("repairs", OF_RECORD)
@@ -263,14 +263,14 @@ def never_repair(history, arrivals):
     wrong = quick_repair(history)
     wrong.end = float("inf")
     for line in history.lines["status"]:
-        line.listed = [*getattr(line, "listed", []), wrong.switch]
+        line.listed = getattr(line, "listed", "") + f"<{wrong.switch}>"
 
 
 @breaks("status", OF_RECORD)
 def call_a_dead_switch_good(history, arrivals):
     window = middle(history.windows("silent"))
     middle(line for line in history.lines["status"]
-           if line.status == 200 and window.start + 2 * SECOND < line.start < line.end < window.end).listed = []
+           if line.status == 200 and window.start + 2 * SECOND < line.start < line.end < window.end).listed = ""
 
 
 @breaks("status", OF_RECORD)

@@ -36,7 +36,7 @@ def own_changes(group):
 def poll_status(client, rng, node):
     reply, said = client.api.call(node, "GET", "/v1/status"), {}
     if reply.status == 200:
-        listed = [switch["name"] for switch in reply.body["lagging_switches"]]
+        listed = "".join(f"<{switch['name']}>" for switch in reply.body["lagging_switches"])  # Thousands, at times.
         said = {"committed": reply.body["committed"], "installed": reply.body["installed"], "listed": listed}
     client.record.add("status", **reply.fields(), **said)
 

@@ -30,12 +30,16 @@ def judge(history, arrivals, verdicts):
             due[bad.switch, bad.why].setdefault(id(line), (line, bad))
     for (switch, why), lines in due.items():
         for line, bad in lines.values():
-            listed = switch in line.listed
+            listed = lists(line, switch)
             verdicts.check("status", f"answers that had to list a switch: {why}", listed, *(() if listed else (
                 line.node, "omitted", switch, "at", line.start, "after", (line.start - bad.start) / SECOND, "s",
                 history.during(line.start), history.strain(bad.start, line.end))))
     progress(history, arrivals, answers, verdicts)
     traces(history, arrivals, bad_switches, verdicts)
+
+
+def lists(status, switch):
+    return f"<{switch}>" in status.listed
 
 
 def badness(history, arrivals):
@@ -54,7 +58,7 @@ def repairs(history, overdue, verdicts):
     for wrong in history.lines["wrong"]:
         start, slow = wrong.start, wrong.end - wrong.start > NOTICE
         lines = overdue(Bad(wrong.switch, "", wrong.start, wrong.end, 0))
-        reported = all(wrong.switch in line.listed for line in lines)
+        reported = all(lists(line, wrong.switch) for line in lines)
         case = f"{wrong.how}, " + ("reported" if lines else "with no status to ask" if slow else "repaired in 2 s")
         for window in sorted(history.windows("outage") + history.windows("stalled"), key=lambda window: window.start):
             if (window.state == "outage" or wrong.switch in window.nodes) and \
