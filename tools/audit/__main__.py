@@ -17,7 +17,8 @@ from judge import judge
 from run import run
 from verdicts import FAILED, INCOMPLETE, PASSED
 
-TERN = Path(__file__).resolve().parents[2] / "tern"
+ROOT = Path(__file__).resolve().parents[2]
+TERN = ROOT / "target/tern/bin/tern"
 STARTED = time.monotonic()
 
 
@@ -45,6 +46,7 @@ def main():
     options = parse()
     if options.judge:
         return judge(options.judge)
+    subprocess.run([ROOT / "tern", "--version"], check=True)  # Builds it, once for the whole run.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     folder, memory = (Path(tempfile.mkdtemp(prefix="tern-audit-", dir=parent)) for parent in (None, "/dev/shm"))
     cluster = Cluster(options.upgrade_from or TERN, folder, memory)

@@ -37,7 +37,7 @@ def poll_status(client, rng, node):
     reply, said = client.api.call(node, "GET", "/v1/status"), {}
     if reply.status == 200:
         listed = "".join(f"<{switch['name']}>" for switch in reply.body["lagging_switches"])  # Thousands, at times.
-        said = {"committed": reply.body["committed"], "installed": reply.body["installed"], "listed": listed}
+        said = {"listed": listed, **{name: reply.body[name] for name in ("committed", "installed", "switches")}}
     client.record.add("status", **reply.fields(), **said)
 
 

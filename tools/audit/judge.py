@@ -1,7 +1,9 @@
 """Runs every part of the judge over a run's evidence, and then over corrupted copies of it."""
 
+import gc
 import multiprocessing
 import os
+from collections import defaultdict
 
 import corruptions
 import judge_answers
@@ -16,6 +18,8 @@ from verdicts import FAILED, INCOMPLETE, PASSED, Verdicts
 
 # The evidence, which forked workers inherit and may corrupt.
 history = timelines = arrivals = None
+# The parts that speak to each promise.
+judges = defaultdict(list)
 
 
 def replay(switch, corrupt=None):
@@ -27,12 +31,21 @@ def replay(switch, corrupt=None):
     return done.verdicts, done.arrivals, done.wrongs
 
 
-def judge_record(history, verdicts):
-    judge_answers.judge(history, verdicts)
-    judge_views.judge(history, verdicts)
-    judge_conditions.judge(history, verdicts)
-    judge_timing.judge(history, arrivals, verdicts)
-    judge_status.judge(history, arrivals, verdicts)
+def with_arrivals(part):
+    return lambda history, verdicts: part(history, arrivals, verdicts)
+
+
+PARTS = [*judge_answers.PARTS, *judge_views.PARTS, judge_conditions.judge,
+         *map(with_arrivals, [judge_timing.delays, judge_timing.claims, judge_status.judge])]
+
+
+def judge_record(history, verdicts, parts):
+    for part in parts:
+        found = Verdicts()
+        part(history, found)
+        verdicts.merge(found)
+        for promise in found.cases:
+            judges[promise].append(part)
     return verdicts
 
 
@@ -46,12 +59,13 @@ def violations_after(index):
         corrupt(history, arrivals)
     except IndexError:
         return None
-    return len(judge_record(History(history.lines), Verdicts()).broken[promise])
+    return len(judge_record(History(history.lines), Verdicts(), list(judges[promise])).broken[promise])
 
 
 def judge(folder):
     """Prints the verdicts, and returns the outcome."""
     global history, timelines, arrivals
+    gc.disable()  # Nothing here is garbage, and a collection in a worker would copy all the evidence.
     history = History(record.read(folder / "audit.jsonl"))
     timelines, arrivals, verdicts = judge_tables.timelines(history), {}, Verdicts()
     cores = len(os.sched_getaffinity(0))
@@ -60,7 +74,7 @@ def judge(folder):
             verdicts.merge(found)
             arrivals[switch] = times
             history.lines["wrong"] += wrongs
-    judge_record(history, verdicts)
+    judge_record(history, verdicts, PARTS)
     print("\n".join(verdicts.lines()), flush=True)
 
     every = corruptions.OF_RECORD + corruptions.OF_LOG

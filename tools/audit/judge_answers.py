@@ -15,11 +15,6 @@ REFUSES_AFTER = 5 * SECOND
 LONGEST_WAIT = 9 * SECOND
 
 
-def judge(history, verdicts):
-    for part in (evidence, outcomes, retries, refusals, linearizability, tokens, minorities, events):
-        part(history, verdicts)
-
-
 def evidence(history, verdicts):
     lines = history.lines
     verdicts.check("evidence", "runs that ended", lines["end"], "it did not")
@@ -210,3 +205,6 @@ def events(history, verdicts):
             if pages[0].first_group <= group <= last:
                 verdicts.check("events", "groups with an event for each change", counts[group] == due.get(group, 0),
                                feed, "group", group, "has", counts[group], "events for", due.get(group, 0), "changes")
+
+
+PARTS = [evidence, outcomes, retries, refusals, linearizability, tokens, minorities, events]

@@ -14,7 +14,9 @@ Bad = namedtuple("Bad", "switch why start end group")
 
 
 def judge(history, arrivals, verdicts):
-    answers = sorted((line for line in history.lines["status"] if line.status == 200), key=lambda line: line.start)
+    # A node with an empty disk counts no switches, and so calls none good.
+    answers = sorted((line for line in history.lines["status"] if line.status == 200 and line.switches),
+                     key=lambda line: line.start)
     starts = [line.start for line in answers]
 
     def overdue(bad):

@@ -31,7 +31,7 @@ class Replay:
         self.last_group = max(history.groups)
         self.highest, self.base_rules, self.due, self.position = 0, None, {}, 0
         self.edits = [edit for edit in history.lines["edit"] if edit.switch == switch]
-        self.wrongs, self.wrong, self.lacking = [], None, False
+        self.wrongs, self.wrong, self.lacking, self.unspoilt = [], None, False, None
         self.empty()
 
     def empty(self):
@@ -48,11 +48,13 @@ class Replay:
                     self.spoil("restart", entry["time_us"])
             elif edit := next((edit for edit in self.edits if edits.made(edit, entry)), None):
                 self.edits.remove(edit)
+                self.unspoilt = self.unspoilt if self.wrong else dict(self.table)
                 self.write(entry)
                 self.lacking |= edit.how != "stray"
                 if not self.is_right():
                     self.spoil(edit.how, entry["time_us"])
-                self.lacking &= bool(self.wrong)
+                else:
+                    self.mend(entry["time_us"])
             else:
                 self.apply(entry)
         for index, change in enumerate(self.timeline):
@@ -70,8 +72,15 @@ class Replay:
             self.wrong = SimpleNamespace(switch=self.switch, how=how, start=time, end=float("inf"))
             self.wrongs.append(self.wrong)
 
+    def mend(self, time):
+        if self.wrong:
+            self.wrong.end = time
+        self.wrong, self.lacking = None, False
+
     def is_right(self):
-        return (self.version >= self.highest and edits.STRAY_MATCH not in self.table
+        """Restored flows with an old version are right if no rule has changed since."""
+        return ((self.version >= self.highest or self.version and self.table == self.unspoilt)
+                and edits.STRAY_MATCH not in self.table
                 and self.base_rules.items() <= self.table.items()
                 and all(sorted(self.held[register].values()) == self.wanted(register)
                         for register in {*self.held, *self.due}))
@@ -110,7 +119,7 @@ class Replay:
             self.unjudged.add(change.register)
             self.position += 1
         if self.wrong and self.is_right():
-            self.wrong.end, self.wrong, self.lacking = time, None, False
+            self.mend(time)
         # A first fill is whole, whatever went before.
         while self.unjudged and not (self.lacking and bundle["from"]):
             self.compare(self.unjudged.pop(), time, where)

@@ -11,22 +11,18 @@ NEVER = float("inf")
 BULK_LANE = 2048
 
 
-def judge(history, arrivals, verdicts):
-    """`arrivals[switch][group]` is when the switch logged that group, or a later one."""
-    delays(history, arrivals, verdicts)
-    claims(history, arrivals, verdicts)
-
-
 def delays(history, arrivals, verdicts):
+    """`arrivals[switch][group]` is when the switch logged that group, or a later one."""
     outages, stalls, faults = (history.windows(state) for state in ("outage", "stalled", "fault"))
     worst, turns = {}, []
     for change in history.changes.values():
         if change.style != "insistent" or not change.sends:
             continue
-        # A patient change's time runs from when it was last told to return for its turn or its budget.
-        told = [send.end + int(send.retry_after) * SECOND for send in change.sends if change.patient and must_queue(send)]
-        start = max(told, default=change.sends[0].start)
         end = min((send.end for send in change.sends if send.status in (200, 412)), default=NEVER)
+        # A patient change's time runs from when it was last told to return for its turn or its budget.
+        told = [send.end + int(send.retry_after) * SECOND for send in change.sends
+                if change.patient and must_queue(send) and send.end + int(send.retry_after) * SECOND < end]
+        start = max(told, default=change.sends[0].start)
         if change.group:
             overlaps = lambda window, time: window.start < time and start < window.end
             times = {switch: arrivals[switch].get(change.group, NEVER) for switch in change.affected}

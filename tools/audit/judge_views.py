@@ -10,11 +10,6 @@ from views import shows
 FIRST_HOST = IPv4Address("10.0.0.2")
 
 
-def judge(history, verdicts):
-    views(history, verdicts)
-    rehearsals(history, verdicts)
-
-
 def views(history, verdicts):
     """Leaves on each view the `change` that it showed."""
     by_register = defaultdict(list)
@@ -39,3 +34,6 @@ def rehearsals(history, verdicts):
             verdicts.check("dry-runs", {"after": "lists read just after one, at the same node",
                                         "real": "changes with a rehearsed key, and the next address"}[line.what],
                            line.rehearsed == 200 and line.ports == [[f"p{count}", str(FIRST_HOST + count)]], line)
+
+
+PARTS = [views, rehearsals]

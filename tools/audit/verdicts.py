@@ -45,6 +45,8 @@ class Verdicts:
     def merge(self, other):
         for promise, cases in other.cases.items():
             self.cases[promise].update(cases)
+        for promise, notes in other.notes.items():
+            self.notes[promise] += notes
         for promise, findings in other.broken.items():
             self.broken[promise] += findings
 
