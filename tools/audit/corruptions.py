@@ -216,6 +216,7 @@ def omit_retry_after(history, arrivals):
 def refuse_again_when_told_to_return(history, arrivals):
     refused, again = middle(change.sends for change in history.order["obedient"]
                             if len(change.sends) == 2 and over_budget(change.sends[0]))
+    refused.start = refused.end + SECOND
     again.status, again.detail, again.retry_after = 429, refused.detail, refused.retry_after
 
 

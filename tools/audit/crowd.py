@@ -109,7 +109,7 @@ class Crowd:
         self.writers.add([(partial(users.read, choices=[*busy, self.wide], node=node), 0.02) for node in inputs] * 2)
         self.writers.add([(partial(users.write, choices=[self.bulky]), 1.5)] * 2
                          + [(partial(users.write_obediently, register=self.obedient,
-                                     token=self.token_of(self.obedient)[0]), 0.05)])
+                                     token=self.token_of(self.obedient)[0]), 0.4)])
         self.writers.add([(partial(views.look, choices=busy, node=node), 0.05) for node in inputs]
                          + [(dry_runs.Rehearser().turn, 0.2)])
         self.writers.add([(locks.race, 0.1), (locks.write, 0.05), (locks.write, 0.05)]

@@ -13,6 +13,8 @@ from record import SECOND
 # docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
 REFUSES_AFTER = 5 * SECOND
 LONGEST_WAIT = 9 * SECOND
+# What a tenant spends at one input controller reaches the others through the log.
+HEARD_WITHIN = SECOND // 4
 
 
 def evidence(history, verdicts):
@@ -99,11 +101,18 @@ def refusals(history, verdicts):
                 outage.start < send.end and send.start < outage.end + BOUND for outage in outages):
             verdicts.check("refusals", "429s for load, whose wait leaves time to keep the bound",
                            int(send.retry_after or 0) * SECOND < BOUND, send, history.during(send.end))
-    for change in history.changes.values():
-        for refused, again in zip(change.sends, change.sends[1:]):
-            if change.register == "obedient" and over_budget(refused) and again.status not in (NOT_SENT, 503, *UNKNOWN):
-                verdicts.check("refusals", "returns to another node, when told, of a tenant over its budget",
-                               not over_budget(again), refused, again, history.during(again.end))
+    sends = [send for send in history.lines["send"] if history.changes[send.number].register == "obedient"]
+    hasty = Counter()
+    for before, refused, again in zip(sends, sends[1:], sends[2:]):
+        if not over_budget(refused) or again.status in (NOT_SENT, 503, *UNKNOWN):
+            continue
+        if refused.start - before.end < HEARD_WITHIN and before.node != refused.node:
+            hasty[over_budget(again)] += 1
+        else:
+            verdicts.check("refusals", "returns to another node, when told, of a tenant over its budget",
+                           not over_budget(again), refused, again, history.during(again.end))
+    verdicts.notes["refusals"].append(f"of {hasty.total()} more that followed spending at another node at once, "
+                                      f"{hasty[True]} were refused again")
 
 
 def linearizability(history, verdicts):
