@@ -57,7 +57,7 @@ final class Claims {
     int slot = find(table, value);
     table[SIZE] += isUsed(table, slot) ? 0 : 1;
     put(table, slot, value, owner);
-    if (table[SIZE] > slots(table) / 4 * 3) {
+    if (table[SIZE] * 4 > slots(table) * 3L) {
       byScope.put(scope, resized(table, slots(table) * 2));
     }
   }
