@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +46,22 @@ final class Drafts {
    */
   private final Map<ResourceName, List<Draft>> mentions = new HashMap<>();
 
+  private final Function<Draft, @Nullable SubnetMove> planner;
+  private @Nullable SubnetMove move;
   private boolean lone;
   private int reached;
 
   Drafts(Store store, Access access, long revision, boolean suggests) {
+    this(store, access, revision, suggests, _ -> null);
+  }
+
+  Drafts(
+      Store store,
+      Access access,
+      long revision,
+      boolean suggests,
+      Function<Draft, @Nullable SubnetMove> planner) {
+    this.planner = planner;
     this.suggests = suggests;
     this.store = store;
     this.access = access;
@@ -83,6 +96,11 @@ final class Drafts {
 
   List<Draft> of(Kind kind) {
     return byKind.getOrDefault(kind, List.of());
+  }
+
+  /** What carries the ports that have no drafts, if the change is a plain move of a subnet. */
+  @Nullable SubnetMove subnetMove() {
+    return move;
   }
 
   @Nullable Draft find(ResourceName name) {
@@ -229,11 +247,21 @@ final class Drafts {
     if (!given.mentions(SubnetSchema.GATEWAY_IP)) {
       shift(subnet, SubnetSchema.GATEWAY_IP, from, distance, subnet);
     }
+    if (carriesItsPorts(subnet)) {
+      return;
+    }
     for (Draft port : dependants(subnet)) {
       if (port.live && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
         shift(port, PortSchema.IP, from, distance, subnet);
       }
     }
+  }
+
+  private boolean carriesItsPorts(Draft draft) {
+    if (lone && move == null) {
+      move = planner.apply(draft);
+    }
+    return move != null;
   }
 
   private static void shift(
@@ -258,7 +286,8 @@ final class Drafts {
           draft.replaced |=
               draft.before instanceof Switch old
                   && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID);
-          if (draft.replaced || changesWhatPortsRepeat(draft, draft.before)) {
+          if ((draft.replaced || changesWhatPortsRepeat(draft, draft.before))
+              && !carriesItsPorts(draft)) {
             dependants(draft);
           }
         }

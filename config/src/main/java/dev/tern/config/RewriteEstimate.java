@@ -80,25 +80,31 @@ final class RewriteEstimate {
         estimate.networksBefore.put(subnet.key(), subnet.network());
       }
     }
-    drafts.all().forEach(estimate::count);
+    for (Draft draft : drafts.all()) {
+      estimate.count(draft.before, draft.after, draft.continued());
+    }
+    SubnetMove move = drafts.subnetMove();
+    if (move != null) {
+      move.forEach((before, after) -> estimate.count(before, after, before));
+    }
     estimate.tenants.values().forEach(estimate::addTenant);
     estimate.groups.forEach(estimate::addGroup);
     return estimate.work;
   }
 
-  private void count(Draft draft) {
-    Resource continued = draft.continued();
+  private void count(
+      @Nullable Resource before, @Nullable Resource after, @Nullable Resource continued) {
     int kept = 0;
-    if (continued != null && draft.after != null) {
-      if (sameRules(continued, draft.after)) {
+    if (continued != null && after != null) {
+      if (sameRules(continued, after)) {
         return;
       }
-      if (continued instanceof Port old && draft.after instanceof Port now) {
+      if (continued instanceof Port old && after instanceof Port now) {
         kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
       }
     }
-    count(draft.before, -1, kept);
-    count(draft.after, 1, kept);
+    count(before, -1, kept);
+    count(after, 1, kept);
   }
 
   private void count(@Nullable Resource resource, int sign, int kept) {

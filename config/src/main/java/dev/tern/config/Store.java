@@ -194,6 +194,23 @@ final class Store implements Resources {
     link(resource, claimsOf(resource), false);
   }
 
+  /**
+   * Exchanges two forms of a port that differ at most in revision and claims; see {@link #hold}.
+   */
+  void swap(Resource old, Resource now) {
+    keyed(old.kind()).remove(old.key());
+    keyed(old.kind()).add(now);
+    keep(now);
+    NameTable names = holdings(holder(old)).table(old.kind());
+    names.remove(old);
+    names.add(now);
+  }
+
+  /** Enters one claim or takes it out. The caller must leave them as {@link #add} would. */
+  void hold(Claim claim, Resource owner, boolean held) {
+    claims(claim).set(claim.scope(), claim.value(), id(owner), held);
+  }
+
   /** Every resource, in no order. Later changes leave the collections alone. */
   List<Collection<Resource>> copy() {
     List<Collection<Resource>> copy = new ArrayList<>();

@@ -30,10 +30,14 @@ final class SubnetSchema extends Schema<Subnet> {
     super(Subnet.class, FIELDS);
   }
 
+  static int gateway(Fields subnet) {
+    return subnet.getOr(GATEWAY_IP, subnet.require(CIDR).base() + 1);
+  }
+
   @Override
   Subnet build(Written it) {
     Cidr cidr = it.get(CIDR);
-    int gateway = it.fields().getOr(GATEWAY_IP, cidr.base() + 1);
+    int gateway = gateway(it.fields());
     if (!cidr.hasHost(gateway)) {
       throw Resolver.outside(it.draft(), GATEWAY_IP, cidr);
     }

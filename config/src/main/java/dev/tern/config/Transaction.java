@@ -39,6 +39,7 @@ final class Transaction {
   private final Map<KeySpace, Integer> lastKeys = new Object2ObjectArrayMap<>();
   private final List<Resource> removed = new ArrayList<>(2);
   private final List<Resource> added = new ArrayList<>(2);
+  private @Nullable SubnetMove carried;
   private long filtersPlaced;
 
   Transaction(State state, Access access) {
@@ -50,7 +51,13 @@ final class Transaction {
     this.upPorts = state.upPorts;
     this.levels = state.levels;
     this.mostRules = state.rulesPerChange;
-    this.drafts = new Drafts(store, access, revision, levels.current() < FeatureLevel.IDENTITY);
+    this.drafts =
+        new Drafts(
+            store,
+            access,
+            revision,
+            levels.current() < FeatureLevel.IDENTITY,
+            draft -> SubnetMove.plan(state, draft));
     this.ports = new PortAllocator(store, numbers);
     this.seating =
         levels.current() < FeatureLevel.IDENTITY
@@ -79,6 +86,10 @@ final class Transaction {
       for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
         takeOut(drafts.of(Operation.KINDS.get(kind)));
       }
+      carried = drafts.subnetMove();
+      if (carried != null) {
+        carried.apply();
+      }
       Resolver resolver = new Resolver(store, drafts, group, revision);
       for (Kind kind : Operation.KINDS) {
         putIn(kind, resolver);
@@ -88,7 +99,7 @@ final class Transaction {
       }
       sizes.check(access);
       // A change to one resource cannot be split, and the tenant's own limits bound it.
-      if (mostRules != null && drafts.all().size() > 1) {
+      if (mostRules != null && (drafts.all().size() > 1 || carried != null)) {
         SizeCheck.checkRewritten(RewriteEstimate.of(store, drafts), mostRules, access);
       }
       return taken;
@@ -100,6 +111,9 @@ final class Transaction {
 
   void rollBack() {
     added.reversed().forEach(store::remove);
+    if (carried != null) {
+      carried.undo();
+    }
     removed.reversed().forEach(store::add);
   }
 
@@ -130,6 +144,9 @@ final class Transaction {
       if (draft.after != null && !draft.after.equals(draft.before)) {
         effects.saved(draft.after, draft.continued() == null);
       }
+    }
+    if (carried != null) {
+      carried.rewritten().forEach(port -> effects.saved(port, false));
     }
   }
 

@@ -71,6 +71,23 @@ public record Port(
         tenant, key, name, revision, subnet, ip, mac, at, securityGroups, filtered, enabled, id);
   }
 
+  /** The port after a change that gave it this address. */
+  public Port at(int address, long change) {
+    return new Port(
+        tenant,
+        key,
+        name,
+        change,
+        subnet,
+        address,
+        mac,
+        binding,
+        securityGroups,
+        filtered,
+        enabled,
+        ifaceId);
+  }
+
   @Override
   public Kind kind() {
     return Kind.PORT;
