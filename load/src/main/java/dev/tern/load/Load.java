@@ -38,7 +38,7 @@ public final class Load implements AutoCloseable {
   private final CommittedOrder order;
   private final Recorder recorder;
   private final EventLoopGroup loops;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<WorkloadPlayer> lanes = new ArrayList<>();
   private final CompletableFuture<Void> following = new CompletableFuture<>();
   private final Thread follower;
 
@@ -73,7 +73,8 @@ public final class Load implements AutoCloseable {
       int share = options.part + i * options.parts;
       var workload = new Workload(options, switches, share, laneCount * options.parts);
       var courier = new Courier(access, loop, connectionsPerNode / laneCount, recorder::add);
-      lanes.add(new Lane(loop, options, workload, run + "-" + share, courier, recorder::add));
+      lanes.add(
+          new WorkloadPlayer(loop, options, workload, run + "-" + share, courier, recorder::add));
     }
     follower = Thread.ofPlatform().daemon().name("committed-order").start(this::follow);
   }
@@ -83,7 +84,9 @@ public final class Load implements AutoCloseable {
     if (options.parts == 1) {
       deleteEarlierTenants();
     }
-    await(Lane::populate, () -> progress.accept("populating: " + saved() + " changes saved"));
+    await(
+        WorkloadPlayer::populate,
+        () -> progress.accept("populating: " + saved() + " changes saved"));
     if (!awaitInstalled(POPULATE_INSTALL_TIME)) {
       throw new IllegalStateException("the tenants were not installed; see 'tern status'");
     }
@@ -116,7 +119,7 @@ public final class Load implements AutoCloseable {
 
   /** Makes {@link #run} return as soon as the changes sent so far are answered. */
   public void finishEarly() {
-    lanes.forEach(Lane::finishEarly);
+    lanes.forEach(WorkloadPlayer::finishEarly);
   }
 
   /**
@@ -198,10 +201,10 @@ public final class Load implements AutoCloseable {
   }
 
   private long saved() {
-    return lanes.stream().mapToLong(Lane::saved).sum();
+    return lanes.stream().mapToLong(WorkloadPlayer::saved).sum();
   }
 
-  private void await(Function<Lane, CompletableFuture<Void>> step, Runnable report) {
+  private void await(Function<WorkloadPlayer, CompletableFuture<Void>> step, Runnable report) {
     await(
         CompletableFuture.allOf(lanes.stream().map(step).toArray(CompletableFuture[]::new)),
         report);

@@ -4,10 +4,16 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.Map.entry;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -96,6 +102,17 @@ class ArchitectureTest {
   @Test
   void modulesFormNoCycle() {
     slices().matching("dev.tern.(*)..").should().beFreeOfCycles().check(TERN);
+  }
+
+  /** So that a name in a search, a stack trace or a page means one class. */
+  @Test
+  void noTwoClassesShareAName() {
+    Map<String, List<String>> byName =
+        TERN.stream()
+            .filter(type -> type.isTopLevelClass() && !type.getName().endsWith(".package-info"))
+            .collect(groupingBy(JavaClass::getSimpleName, mapping(JavaClass::getName, toList())));
+
+    assertThat(byName.values()).isNotEmpty().filteredOn(names -> names.size() > 1).isEmpty();
   }
 
   private static Stream<String> modules() {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Plays one {@link Workload} on one event loop. A change goes out when it is due, whatever is still
  * unanswered, except that it waits for the answer to an earlier change of the same subject.
  */
-final class Lane {
+final class WorkloadPlayer {
   /** Past this many unanswered requests, new changes are recorded as never sent. */
   private static final int MAX_OPEN = 100_000;
 
@@ -41,7 +41,7 @@ final class Lane {
   private volatile long saved;
   private volatile double endSeconds;
 
-  Lane(
+  WorkloadPlayer(
       EventLoop loop,
       LoadOptions options,
       Workload workload,
