@@ -2,12 +2,12 @@ package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent.Site;
-import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
+import dev.tern.pipeline.Recipe.Source;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -52,18 +52,12 @@ final class TenantState implements Facts {
     this.sitesInShard = new int[chassisShards];
   }
 
-  /** Tells resources apart within a tenant, and orders them by kind and then by key. */
-  @SuppressWarnings("EnumOrdinal")
-  static long id(Kind kind, int key) {
-    return (long) kind.ordinal() << Integer.SIZE | key;
-  }
-
   int key() {
     return key;
   }
 
   void store(ConfigRecord record, Flips flips) {
-    long id = id(record.kind(), record.key());
+    long id = Source.id(record.kind(), record.key());
     Resource now = record instanceof ConfigRecord.Put(Resource resource) ? resource : null;
     Resource before = now == null ? resources.remove(id) : resources.put(id, now);
     if (before != null) {
@@ -75,8 +69,8 @@ final class TenantState implements Facts {
   }
 
   private void index(long id, Recipe recipe, int step, Flips flips) {
-    for (Recipe.Source source : recipe.reads()) {
-      long read = id(source.kind(), source.key());
+    for (Source source : recipe.reads()) {
+      long read = source.id();
       LongSet others = readers.computeIfAbsent(read, _ -> new LongOpenHashSet(2));
       if (step > 0) {
         others.add(id);
@@ -122,8 +116,8 @@ final class TenantState implements Facts {
   }
 
   @Override
-  public Recipe.@Nullable Fact offeredBy(Recipe.Source source) {
-    Resource resource = get(id(source.kind(), source.key()));
+  public Recipe.@Nullable Fact offeredBy(Source source) {
+    Resource resource = get(source.id());
     return resource == null ? null : Pipeline.recipe(resource).offers();
   }
 

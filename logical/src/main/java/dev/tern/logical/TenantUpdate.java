@@ -7,11 +7,15 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
+import dev.tern.pipeline.Recipe.Source;
 import dev.tern.universal.ChassisRecord;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntSortedSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +39,7 @@ final class TenantUpdate implements TenantState.Flips {
 
   private final TenantState state;
   private final boolean[] reachedBefore;
-  private final LongArrayList touched = new LongArrayList();
+  private final LongSet touched = new LongOpenHashSet(2);
 
   /** The groups that were written, as they were. */
   private final Map<Integer, @Nullable Resource> groupsBefore = new HashMap<>();
@@ -57,7 +61,8 @@ final class TenantUpdate implements TenantState.Flips {
 
   private Part apply(List<ConfigRecord> records) {
     records.forEach(this::note);
-    long[] ids = touchedInOrder();
+    long[] ids = touched.toLongArray();
+    Arrays.sort(ids);
     List<Placed> before = place(ids);
     records.forEach(record -> state.store(record, this));
     var part = new Part(state.key(), reachedBefore.length, shards(this::stays));
@@ -83,7 +88,7 @@ final class TenantUpdate implements TenantState.Flips {
 
   /** Notes what a record will affect, before any is stored. */
   private void note(ConfigRecord record) {
-    long id = TenantState.id(record.kind(), record.key());
+    long id = Source.id(record.kind(), record.key());
     Resource before = state.get(id);
     if (record.kind() == Kind.SECURITY_GROUP) {
       groupsBefore.put(record.key(), before);
@@ -95,14 +100,6 @@ final class TenantUpdate implements TenantState.Flips {
         && !Objects.equals(Pipeline.recipe(before).offers(), Pipeline.recipe(now).offers())) {
       touched.addAll(state.readersOf(id));
     }
-  }
-
-  private long[] touchedInOrder() {
-    touched.unstableSort(null);
-    return IntStream.range(0, touched.size())
-        .filter(i -> i == 0 || touched.getLong(i) != touched.getLong(i - 1))
-        .mapToLong(touched::getLong)
-        .toArray();
   }
 
   private List<Placed> place(long[] ids) {
@@ -117,7 +114,7 @@ final class TenantUpdate implements TenantState.Flips {
 
   private void compareGroup(int key, GroupFlips flips, Part part) {
     TenantState.Hosts hosts = state.hostsOf(key);
-    if (state.get(TenantState.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
+    if (state.get(Source.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
       int[] first = flips.shards.intStream().filter(hosts.shards()::has).toArray();
       part.introduce(now, first);
       if (groupsBefore.get(key) instanceof SecurityGroup before
@@ -148,7 +145,13 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   private int[] shards(IntPredicate which) {
-    return IntStream.range(0, reachedBefore.length).filter(which).toArray();
+    var chosen = new IntArrayList(reachedBefore.length);
+    for (int shard = 0; shard < reachedBefore.length; shard++) {
+      if (which.test(shard)) {
+        chosen.add(shard);
+      }
+    }
+    return chosen.toIntArray();
   }
 
   @Override

@@ -47,12 +47,14 @@ public final class PlainCompiler {
     for (Resource resource : resources) {
       Recipe recipe = Pipeline.recipe(resource);
       List<Recipe.Fact> read = facts.readBy(recipe);
-      List<UniversalRule> shared = recipe.spanRules(read);
-      for (int i = 0; i < shared.size(); i++) {
-        out.accept(shared.get(i), new Cause(resource, recipe.entryOf(i)));
+      var whole = new Cause(resource, 0);
+      int place = 0;
+      for (UniversalRule rule : recipe.spanRules(read)) {
+        int entry = recipe.entryOf(place++);
+        out.accept(rule, entry == 0 ? whole : new Cause(resource, entry));
       }
       for (Site site : recipe.sites()) {
-        recipe.localRules(site, read).forEach(rule -> out.accept(rule, new Cause(resource, 0)));
+        recipe.localRules(site, read).forEach(rule -> out.accept(rule, whole));
       }
       for (var rule : recipe.enforcedRules().entrySet()) {
         Cause cause = new Cause(resource, rule.getValue());

@@ -4,6 +4,7 @@ import dev.tern.model.Extent;
 import dev.tern.model.Kind;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.UniversalRule;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Recipe extends Extent {
   /** Another resource of the same tenant. */
-  record Source(Kind kind, int key) {}
+  record Source(Kind kind, int key) {
+    public long id() {
+      return id(kind, key);
+    }
+
+    /** Tells resources apart within a tenant, and orders them by kind and then by key. */
+    @SuppressWarnings("EnumOrdinal")
+    public static long id(Kind kind, int key) {
+      return (long) kind.ordinal() << Integer.SIZE | key;
+    }
+  }
 
   /** What other resources' rules may know of a resource. Make it a record: facts are compared. */
   interface Fact {}
@@ -48,7 +59,7 @@ public interface Recipe extends Extent {
    * with the place of the first entry that yields it.
    */
   default Map<EncodedRule, Integer> enforcedRules() {
-    return Map.of();
+    return Collections.emptyMap();
   }
 
   /** The place of the entry that yields one of the {@link #spanRules}, for its {@link Cause}. */
