@@ -286,6 +286,7 @@ final class SwitchControl implements Session.Listener {
       known.trust.leftToOthers(known.connected);
     }
     setServing(able && known.duty.driving());
+    known.trust.served(known.serving || fleet.twin().serves(key), fleet.now());
   }
 
   /**

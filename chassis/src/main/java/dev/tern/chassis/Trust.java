@@ -24,6 +24,8 @@ final class Trust {
   private Level level = Level.BLIND;
   private boolean checking;
   private long watchedSince;
+  private boolean served = true;
+  private long servedAt;
 
   /** The key spreads the reports of switches that were inherited together. */
   Trust(int switchKey) {
@@ -60,6 +62,16 @@ final class Trust {
   void blinked(long now) {
     watchedSince = now;
     lower(Level.INHERITED);
+  }
+
+  /** Called on each tick. What was inherited lapses once neither replica has served for a while. */
+  void served(boolean byEither, long now) {
+    if (byEither || served) {
+      servedAt = now;
+    } else if (level == Level.INHERITED && now - servedAt > GRACE_NANOS) {
+      lostSight();
+    }
+    served = byEither;
   }
 
   /** Another replica answers for the table, which it checks before it vouches for it. */

@@ -106,6 +106,22 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
+  /** The cut is short enough for the connections to survive it. */
+  @Test
+  void aStandbyThatWasCutOffTooReadsTheTableBeforeItWrites() {
+    bed.world.run(ofSeconds(11)); // The standby may have driven it at the start.
+    bed.world.cut("chassis-0", "machine-2");
+    bed.world.cut("chassis-1", "machine-2");
+    long group = bed.plug(1, 2, 3);
+    bed.world.run(ofSeconds(1));
+    Edit.ADD.make.accept(this);
+    bed.world.run(ofSeconds(3));
+    bed.world.heal();
+    bed.world.cut("chassis-0", "machine-2");
+    bed.install(group, 1);
+    assertThat(right()).isTrue();
+  }
+
   @Test
   void aSwitchThatCannotBeRepairedHoldsBackWhatItOnceConfirmed() {
     long group = bed.group();
