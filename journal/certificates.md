@@ -21,6 +21,11 @@ and at a new member whose leader is the one being replaced. So peers tell each o
 with a say vouches for them. A say, once given, lasts as long as the link, because a member that removes itself
 must still learn that it has finished.
 
+A review found one case left: the sleeper wakes when no peer that it knows is alive, and ignores the one member with
+which it would be a majority. Nothing in a certificate tells a new member from a removed one. Availability is promised and
+safety from a stolen key is not, so a member that has heard no majority for ten election timeouts gives any input
+controller a say.
+
 The same exchange carries each member's address. Input controllers pass those to the chassis layer, which cured a new
 member that was ready but never answered `installed`.
 

@@ -70,16 +70,22 @@ class LogCertificatesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"nobody, false", "input-0, true", "input-1, true", "input-old, false"})
-  void aPeerThatNoFileListsHasASayOnlyAsSomeMembersVoter(String voterAt, boolean heard)
-      throws Exception {
+  @CsvSource({
+    "input-0,   input-0 input-1,           false",
+    "input-0,   input-0 input-1 input-old, true",
+    "input-1,   input-0 input-1 input-old, true",
+    "input-old, input-0 input-1 input-old, false",
+    "input-0,   input-0 gone-1 gone-2,     true"
+  })
+  void aPeerThatNoFileListsHasASayOnlyAsAVoterOrWhereTheVotersAreGone(
+      String at, String names, boolean heard) throws Exception {
     try (Ports ports = Ports.reserve(3 * Member.PORTS)) {
       var first = new Member("input-0", "127.0.0.1", ports.base());
       var second = new Member("input-1", "127.0.0.1", ports.base() + Member.PORTS);
       var old = new Member("input-old", "127.0.0.1", ports.base() + 2 * Member.PORTS);
       var authority = Authority.open(tls);
       List.of(first, second, old).forEach(each -> authority.issueIfMissing(each, true));
-      voters.put(voterAt, List.of("input-0", "input-1", "input-old"));
+      voters.put(at, List.of(names.split(" ")));
       ClusterFile running = cluster(first, second);
       try (var firstHost = new NettyHost(running, first.name());
           var secondHost = new NettyHost(running, second.name());
@@ -97,7 +103,9 @@ class LogCertificatesTest {
                             && Collections.frequency(frames, "input-old QUESTION") > 40))
             .isTrue();
         assertThat(frames).contains("input-1 COMMANDS");
-        assertThat(frames.contains("input-old COMMANDS")).isEqualTo(heard);
+        Duration patience = Duration.ofSeconds(heard ? 60 : 0);
+        assertThat(Waiting.until(patience, () -> frames.contains("input-old COMMANDS")))
+            .isEqualTo(heard);
       }
     }
   }
@@ -203,7 +211,7 @@ class LogCertificatesTest {
               10_000_000,
               () -> {
                 peers.noteVoters(voters.getOrDefault(self.name(), List.of()));
-                peers.tick(100);
+                peers.tick(30);
                 for (PeerLink link : peers.links()) {
                   link.send(FrameType.COMMANDS, _ -> {});
                   link.send(FrameType.QUESTION, _ -> {});

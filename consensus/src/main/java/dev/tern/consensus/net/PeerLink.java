@@ -182,8 +182,6 @@ public final class PeerLink implements LinkHandler {
         // A joining member fetches the snapshot that the leader has offered it.
         if (hasSay || request instanceof GetFileRequest) {
           peers.listener.called(this, request, reply -> reply(number, reply));
-        } else {
-          peers.ignored(name);
         }
       }
       case REPLY -> {

@@ -49,6 +49,8 @@ public final class Peers {
 
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
+  private static final int TIMEOUTS_BEFORE_STRANGERS = 10;
+
   final Loop loop;
   final Member self;
   final long process;
@@ -56,13 +58,13 @@ public final class Peers {
   final Listener listener;
   long ticks;
   private long silentTicks;
+  private long ticksWithoutMajority;
 
   private final List<PeerLink> open = new ArrayList<>();
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
   private final List<Loop.Handle> handles = new ArrayList<>();
   private final Set<String> strangers = new TreeSet<>();
   private final Set<String> turnedAway = new TreeSet<>();
-  private final Set<String> unheeded = new TreeSet<>();
   private List<Member> listed = List.of();
   private Roster own;
   private volatile List<Member> voters = List.of();
@@ -114,11 +116,12 @@ public final class Peers {
     }
   }
 
-  /** Takes the voters as this member's log has them. */
+  /** Takes the voters as this member's log has them, once in each tick. */
   public void noteVoters(List<String> names) {
     if (!names.equals(own.voters())) {
       own = new Roster(self, names);
     }
+    ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
     voters =
         Stream.concat(Stream.of(own), rosters())
             .map(Roster::speaker)
@@ -135,22 +138,15 @@ public final class Peers {
   /**
    * Whether a peer of this name has a say in the log: the cluster file lists it, or it is a voter
    * here or at a peer that has a say. The last case is for a member whose log is behind. So the
-   * certificate of a removed member is worth nothing once the file no longer lists it.
+   * certificate of a removed member is worth nothing once the file no longer lists it. Only a
+   * member that has long heard no majority takes any input controller's word: the voters may have
+   * changed without it.
    */
   boolean vouchedFor(String name) {
     return lists(name)
+        || ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks
         || Stream.concat(Stream.of(own), rosters())
             .anyMatch(roster -> roster.voters().contains(name));
-  }
-
-  /** A member that missed a change of members cannot tell a new one from a removed one. */
-  void ignored(String name) {
-    if (unheeded.add(name)) {
-      LOG.warn(
-          "ignoring {}, which is neither in the cluster file nor a known member; if it is a member,"
-              + " restart this controller with a cluster file that lists it",
-          name);
-    }
   }
 
   private Stream<Roster> rosters() {
