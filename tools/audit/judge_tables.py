@@ -31,7 +31,7 @@ class Replay:
         self.last_group = max(history.groups)
         self.highest, self.base_rules, self.due, self.position = 0, None, {}, 0
         self.edits = [edit for edit in history.lines["edit"] if edit.switch == switch]
-        self.wrongs, self.wrong, self.lacking, self.unspoilt = [], None, False, None
+        self.wrongs, self.wrong, self.lacking, self.raced, self.unspoilt = [], None, False, False, None
         self.empty()
 
     def empty(self):
@@ -43,11 +43,12 @@ class Replay:
             entry = json.loads(line)
             if entry.get("boot"):
                 self.empty()
-                self.lacking = False
+                self.lacking = self.raced = False
                 if self.base_rules and self.switch != self.history.setup.spare:
                     self.spoil("restart", entry["time_us"])
             elif edit := next((edit for edit in self.edits if edits.made(edit, entry)), None):
                 self.edits.remove(edit)
+                self.raced = bool(self.wrong)
                 self.unspoilt = self.unspoilt if self.wrong else dict(self.table)
                 self.write(entry)
                 self.lacking |= edit.how != "stray"
@@ -75,7 +76,7 @@ class Replay:
     def mend(self, time):
         if self.wrong:
             self.wrong.end = time
-        self.wrong, self.lacking = None, False
+        self.wrong, self.lacking, self.raced = None, False, False
 
     def is_right(self):
         """Restored flows with an old version are right if no rule has changed since."""
@@ -107,11 +108,13 @@ class Replay:
             check("prefix", "bundles of no new committed group", False, *where)
         self.highest = max(group, self.highest)
         self.write(bundle)
+        # A fill is whole, unless a second edit came after the controller had read the table without its version.
+        fills = not bundle["from"] and not self.raced
         if self.base_rules is None:
             self.base_rules = dict(self.table)  # The first fill precedes every tenant.
         if self.switch != self.history.setup.spare:
             base = self.base_rules.keys()
-            kept = base.isdisjoint(bundle["del"]) if bundle["from"] else base <= self.table.keys()
+            kept = base <= self.table.keys() if fills else base.isdisjoint(bundle["del"])
             check("never-flushed", "bundles", kept, *where, "lost base rules")
         while self.position < len(self.timeline) and self.timeline[self.position].group <= group:
             change = self.timeline[self.position]
@@ -120,8 +123,7 @@ class Replay:
             self.position += 1
         if self.wrong and self.is_right():
             self.mend(time)
-        # A first fill is whole, whatever went before.
-        while self.unjudged and not (self.lacking and bundle["from"]):
+        while self.unjudged and (fills or not self.lacking):
             self.compare(self.unjudged.pop(), time, where)
 
     def rules_of(self, fact):
