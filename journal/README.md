@@ -41,6 +41,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [simulated-switch](simulated-switch.md) | `poll` and static linking, for 4,000 processes on one machine |
 | [workload](workload.md) | The shape of the benchmark's load |
 | [checker](checker.md) | Comparing sums of rule hashes after every bundle |
+| [audit](audit.md) | Judging conditions, views and edits by hand from outside |
 | [simulation](simulation.md) | One seam under all controller code; what 100,000 seeds found |
 | [ovn](ovn.md) | Side by side with OVN, on real Open vSwitch |
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
