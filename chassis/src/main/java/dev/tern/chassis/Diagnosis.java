@@ -60,8 +60,8 @@ final class Diagnosis {
     return reported.report(
         known.record,
         known.backlog.takeLacks(),
-        known.serving && known.trust.wrong() ? List.copyOf(known.table.tenants()) : List.of(),
-        known.serving,
+        known.speaks() && known.trust.wrong() ? List.copyOf(known.table.tenants()) : List.of(),
+        known.speaks(),
         known.disconnection,
         known.attempts.refused()
             ? known.attempts.refusal()

@@ -270,8 +270,8 @@ final class SwitchControl implements Session.Listener {
   }
 
   void review() {
-    boolean able =
-        known.connected && !known.silent && !known.attempts.stuck() && !known.floor.overdue();
+    boolean able = known.answers() && !known.floor.overdue();
+    boolean spoke = known.speaks();
     boolean before = known.duty.driving();
     known.duty.review(key, able, fleet.twin(), this::mayHandBack);
     if (known.duty.driving() != before) {
@@ -279,8 +279,14 @@ final class SwitchControl implements Session.Listener {
       // The twin has written since, or will.
       known.author = Author.UNKNOWN;
       known.floor.askAfresh();
+      if (known.duty.driving() && fleet.twin().findsSpoiled(key)) {
+        known.trust.foundWrong();
+      }
       known.attempts.forgetRefusal();
       fleet.toDecide(this);
+    }
+    if (known.speaks() != spoke && diagnosis.reportedTrouble()) {
+      fleet.toReport(this);
     }
     if (!known.duty.driving() && fleet.twin().serves(key)) {
       known.trust.leftToOthers(known.connected);

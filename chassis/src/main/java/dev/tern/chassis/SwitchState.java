@@ -57,6 +57,15 @@ final class SwitchState {
     return author == Author.US ? version : null;
   }
 
+  boolean answers() {
+    return connected && !silent && !attempts.stuck();
+  }
+
+  /** Whether this replica's word on the switch counts, even if it cannot move it forward. */
+  boolean speaks() {
+    return serving || (duty.driving() && answers() && floor.overdue());
+  }
+
   /** Whether the switch is gone, and nothing more is owed to it. */
   boolean settled() {
     return dropped || (record.deleted() && backlog.isEmpty());

@@ -106,6 +106,11 @@ final class Twin {
     return connection != null && connection.findsUsFit;
   }
 
+  boolean findsSpoiled(int switchKey) {
+    LaggingSwitch entry = connection == null ? null : connection.view.lagging(switchKey);
+    return entry != null && !entry.spoiled().isEmpty();
+  }
+
   boolean findsLagging(int switchKey) {
     return connection != null && connection.view.lagging(switchKey) != null;
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits by hand to switch 2, which chassis-0 drives. There are no routine audits to find them. */
 class WrongSwitchTest {
@@ -120,6 +121,39 @@ class WrongSwitchTest {
     bed.world.cut("chassis-0", "machine-2");
     bed.install(group, 1);
     assertThat(right()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLUSH", "RESTART"})
+  void anEmptySwitchIsReportedForAsLongAsThereIsNoLeader(String how) {
+    long group = bed.group();
+    bed.leaderAnswers = false;
+    for (int round = 0; round < 2; round++) {
+      if (how.equals("FLUSH")) {
+        Edit.FLUSH.make.accept(this);
+      } else {
+        machine.restart();
+      }
+      bed.world.run(ofMillis(100));
+      for (int look = 0; look < 400; look++) {
+        assertThat(bed.status().lagging())
+            .as("look %d", look)
+            .extracting(LaggingSwitch::name)
+            .contains("hv-2");
+        if (how.equals("FLUSH")) {
+          assertThat(bed.waitFor(group, 1, Duration.ZERO).installed())
+              .as("look %d", look)
+              .isFalse();
+        }
+        bed.world.run(ofMillis(7));
+      }
+      bed.hosts.get("chassis-0").pause();
+      bed.world.run(ofMillis(500));
+      bed.hosts.get("chassis-0").resume();
+      bed.world.run(ofMillis(100));
+    }
+    bed.leaderAnswers = true;
+    bed.converge();
   }
 
   @Test
