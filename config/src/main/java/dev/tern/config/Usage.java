@@ -11,11 +11,12 @@ import org.jspecify.annotations.Nullable;
  * see the reports in one order, but the state machine takes no notice of it.
  *
  * @param unwritten its saved {@link Work} that has yet to reach the switches
+ * @param written the group through which it knows the switches to be written, or 0
  * @param turn the {@link Work#toApply} of the large change for which it has or asks for the turn,
  *     or 0
  * @param spent what tenants have spent there since its last report
  */
-public record Usage(String node, long unwritten, long turn, List<Spent> spent) {
+public record Usage(String node, long unwritten, long written, long turn, List<Spent> spent) {
   static final int TYPE = 10;
 
   /** One tenant's work, in all and in small requests. */
@@ -29,6 +30,7 @@ public record Usage(String node, long unwritten, long turn, List<Spent> spent) {
   void write(ByteBuf out) {
     Wire.writeString(out, node);
     Wire.writeVarLong(out, unwritten);
+    Wire.writeVarLong(out, written);
     Wire.writeVarLong(out, turn);
     Wire.writeList(
         out,
@@ -43,6 +45,7 @@ public record Usage(String node, long unwritten, long turn, List<Spent> spent) {
   static Usage read(ByteBuf in) {
     return new Usage(
         Wire.readString(in),
+        Wire.readVarLong(in),
         Wire.readVarLong(in),
         Wire.readVarLong(in),
         Wire.readList(

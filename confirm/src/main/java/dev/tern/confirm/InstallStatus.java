@@ -34,8 +34,15 @@ public record InstallStatus(
   /**
    * One chassis replica with a link to this input controller.
    *
+   * @param silent it has said nothing for a second, so its word is old
    * @param written see {@link Progress#written}
    */
   public record Reporter(
-      String node, int shard, int shards, boolean loaded, long written, long installed) {}
+      String node,
+      int shard,
+      int shards,
+      boolean loaded,
+      boolean silent,
+      long written,
+      long installed) {}
 }

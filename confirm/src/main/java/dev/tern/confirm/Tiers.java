@@ -335,6 +335,7 @@ final class Tiers {
         shard.index(),
         shard.count(),
         ours(view),
+        !view.fresh(),
         view.written(),
         Math.max(0, view.frontier()));
   }

@@ -14,8 +14,8 @@ import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.Rejection;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -26,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether there is room for a request's {@link Work}, before the log has it: in its
- * tenant's budget, and in the cluster's. Where there is none, it answers with a 429, or throws one
- * in an {@link ApiException}. One thread calls {@link #update}, and any calls the rest.
+ * tenant's budget, and in the cluster's. Where there is none, it answers with a 429, or throws what
+ * becomes one. One thread calls {@link #update}, and any calls the rest.
  */
 final class Admission {
   /** How often to call {@link #update}. */
   static final long TICK_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final String RETRY_AFTER = "Retry-After";
   private static final Response LOG_FULL =
       Response.problem(429, "too many changes are waiting to be saved");
   private static final Response BACKLOGGED =
@@ -48,6 +49,9 @@ final class Admission {
   /** The end of a turn takes a tick and a commit to be heard, so the next change waits a little. */
   private static final int TICKS_FOR_TURN = 5;
 
+  /** What a tenant has just spent elsewhere takes a tick and a commit to be heard, too. */
+  private static final long HEARD_NANOS = 3 * TICK_NANOS;
+
   /** From about here a change holds up only its own switches, so the median one tells nothing. */
   private static final long BULKY = 16 * Work.UNIT;
 
@@ -59,6 +63,18 @@ final class Admission {
     void await(Reach change, long timeoutNanos, Runnable action);
   }
 
+  /** Ends a tenant's request. How long it must wait is known once the request has been charged. */
+  private static final class OverBudget extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long work;
+
+    OverBudget(long work) {
+      super(null, null, false, false);
+      this.work = work;
+    }
+  }
+
   private final String self;
   private final TenantBudgets tenants;
   private final ClusterBudget cluster;
@@ -66,7 +82,7 @@ final class Admission {
   private final Function<Usage, CompletableFuture<?>> log;
   private final LongSupplier nanoTime;
   private final Installing installs;
-  private volatile boolean nobodyWrites = true;
+  private volatile boolean nobodyHeard = true;
   private CompletableFuture<?> reporting = completedFuture(true);
 
   /**
@@ -90,37 +106,57 @@ final class Admission {
   /** Runs a tenant's request, and charges it the call's units, its body and its answer. */
   CompletableFuture<Response> serve(
       Access tenant, int units, int bodyBytes, Supplier<CompletableFuture<Response>> request) {
-    long waitNanos = tenants.enter(tenant.tenant());
-    if (waitNanos > 0) {
-      return completedFuture(overBudget(tenant, waitNanos));
+    long body = Work.ofBody(bodyBytes);
+    if (tenants.enter(tenant.tenant()) > 0) {
+      return completedFuture(overBudget(tenant, body));
     }
     return completedFuture(request)
         .thenCompose(Supplier::get)
-        .whenComplete(
-            (answer, _) ->
-                tenants.leave(
-                    tenant.tenant(),
-                    (units - 1) * Work.UNIT
-                        + beyondAUnit(Work.ofBody(bodyBytes))
-                        + beyondAUnit(answer == null ? 0 : Work.ofAnswer(answer.body().length))));
+        .handle(
+            (answer, failure) -> {
+              tenants.leave(
+                  tenant.tenant(),
+                  (units - 1) * Work.UNIT
+                      + beyondAUnit(body)
+                      + beyondAUnit(answer == null ? 0 : Work.ofAnswer(answer.body().length)));
+              if (failure != null && causeOf(failure) instanceof OverBudget over) {
+                return overBudget(tenant, Math.max(body, over.work));
+              }
+              Response response = failure == null ? answer : Responses.failure(failure);
+              return response.status() == 429 ? untilPaid(response, tenant, body) : response;
+            });
+  }
+
+  /** A request that was refused for another reason has still been charged. */
+  private Response untilPaid(Response refusal, Access tenant, long work) {
+    long told = SECONDS.toNanos(Long.parseLong(refusal.headers().getOrDefault(RETRY_AFTER, "1")));
+    long waitNanos = tenants.retryAfter(tenant.tenant(), work);
+    return waitNanos > told ? retryAfter(refusal, waitNanos) : refusal;
   }
 
   private static long beyondAUnit(long work) {
     return work - work % Work.UNIT;
   }
 
-  /** Charges for work that saves nothing. */
+  /** Charges a request that is being {@link #serve served}, or ends it. */
   void spend(Access caller, long work) {
-    if (!caller.isOperator()) {
-      refuseTenant(caller, tenants.spend(caller.tenant(), work));
+    if (!caller.isOperator() && tenants.spend(caller.tenant(), work) > 0) {
+      throw new OverBudget(work);
     }
   }
 
-  /** Refuses a long body before it is read, if its tenant would have to wait to pay for it. */
-  void screenBody(Access caller, long bytes) {
-    if (!caller.isOperator()) {
-      refuseTenant(caller, tenants.waitFor(caller.tenant(), Work.ofBody(bytes)));
+  /**
+   * Refuses a long body before it is read, if its tenant would have to wait to pay for it. The
+   * refusal waits for word of the tenant's last request, which may have cost seconds elsewhere.
+   */
+  CompletableFuture<Optional<Response>> screenBody(Access caller, long bytes, Executor later) {
+    long work = Work.ofBody(bytes);
+    if (caller.isOperator() || tenants.waitFor(caller.tenant(), work) == 0) {
+      return completedFuture(Optional.empty());
     }
+    return CompletableFuture.supplyAsync(
+        () -> Optional.of(overBudget(caller, work)),
+        delayedExecutor(HEARD_NANOS, NANOSECONDS, later));
   }
 
   /**
@@ -132,11 +168,13 @@ final class Admission {
   @Nullable Response screen(Access caller, @Nullable String tenant, long unreadNanos) {
     if (unreadNanos > STALE_NANOS) {
       cluster.strain();
-      return refusal(InputMetrics.STALE, STALE, 1);
+      InputMetrics.STALE.inc();
+      return STALE;
     }
     boolean operator = caller.isOperator();
-    long waitNanos = cluster.waitFor(operator ? tenant : caller.tenant(), Work.UNIT, operator);
-    return waitNanos == 0 ? null : overloaded(waitNanos);
+    return cluster.hasRoom(operator ? tenant : caller.tenant(), Work.UNIT, operator)
+        ? null
+        : overloaded();
   }
 
   /**
@@ -146,13 +184,12 @@ final class Admission {
    */
   CompletableFuture<Result> admit(
       Access caller, Work work, Executor later, Supplier<CompletableFuture<Result>> save) {
-    long waitNanos = cluster.waitFor(work.tenant(), work.total(), caller.isOperator());
-    if (waitNanos > 0) {
-      throw new ApiException(overloaded(waitNanos));
+    if (!cluster.hasRoom(work.tenant(), work.total(), caller.isOperator())) {
+      throw new ApiException(overloaded());
     }
     if (tenants.isLarge(work.total())) {
-      if (!caller.isOperator()) {
-        refuseTenant(caller, tenants.waitFor(caller.tenant(), work.total()));
+      if (!caller.isOperator() && tenants.waitFor(caller.tenant(), work.total()) > 0) {
+        throw new OverBudget(work.total());
       }
       return turn(work, TICKS_FOR_TURN, later)
           .thenComposeAsync(_ -> saveLarge(caller, work, save), later);
@@ -184,7 +221,7 @@ final class Admission {
   private CompletableFuture<Boolean> turn(Work work, int ticksLeft, Executor later) {
     CompletableFuture<Boolean> won =
         turns.claim(work)
-            ? log.apply(new Usage(self, cluster.report(), work.toApply(), List.of()))
+            ? log.apply(usage(work.toApply(), List.of()))
                 .whenComplete(
                     (_, failure) -> {
                       if (failure != null) {
@@ -199,8 +236,8 @@ final class Admission {
             return completedFuture(true);
           }
           if (ticksLeft == 0 || turns.resting(work.tenant()) > 0) {
-            throw new ApiException(
-                refusal(InputMetrics.TURN, NOT_ITS_TURN, turns.refuse(work.tenant())));
+            InputMetrics.TURN.inc();
+            throw new ApiException(retryAfter(NOT_ITS_TURN, turns.refuse(work.tenant())));
           }
           return completedFuture(work)
               .thenComposeAsync(
@@ -225,7 +262,7 @@ final class Admission {
   }
 
   private void whenInstalled(Result.Accepted change, Runnable action) {
-    if (nobodyWrites) {
+    if (nobodyHeard) {
       action.run();
     } else {
       installs.await(Reach.of(change), PATIENCE_NANOS, action);
@@ -234,16 +271,19 @@ final class Admission {
 
   /** The log has bounds of its own, which a sudden flood meets first. */
   private static boolean refusedByLog(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause instanceof RejectedException refused
+    return causeOf(failure) instanceof RejectedException refused
         && refused.refusal().kind() == Rejection.Kind.OVERLOADED;
+  }
+
+  private static @Nullable Throwable causeOf(Throwable failure) {
+    return failure instanceof CompletionException ? failure.getCause() : failure;
   }
 
   /** Takes a report from the log, which stands at this group. */
   void heard(Usage usage, long group) {
     turns.heard(usage.node(), usage.turn(), group);
     if (!usage.node().equals(self)) {
-      cluster.heard(usage.node(), group, usage.unwritten());
+      cluster.heard(usage, group);
       usage.spent().forEach(tenants::heard);
     }
   }
@@ -251,15 +291,20 @@ final class Admission {
   /**
    * Takes the switches' progress, and tells the other controllers if there is anything to tell.
    * Returns the units of work that are saved but not written.
+   *
+   * @param outOfDate whether this controller has stopped hearing of that progress
    */
-  long update(long written) {
-    nobodyWrites = written == ChassisProgress.NOBODY;
-    cluster.update(written, turns.busy());
+  long update(long written, boolean outOfDate) {
+    nobodyHeard = outOfDate || written == ChassisProgress.NOBODY;
+    cluster.update(written, outOfDate || turns.busy());
     if (reporting.isDone()) {
       // Under the lock, so that a claim's own report cannot pass this one on the way to the log.
       synchronized (turns) {
-        var usage = new Usage(self, cluster.report(), turns.wanted(), tenants.report());
-        if (usage.unwritten() > 0 || turns.needsReport() || !usage.spent().isEmpty()) {
+        Usage usage = usage(turns.wanted(), tenants.report());
+        if (cluster.takeNews()
+            || usage.unwritten() > 0
+            || turns.needsReport()
+            || !usage.spent().isEmpty()) {
           reporting = log.apply(usage);
         }
       }
@@ -267,26 +312,25 @@ final class Admission {
     return cluster.backlog() / Work.UNIT;
   }
 
-  private static void refuseTenant(Access tenant, long waitNanos) {
-    if (waitNanos > 0) {
-      throw new ApiException(overBudget(tenant, waitNanos));
-    }
+  private Usage usage(long turn, List<Usage.Spent> spent) {
+    return new Usage(self, cluster.report(), cluster.written(), turn, spent);
   }
 
-  private static Response overBudget(Access tenant, long waitNanos) {
+  private Response overBudget(Access tenant, long work) {
+    InputMetrics.RATE_LIMITED.inc();
     var problem = Response.problem(429, "tenant " + tenant.tenant() + " is over its budget");
-    return refusal(InputMetrics.RATE_LIMITED, problem, waitNanos);
+    return untilPaid(problem, tenant, work);
   }
 
-  private Response overloaded(long waitNanos) {
-    return cluster.waitsForLog()
-        ? refusal(InputMetrics.LOG_FULL, LOG_FULL, waitNanos)
-        : refusal(InputMetrics.BACKLOGGED, BACKLOGGED, waitNanos);
+  /** Room may come at any moment, so these keep the shortest {@code Retry-After}. */
+  private Response overloaded() {
+    boolean forLog = cluster.waitsForLog();
+    (forLog ? InputMetrics.LOG_FULL : InputMetrics.BACKLOGGED).inc();
+    return forLog ? LOG_FULL : BACKLOGGED;
   }
 
-  private static Response refusal(CounterDataPoint cause, Response problem, long waitNanos) {
-    cause.inc();
-    return problem.withHeader(
-        "Retry-After", Long.toString(Math.ceilDiv(waitNanos, SECONDS.toNanos(1))));
+  private static Response retryAfter(Response refusal, long waitNanos) {
+    return refusal.withHeader(
+        RETRY_AFTER, Long.toString(Math.ceilDiv(waitNanos, SECONDS.toNanos(1))));
   }
 }

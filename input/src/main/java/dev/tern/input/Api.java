@@ -61,8 +61,7 @@ final class Api implements RequestHandler {
     long bytes =
         declared == null ? Room.FREE_BYTES : Math.min(Long.parseLong(declared), Integer.MAX_VALUE);
     return identify(head)
-        .thenAccept(who -> admission.screenBody(who.access, bytes))
-        .thenApply(_ -> Optional.<Response>empty())
+        .thenCompose(who -> admission.screenBody(who.access, bytes, head.thread()))
         .exceptionally(cause -> Optional.of(Responses.failure(cause)));
   }
 

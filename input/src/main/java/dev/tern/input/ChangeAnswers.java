@@ -17,7 +17,10 @@ import tools.jackson.core.JsonGenerator;
  * for the switches. So many resources are printed at once, and wait as bytes that are counted.
  */
 record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
-  private static final Response NO_RESOURCES = resources(List.of());
+  /** Resources with every port shown down, and the keys of those ports. */
+  private record Printed(Response resources, int[] ports) {}
+
+  private static final Printed NO_RESOURCES = new Printed(resources(List.of()), new int[0]);
 
   /** The answer, once it is known how the change stands. */
   CompletableFuture<Response> when(
@@ -30,10 +33,9 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
     }
     return CompletableFuture.supplyAsync(
             () -> {
-              // After a wait, only the head can tell whether ports are up.
-              List<View> shown =
-                  call.request().parameter("wait") == null ? ports.show(views, true) : views;
-              return keep(call, tagged(resources(shown), call, shown));
+              List<View> shown = ports.show(views, false);
+              return keep(
+                  call, new Printed(tagged(resources(shown), call, shown), ports.keysOf(views)));
             },
             workers.bulk(call))
         .thenCombineAsync(
@@ -41,8 +43,14 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
             (kept, stands) ->
                 Responses.merge(
                     Responses.object(json -> writeHead(json, call, group, stands)),
-                    kept.getAndSet(NO_RESOURCES)),
+                    refresh(kept.getAndSet(NO_RESOURCES))),
             workers.bulk(call));
+  }
+
+  private Response refresh(Printed printed) {
+    Response old = printed.resources;
+    return new Response(
+        old.status(), old.contentType(), old.headers(), ports.refresh(old.body(), printed.ports));
   }
 
   private CompletableFuture<Response> printFew(
@@ -73,10 +81,10 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   }
 
   /** Holds the printed resources for as long as the client is there to read them. */
-  private static AtomicReference<Response> keep(Call call, Response resources) {
-    var kept = new AtomicReference<>(resources);
+  private static AtomicReference<Printed> keep(Call call, Printed printed) {
+    var kept = new AtomicReference<>(printed);
     Room.Lease lease = call.request().lease();
-    lease.hold(resources.body().length);
+    lease.hold(printed.resources.body().length);
     lease.idle(true);
     call.request()
         .over()

@@ -79,8 +79,9 @@ record ChangeRoutes(
     Function<byte[], CompletableFuture<Response>> rest =
         bytes -> {
           List<Operation> ops = parser.apply(bytes);
+          // Pricing costs more than parsing, so a flood is refused by the first tenant it names.
           Response forTenant =
-              screened && ops.size() == 1
+              screened && !ops.isEmpty()
                   ? admission.screen(call.access(), ops.getFirst().target().owner(), 0)
                   : null;
           if (forTenant != null) {

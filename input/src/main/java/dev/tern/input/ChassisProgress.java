@@ -22,6 +22,12 @@ record ChassisProgress(List<Reporter> reporters) {
         .orElse(NOBODY);
   }
 
+  /** Whether {@link #written} is held back only by replicas that have fallen silent. */
+  boolean outOfDate() {
+    var heard = new ChassisProgress(reporters.stream().filter(each -> !each.silent()).toList());
+    return heard.written() > written();
+  }
+
   /** How long the oldest group that is not written has waited, as far as the history tells. */
   long ageNanos(GroupHistory history, long nowNanos) {
     long written = Math.min(written(), history.newest());

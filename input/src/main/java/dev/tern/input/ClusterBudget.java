@@ -3,6 +3,7 @@ package dev.tern.input;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.config.Usage;
 import dev.tern.config.Work;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
@@ -14,8 +15,9 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the {@link Work} that is under way, from its admission until the switches have it, to what
- * drained in the last second. So the wait is short at any speed, whichever layer is the slowest.
+ * Bounds the {@link Work} that is under way by how fast it drains: what waits for the log by what
+ * the log saved lately, and what waits for the switches by what reached them lately. So the wait is
+ * short at any speed, whichever layer is the slowest.
  *
  * <p>A burst, a cold start or a failover makes a long queue too, but one that drains, and refusing
  * it would only start retries. So there is a floor, and work that waits for the log is not counted,
@@ -29,10 +31,16 @@ final class ClusterBudget {
   private static final long QUIET_NANOS = SECONDS.toNanos(2);
   private static final int FLOOR_CUT = 8;
 
-  /** Times the limit. An operator that floods every tenant still leaves room for their tokens. */
-  private static final double MODEST_TOKEN = 2;
+  /**
+   * Saved work may be what drained in this many seconds. Layers that are slow to answer but keep up
+   * hold as many seconds of work as they take, and refusing it would make them no quicker.
+   */
+  private static final int DRAIN_SECONDS = 3;
 
-  private static final double MODEST_OPERATOR = 1.5;
+  /** Times the limit. An operator that floods every tenant still leaves room for their tokens. */
+  private static final double MODEST_TOKEN = 5 / 3.0;
+
+  private static final double MODEST_OPERATOR = 4 / 3.0;
 
   private record Saved(long group, Work work, long sinceNanos) {}
 
@@ -44,12 +52,22 @@ final class ClusterBudget {
   private final Object2LongOpenHashMap<String> byTenant = new Object2LongOpenHashMap<>();
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
   private final Map<String, Reported> reports = new HashMap<>();
-  private final LastSecond lastSecond = new LastSecond();
+  private final LastSeconds logSpeed = new LastSeconds(1);
+  private final LastSeconds switchSpeed = new LastSeconds(DRAIN_SECONDS);
   private long unsaved;
   private long unwritten;
   private long elsewhere;
+  private long applied;
+  private long appliedLately;
   private long drained;
   private long drainedLately;
+
+  /** The newest group that any controller knows to be written. */
+  private long written;
+
+  /** The least that a waiting controller has said it knows, since it was last told more. */
+  private long leastKnown = Long.MAX_VALUE;
+
   private long strainedUntilNanos;
   private long excusedUntilNanos;
 
@@ -62,26 +80,40 @@ final class ClusterBudget {
   }
 
   /**
-   * Returns 0 if there is room, and otherwise the nanoseconds that the excess takes to drain.
+   * Says whether there is room. When there will be cannot be told from a drain that may resume.
    *
    * @param tenant null if it is not known yet, and then taken to be modest
    * @param work at least a unit
    */
-  synchronized long waitFor(@Nullable String tenant, long work, boolean operator) {
-    boolean strained = nanoTime.getAsLong() - strainedUntilNanos < 0;
-    double here = unwritten + (strained ? unsaved / logWaitSeconds : 0);
-    double least = strained ? Math.ceilDiv(floor, FLOOR_CUT * Work.UNIT) * Work.UNIT : floor;
-    // Each controller is held to its own part of what drains, but the floor is for all together.
-    double fullness = Math.min(here / (drainedLately + 1), (here + elsewhere) / least);
+  synchronized boolean hasRoom(@Nullable String tenant, long work, boolean operator) {
+    boolean strained = strained();
+    double fullness = Math.max(logFullness(strained), switchFullness(strained));
     if (fullness <= 1
         || (isModest(tenant, work) && fullness <= (operator ? MODEST_OPERATOR : MODEST_TOKEN))) {
-      return 0;
+      return true;
     }
     if (strained) {
       strain();
     }
-    double seconds = drainedLately == 0 ? 1 : (here - here / fullness) / drainedLately;
-    return 1 + (long) (Math.min(seconds, 10) * 1e9);
+    return false;
+  }
+
+  private double logFullness(boolean strained) {
+    return strained ? unsaved / logWaitSeconds / Math.max(appliedLately, cutFloor()) : 0;
+  }
+
+  /** Each controller is held to its own part of what drains, but the floor is for all together. */
+  private double switchFullness(boolean strained) {
+    return Math.min(
+        unwritten / (drainedLately + 1.0), (double) backlog() / (strained ? cutFloor() : floor));
+  }
+
+  private long cutFloor() {
+    return Math.ceilDiv(floor, FLOOR_CUT * Work.UNIT) * Work.UNIT;
+  }
+
+  private boolean strained() {
+    return nanoTime.getAsLong() - strainedUntilNanos < 0;
   }
 
   private boolean isModest(@Nullable String tenant, long work) {
@@ -90,9 +122,10 @@ final class ClusterBudget {
             <= unsaved + unwritten;
   }
 
-  /** Whether most of what is under way here is still waiting for the log. */
+  /** Whether the log has less room than the switches. */
   synchronized boolean waitsForLog() {
-    return unsaved > unwritten;
+    boolean strained = strained();
+    return logFullness(strained) > switchFullness(strained);
   }
 
   /** A change goes to the log. It must then be {@link #saved} or {@link #dropped}. */
@@ -104,6 +137,7 @@ final class ClusterBudget {
   /** It is then done {@link #whenWritten}, or else when the caller says so. */
   synchronized void saved(Work work, long waitedNanos) {
     unsaved -= work.total();
+    applied += work.total();
     unwritten += work.total();
     if (waitedNanos / 1e9 > 3 * logWaitSeconds) {
       strainUnlessExcused(nanoTime.getAsLong());
@@ -120,10 +154,10 @@ final class ClusterBudget {
     release(work.tenant(), work.total());
   }
 
-  /** {@code applied} says whether the state machine refused it, which is work done too. */
-  synchronized void dropped(Work work, boolean applied) {
+  /** {@code judged} says whether the state machine refused it, which is work done too. */
+  synchronized void dropped(Work work, boolean judged) {
     unsaved -= work.total();
-    drained += applied ? work.total() : 0;
+    applied += judged ? work.total() : 0;
     release(work.tenant(), work.total());
   }
 
@@ -132,25 +166,34 @@ final class ClusterBudget {
     strainedUntilNanos = nanoTime.getAsLong() + QUIET_NANOS;
   }
 
-  /** Another controller had this much unwritten when the log stood at this group. */
-  synchronized void heard(String node, long group, long work) {
-    reports.put(node, new Reported(group, work));
+  /** Takes another controller's report, from when the log stood at this group. */
+  synchronized void heard(Usage usage, long group) {
+    reports.put(usage.node(), new Reported(group, usage.unwritten()));
+    written = Math.max(written, usage.written());
+    if (usage.unwritten() > 0) {
+      leastKnown = Math.min(leastKnown, usage.written());
+    }
   }
 
   /**
-   * Takes the switches' progress.
+   * Takes the switches' progress, as this controller hears it. Another may have heard of more.
    *
-   * @param behindLarge whether a large change is under way. Waiting for it is no sign of a flood
+   * @param excused whether waiting is no sign of a flood just now
    */
-  synchronized void update(long written, boolean behindLarge) {
+  synchronized void update(long heardWritten, boolean excused) {
     long now = nanoTime.getAsLong();
-    while (!saved.isEmpty() && saved.element().group <= written) {
+    if (heardWritten != ChassisProgress.NOBODY) {
+      written = Math.max(written, heardWritten);
+    }
+    long through = Math.max(written, heardWritten);
+    while (!saved.isEmpty() && saved.element().group <= through) {
       done(saved.remove().work);
     }
-    reports.values().removeIf(report -> report.group <= written);
+    reports.values().removeIf(report -> report.group <= through);
     elsewhere = reports.values().stream().mapToLong(Reported::unwritten).sum();
-    drainedLately = lastSecond.growth(drained, now);
-    if (behindLarge) {
+    appliedLately = logSpeed.growth(applied, now);
+    drainedLately = switchSpeed.growth(drained, now);
+    if (excused) {
       excusedUntilNanos = now + LONG_WAIT_NANOS;
     }
     if (!saved.isEmpty() && now - saved.element().sinceNanos > LONG_WAIT_NANOS) {
@@ -158,9 +201,24 @@ final class ClusterBudget {
     }
   }
 
-  /** This controller's saved work that is not written, or 0 if it is too little to matter. */
+  /**
+   * This controller's saved work that is not written, or 0 if it is too little and new to matter.
+   */
   synchronized long report() {
-    return unwritten > floor / FLOOR_CUT / FLOOR_CUT ? unwritten : 0;
+    boolean late =
+        !saved.isEmpty() && nanoTime.getAsLong() - saved.element().sinceNanos > LONG_WAIT_NANOS / 3;
+    return late || unwritten > floor / FLOOR_CUT / FLOOR_CUT ? unwritten : 0;
+  }
+
+  synchronized long written() {
+    return written;
+  }
+
+  /** Whether a controller waits for work that this one knows to be written. True only once. */
+  synchronized boolean takeNews() {
+    boolean news = written > leastKnown;
+    leastKnown = news ? Long.MAX_VALUE : leastKnown;
+    return news;
   }
 
   /** The saved work that is not written, at all controllers. */

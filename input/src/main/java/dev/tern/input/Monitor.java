@@ -102,7 +102,7 @@ final class Monitor {
 
   private void measure(InstallStatus status) {
     var progress = new ChassisProgress(status.reporters());
-    InputMetrics.BACKLOG.set((double) admission.update(progress.written()));
+    InputMetrics.BACKLOG.set((double) admission.update(progress.written(), progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());

@@ -1,5 +1,7 @@
 package dev.tern.input;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tern.config.Access;
 import dev.tern.config.Catalog;
 import dev.tern.config.View;
@@ -10,18 +12,23 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 
 /**
  * Whether ports are up, by what chassis controllers tell this node just now. Nothing of it is
  * saved, so a port that nobody vouches for is down. Thread-safe.
  */
 final class PortStates {
+  /** Only a port has this member, and a quote in a user's text is escaped. */
+  private static final Pattern DOWN = Pattern.compile("\"up\":false");
+
   private final TakenSeats seats;
   private final Configuration configuration;
   private final Queue<Wait> waits = new ConcurrentLinkedQueue<>();
@@ -57,6 +64,25 @@ final class PortStates {
     return shown;
   }
 
+  /**
+   * Brings printed resources up to date, which were {@link #show shown} with every port down.
+   *
+   * @param ports the {@link #keysOf keys} of the ports among them
+   */
+  byte[] refresh(byte[] printed, int[] ports) {
+    if (ports.length == 0 || seats.switches().isEmpty()) {
+      return printed;
+    }
+    Catalog catalog = configuration.current();
+    var keys = Arrays.stream(ports).iterator();
+    return DOWN.matcher(new String(printed, ISO_8859_1))
+        .replaceAll(
+            _ ->
+                "\"up\":"
+                    + (catalog.find(Kind.PORT, keys.nextInt()) instanceof Port port && up(port)))
+        .getBytes(ISO_8859_1);
+  }
+
   private static boolean isPort(View view) {
     return view.id().kind() == Kind.PORT;
   }
@@ -76,7 +102,7 @@ final class PortStates {
   }
 
   /** A port that is gone has no key. */
-  private int[] keysOf(List<View> written) {
+  int[] keysOf(List<View> written) {
     Catalog catalog = configuration.current();
     return written.stream()
         .filter(PortStates::isPort)

@@ -24,8 +24,8 @@ final class RefusalPace {
 
   private final LongAdder refused = new LongAdder();
   private final LongAdder served = new LongAdder();
-  private final LastSecond refusedLately = new LastSecond();
-  private final LastSecond servedLately = new LastSecond();
+  private final LastSeconds refusedLately = new LastSeconds(1);
+  private final LastSeconds servedLately = new LastSeconds(1);
   private volatile long holdMillis;
 
   void send(ScheduledExecutorService thread, Response response, Consumer<Response> respond) {

@@ -91,6 +91,12 @@ final class TenantBudgets {
     return work <= Work.UNIT ? 0 : overdrawn(fullAt - nanos(Work.UNIT));
   }
 
+  /** How long until a request of this price could both enter and spend, in nanoseconds. */
+  synchronized long retryAfter(String tenant, long work) {
+    Account account = account(tenant);
+    return overdrawn(isLarge(work) ? account.fullAt : account.smallFullAt);
+  }
+
   /** Charges a request that has entered the rest of its price, or returns {@link #waitFor}. */
   synchronized long spend(String tenant, long work) {
     long wait = waitFor(tenant, work);

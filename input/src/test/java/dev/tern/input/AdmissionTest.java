@@ -133,7 +133,7 @@ class AdmissionTest {
             Math.max(next.caller.longestWaitMillis, millis - next.sinceMillis);
       }
       if (millis * MILLI % Admission.TICK_NANOS == 0) {
-        admission.update(1);
+        admission.update(1, false);
       }
     }
   }

@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.Usage;
 import dev.tern.config.Work;
 import dev.tern.confirm.InstallStatus.Reporter;
 import dev.tern.node.Tuning;
@@ -29,13 +30,13 @@ class ClusterBudgetTest {
 
   /** No switch ever confirms anything. */
   private static Reporter replica(int shard, long computed) {
-    return new Reporter("chassis", shard, 2, true, computed, 0);
+    return new Reporter("chassis", shard, 2, true, false, computed, 0);
   }
 
   private boolean fullAt(long nanos, Reporter... reporters) {
     now = nanos;
     budget.update(new ChassisProgress(List.of(reporters)).written(), false);
-    return budget.waitFor("t", Work.UNIT, false) > 0;
+    return !budget.hasRoom("t", Work.UNIT, false);
   }
 
   @Test
@@ -55,11 +56,11 @@ class ClusterBudgetTest {
   }
 
   @Test
-  void allowsWhatTheLowerLayersClearInASecond() {
+  void allowsWhatTheLowerLayersClearInThreeSeconds() {
     save("t", 1000, 1);
     assertThat(fullAt(0, replica(0, 100))).isTrue();
     assertThat(fullAt(SECOND, replica(0, 600))).isFalse();
-    assertThat(fullAt(3 * SECOND, replica(0, 600))).isTrue();
+    assertThat(fullAt(4 * SECOND, replica(0, 600))).isTrue();
   }
 
   @Test
@@ -72,7 +73,7 @@ class ClusterBudgetTest {
     for (int step = 0; step < 5; step++) {
       long written = group;
       now += 2 * SECOND - 1;
-      save("t", 90, 1);
+      save("t", 91 + step, 1);
       assertThat(fullAt(now, replica(0, written))).isTrue();
     }
 
@@ -88,9 +89,9 @@ class ClusterBudgetTest {
     save("t", 1000, 1);
     assertThat(fullAt(0)).isFalse();
     save("t", 1000, 1);
-    assertThat(fullAt(2 * SECOND, new Reporter("cold", 0, 2, false, 0, 0))).isFalse();
+    assertThat(fullAt(2 * SECOND, new Reporter("cold", 0, 2, false, false, 0, 0))).isFalse();
     save("t", 1000, 1);
-    assertThat(fullAt(4 * SECOND, replica(0, 3000), new Reporter("new", 0, 3, true, 5, 0)))
+    assertThat(fullAt(4 * SECOND, replica(0, 3000), new Reporter("new", 0, 3, true, false, 5, 0)))
         .isFalse();
   }
 
@@ -98,21 +99,44 @@ class ClusterBudgetTest {
   void aFewCostlyChangesFillItAndOnlyTheirTenantIsRefusedWhoeverAsks() {
     save("calm", 10, 1);
     save("t", 3, 40);
-    assertThat(budget.waitFor("t", Work.UNIT, true)).isPositive();
-    assertThat(budget.waitFor("calm", Work.UNIT, true)).isZero();
-    assertThat(budget.waitFor("calm", Work.UNIT, false)).isZero();
-    assertThat(budget.waitFor("t", Work.UNIT, false)).isPositive();
-    assertThat(budget.waitFor("new", 100 * Work.UNIT, false)).isPositive();
+    assertThat(budget.hasRoom("t", Work.UNIT, true)).isFalse();
+    assertThat(budget.hasRoom("calm", Work.UNIT, true)).isTrue();
+    assertThat(budget.hasRoom("calm", Work.UNIT, false)).isTrue();
+    assertThat(budget.hasRoom("t", Work.UNIT, false)).isFalse();
+    assertThat(budget.hasRoom("new", 100 * Work.UNIT, false)).isFalse();
   }
 
   @Test
   void theFloorIsForAllControllersTogether() {
     save("t", 50, 1);
     assertThat(fullAt(0, replica(0, 0))).isFalse();
-    budget.heard("other", 20, 60 * Work.UNIT);
+    budget.heard(new Usage("other", 60 * Work.UNIT, 0, 0, List.of()), 20);
     assertThat(fullAt(0, replica(0, 0))).isTrue();
     budget.update(20, false);
     assertThat(budget.backlog()).isEqualTo(30 * Work.UNIT);
+  }
+
+  @Test
+  void layersThatTakeSecondsButKeepUpRefuseNothing() {
+    int lag = 40;
+    long[] sent = new long[600];
+    for (int tick = 0; tick < sent.length; tick++) {
+      // They slow down until they take two seconds, and report in lumps.
+      int seen = tick - tick % 10 - Math.min(tick / 4, lag - 10);
+      assertThat(fullAt(tick * SECOND / 20, replica(0, sent[Math.max(0, seen)])))
+          .as("at tick %d", tick)
+          .isFalse();
+      save("t", 5, 1);
+      sent[tick] = group;
+    }
+  }
+
+  @Test
+  void progressIsOutOfDateOnlyIfSilentReplicasHoldItBack() {
+    var silent = new Reporter("chassis", 1, 2, true, true, 0, 0);
+    assertThat(new ChassisProgress(List.of(replica(0, 9), silent)).outOfDate()).isTrue();
+    assertThat(new ChassisProgress(List.of(replica(1, 9), silent)).outOfDate()).isFalse();
+    assertThat(new ChassisProgress(List.of(replica(0, 0), silent)).outOfDate()).isFalse();
   }
 
   @Test
@@ -120,6 +144,6 @@ class ClusterBudgetTest {
     save("t", 90, 1);
     now = 3 * SECOND;
     budget.update(0, true);
-    assertThat(budget.waitFor("t", Work.UNIT, false)).isZero();
+    assertThat(budget.hasRoom("t", Work.UNIT, false)).isTrue();
   }
 }

@@ -147,6 +147,26 @@ class PortsUpTest {
   }
 
   @Test
+  void aLongAnswerSaysOfEachPortWhetherItIsUpNowWithOrWithoutAWait() {
+    addSwitches(1);
+    api.addTenant("acme");
+    String[] ports =
+        IntStream.range(0, 200)
+            .mapToObj(i -> put("port", "acme/p" + i, i % 2 == 0 ? ON_0 : "'subnet': 'web'"))
+            .toArray(String[]::new);
+    JsonNode first = api.change("?wait=installed", ports).ok().get("resources");
+    assertThat(first.findValuesAsString("up")).hasSize(200).containsOnly("false");
+
+    chassis.plugAll();
+    api.get("/v1/tenants/acme/ports/p0?wait=up&timeout=60s").ok();
+    for (String query : List.of("", "?wait=installed")) {
+      assertThat(api.change(query, ports).ok().get("resources"))
+          .hasSize(200)
+          .allMatch(port -> port.get("up").asBoolean() == port.hasNonNull("switch"));
+    }
+  }
+
+  @Test
   void aDryRunNamesTheSwitchesToAdoptThatNobodyCanRead() {
     addSwitches(1);
     String adopt = "{'adopt_from': '00000000000000aa'}";
