@@ -28,34 +28,29 @@ final class ReleasedOfports {
   static final int RESTING_CHANGES = 20_000;
   private static final long OFPORT_BITS = 0xffff;
 
-  private record Release(int tenant, long group, long revision) {}
+  record Release(int tenant, long group, long revision) {}
 
-  private final Long2ObjectLinkedOpenHashMap<Release> resting;
+  private final RestingNumbers resting;
   private final Long2ObjectLinkedOpenHashMap<Release> unsettled;
 
   ReleasedOfports() {
-    this(new Long2ObjectLinkedOpenHashMap<>(), new Long2ObjectLinkedOpenHashMap<>());
+    this(new RestingNumbers(), new Long2ObjectLinkedOpenHashMap<>());
   }
 
-  private ReleasedOfports(
-      Long2ObjectLinkedOpenHashMap<Release> resting,
-      Long2ObjectLinkedOpenHashMap<Release> unsettled) {
+  private ReleasedOfports(RestingNumbers resting, Long2ObjectLinkedOpenHashMap<Release> unsettled) {
     this.resting = resting;
     this.unsettled = unsettled;
   }
 
   void release(long slot, int tenant, long group, long revision) {
     Release release = new Release(tenant, group, revision);
-    resting.putAndMoveToLast(slot, release);
+    resting.add(slot, release);
     unsettled.putAndMoveToLast(slot, release);
   }
 
   /** Called after every accepted change. */
   void age(long revision) {
-    while (!resting.isEmpty()
-        && resting.get(resting.firstLongKey()).revision + RESTING_CHANGES <= revision) {
-      resting.removeFirst();
-    }
+    resting.age(revision);
   }
 
   boolean resting(long slot, int taker) {
@@ -124,11 +119,11 @@ final class ReleasedOfports {
   }
 
   ReleasedOfports copy() {
-    return new ReleasedOfports(resting.clone(), unsettled.clone());
+    return new ReleasedOfports(resting.copy(), unsettled.clone());
   }
 
   void write(ByteBuf out) {
-    for (var releases : List.of(resting, unsettled)) {
+    for (var releases : List.of(resting.inOrder(), unsettled)) {
       Wire.writeList(
           out,
           releases.long2ObjectEntrySet(),
@@ -141,11 +136,16 @@ final class ReleasedOfports {
   }
 
   void read(ByteBuf in) {
-    for (var releases : List.of(resting, unsettled)) {
-      for (int count = Wire.readCount(in); count > 0; count--) {
-        releases.put(in.readLong(), new Release(in.readInt(), in.readLong(), in.readLong()));
-      }
+    for (int count = Wire.readCount(in); count > 0; count--) {
+      resting.add(in.readLong(), readRelease(in));
     }
+    for (int count = Wire.readCount(in); count > 0; count--) {
+      unsettled.put(in.readLong(), readRelease(in));
+    }
+  }
+
+  private static Release readRelease(ByteBuf in) {
+    return new Release(in.readInt(), in.readLong(), in.readLong());
   }
 
   /**
