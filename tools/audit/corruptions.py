@@ -261,8 +261,9 @@ def repair_late_and_say_nothing(history, arrivals):
 
 @breaks("repairs", OF_RECORD)
 def never_repair(history, arrivals):
-    wrong = quick_repair(history)
-    wrong.end = float("inf")
+    wrong = copy.copy(quick_repair(history))
+    wrong.switch, wrong.end = "another", float("inf")
+    history.lines["wrong"].append(wrong)
     for line in history.lines["status"]:
         line.listed = getattr(line, "listed", "") + f"<{wrong.switch}>"
 
@@ -301,6 +302,13 @@ def drop_one_added_rule(lines):
 @breaks("prefix", OF_LOG)
 def keep_one_deleted_rule(lines):
     edit_a_bundle(lines, lambda bundle: bundle["del"].remove(next(filter(registers.fact, bundle["del"]))))
+
+
+@breaks("prefix", OF_LOG)
+def write_again_within_a_group(lines):
+    index = middle(i for i, line in enumerate(lines) if '"add"' in line)
+    bundle = json.loads(lines[index])
+    lines.insert(index + 1, json.dumps({**bundle, "from": bundle["to"], "del": [], "add": ["table=9,priority=9 actions=drop"]}))
 
 
 @breaks("forward-only", OF_LOG)

@@ -98,13 +98,18 @@ class Replay:
             if fact := registers.fact(rule):
                 self.rules_of(fact)[match] = fact
 
+    def alters(self, bundle):
+        """Both replicas may repair one edit, and the second then writes what is there."""
+        return bundle["del"] or any(not self.wrongs or self.table.get(rule.partition(" actions=")[0]) != rule
+                                    for rule in bundle["add"])
+
     def apply(self, bundle):
         """One of Tern's bundles. Only an edit by hand that it has yet to repair excuses a wrong table."""
         check, group, time = self.verdicts.check, bundle["to"], bundle["time_us"]
         where = (self.switch, "at", time, "from", bundle["from"], "to", group)
         check("forward-only", "bundles" if self.version or not self.highest else "first bundles after a restart",
               bundle["from"] == self.version and group >= self.highest, *where, "after", self.version, self.highest)
-        if group > self.last_group or group == self.version and (bundle["del"] or bundle["add"]) and not self.wrong:
+        if group > self.last_group or group == self.version and self.alters(bundle) and not self.wrong:
             check("prefix", "bundles of no new committed group", False, *where)
         self.highest = max(group, self.highest)
         self.write(bundle)
