@@ -49,8 +49,9 @@ for line in bench.stdout:
         marks.append(ticks())
     elif "The bullies begin" in line:
         marks.append(ticks())
-        time.sleep(27)
-        marks.append(ticks())
+        for seconds in 3, 24:
+            time.sleep(seconds)
+            marks.append(ticks())
 open(folder + "/bench.log", "w").writelines(lines)
 for line in lines:
     if re.match(r"before|on |the bull|ack|\w+ +got|input|logical|chassis", line):
@@ -59,13 +60,14 @@ print(lines[-1][-90:], end="")
 check = json.load(open(folder + "/report.json"))["check"]
 seconds = next(value for key, value in check.items() if key.lower().startswith("per"))
 print("p50/p99 by second:", *("%.0f/%.0f" % tuple(list(each.values())[1:3]) for each in seconds))
-(calm, _), (bullied, most) = cores(*marks[:2]), cores(*marks[1:])
-print("cores: calm, bullied, busiest thread")
-for name, used in bullied.most_common(20):
-    print("%s %.2f %.2f %.2f" % (name, calm[name], used, most[name]))
+(calm, _), (onset, most), (later, _) = map(cores, marks, marks[1:])
+print("cores: calm, the first 3 s (busiest thread), later")
+print("all", *("%.1f" % each.total() for each in (calm, onset, later)))
+for name, used in onset.most_common(20):
+    print("%s %.2f %.2f (%.1f) %.2f" % (name, calm[name], used, most[name], later[name]))
 
 jfr = subprocess.check_output(["release/libexec/jdk-home"], text=True).strip() + "/bin/jfr"
-since, until = (time.strftime("%H:%M:%S", time.localtime(mark[0])) for mark in marks[1:])
+since, until = (time.strftime("%H:%M:%S", time.localtime(mark[0])) for mark in marks[1:3])
 for role in "input", "chassis", "logical":
     threads = collections.defaultdict(collections.Counter)
     for path in sorted(glob.glob("%s/%s*.jfr" % (folder, role)))[:3]:

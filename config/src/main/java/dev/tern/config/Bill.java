@@ -128,7 +128,8 @@ final class Bill {
     Resource old = catalog.find(name);
     if (old == null && op.verb() != Verb.PUT) {
       // The answer will suggest the nearest name.
-      toSuggest = (long) Math.min(before.resources, 2 * Catalog.NEIGHBOURS) * name.name().length();
+      toSuggest =
+          (long) Math.min(before.resources(), 2 * Catalog.NEIGHBOURS) * name.name().length();
     }
     if (name.kind() == Kind.PORT) {
       port(op, (Port) old);
@@ -138,7 +139,7 @@ final class Bill {
       if (name.kind() == Kind.TENANT) {
         rewriteAll(1);
       } else if (old != null && deleted.isEmpty()) {
-        toApply += before.resources * ENTRY; // To name what still refers to it, if anything does.
+        toApply += before.resources() * ENTRY; // To name what still refers to it, if anything does.
       }
       deleted.add(name);
     } else if (deleted.remove(name) && old != null) {

@@ -105,11 +105,6 @@ public final class Catalog implements Resources {
     return named(tenant, kind).size();
   }
 
-  /** Objects that stay the very same for as long as nothing that the tenant owns changes. */
-  List<?> stamps(int tenant) {
-    return Operation.KINDS.stream().map(kind -> named(tenant, kind)).toList();
-  }
-
   /** A tenant and all that it owns, or nothing if there is no such tenant. */
   public List<Resource> resourcesOf(int tenant) {
     return Stream.concat(

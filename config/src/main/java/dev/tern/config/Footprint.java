@@ -3,18 +3,22 @@ package dev.tern.config;
 import dev.tern.model.Extent;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.List;
-import java.util.function.Function;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 
-/** Where one tenant's rules lie, as far as the price of a change depends on it. Immutable. */
+/**
+ * A running count of where one tenant's rules lie, as far as the price of a change depends on it.
+ * Thread-safe.
+ */
 final class Footprint {
-  final int resources;
-  private final Int2IntMap portsOnSwitch = new Int2IntOpenHashMap(4);
-  private final Int2IntMap portsInSubnet = new Int2IntOpenHashMap(2);
-  private final Int2IntMap hostsOfGroup = new Int2IntOpenHashMap(2);
+  private final Long2IntOpenHashMap portsOnSwitch = new Long2IntOpenHashMap(4);
+  private final Long2IntOpenHashMap portsInSubnet = new Long2IntOpenHashMap(2);
+
+  /** By group and switch. */
+  private final Long2IntOpenHashMap members = new Long2IntOpenHashMap(2);
+
+  private final Long2IntOpenHashMap hostsOfGroup = new Long2IntOpenHashMap(2);
+  private final Long2IntOpenHashMap rulesOfGroup = new Long2IntOpenHashMap(2);
+  private int resources;
   private int boundPorts;
   private long entries;
   private long shared;
@@ -22,74 +26,85 @@ final class Footprint {
   private long filters;
   private long placedFilters;
 
-  Footprint(Function<Resource, ? extends Extent> extents, List<Resource> owned) {
-    resources = owned.size();
-    var hosts = new LongOpenHashSet();
-    for (Resource resource : owned) {
-      if (resource instanceof Port port) {
-        portsInSubnet.mergeInt(port.subnet(), 1, Integer::sum);
-      }
-      for (Extent.Site site : extents.apply(resource).sites()) {
-        boundPorts++;
-        portsOnSwitch.mergeInt(site.switchKey(), 1, Integer::sum);
-        // Also where a group is not enforced: it may be by now.
-        for (int group : site.groups()) {
-          if (hosts.add((long) group << Integer.SIZE | site.switchKey())) {
-            hostsOfGroup.mergeInt(group, 1, Integer::sum);
-          }
+  /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
+  synchronized void count(Resource resource, Extent extent, int sign) {
+    resources += sign;
+    if (resource instanceof Port port) {
+      add(portsInSubnet, port.subnet(), sign);
+    }
+    for (Extent.Site site : extent.sites()) {
+      boundPorts += sign;
+      local += (long) sign * extent.mostLocal();
+      add(portsOnSwitch, site.switchKey(), sign);
+      // Also where a group is not enforced: it may be by now.
+      for (int group : site.groups()) {
+        if (add(members, (long) group << Integer.SIZE | site.switchKey(), sign)) {
+          add(hostsOfGroup, group, sign);
+          placedFilters += (long) sign * rulesOfGroup.get(group);
         }
       }
     }
-    owned.forEach(resource -> countRules(resource.key(), extents.apply(resource)));
+    entries += (long) sign * extent.entries();
+    shared += (long) sign * extent.mostShared();
+    int enforced = sign * extent.mostEnforced();
+    if (enforced != 0) {
+      add(rulesOfGroup, resource.key(), enforced);
+      filters += enforced;
+      placedFilters += (long) enforced * hostsOf(resource.key());
+    }
   }
 
-  private void countRules(int key, Extent extent) {
-    long enforced = extent.mostEnforced();
-    entries += extent.entries();
-    shared += extent.mostShared();
-    local += (long) extent.mostLocal() * extent.sites().size();
-    filters += enforced;
-    placedFilters += enforced * hostsOf(key);
+  /** Returns whether the count was 0 before, or is now. */
+  private static boolean add(Long2IntOpenHashMap counts, long key, int amount) {
+    int before = counts.addTo(key, amount);
+    if (before + amount == 0) {
+      counts.remove(key);
+    }
+    return before == 0 || before + amount == 0;
   }
 
-  int switches() {
+  synchronized int resources() {
+    return resources;
+  }
+
+  synchronized int switches() {
     return portsOnSwitch.size();
   }
 
-  int portsOn(int switchKey) {
+  synchronized int portsOn(int switchKey) {
     return portsOnSwitch.get(switchKey);
   }
 
-  int portsIn(int subnet) {
+  synchronized int portsIn(int subnet) {
     return portsInSubnet.get(subnet);
   }
 
-  int boundPorts() {
+  synchronized int boundPorts() {
     return boundPorts;
   }
 
   /** How many switches have a member of the group. */
-  int hostsOf(int group) {
+  synchronized int hostsOf(int group) {
     return hostsOfGroup.get(group);
   }
 
   /** The rules that are on every switch of the tenant. */
-  long shared() {
+  synchronized long shared() {
     return shared;
   }
 
   /** The work of taking each resource out of the store, or of putting it in. */
-  long toStore() {
+  synchronized long toStore() {
     return resources * Work.RESOURCE + entries * Work.ENTRY;
   }
 
   /** The work of compiling every rule. */
-  long toCompile() {
+  synchronized long toCompile() {
     return (shared + local + filters) * Work.COMPILED + placedFilters;
   }
 
   /** The work of writing every rule to its switches. */
-  long toWrite() {
+  synchronized long toWrite() {
     return shared * switches() + local + placedFilters;
   }
 }

@@ -172,7 +172,7 @@ public final class Image {
     var bytes = new ByteArrayOutputStream();
     try {
       writeHead(bytes, 0);
-      return read(new ByteArrayInputStream(bytes.toByteArray()));
+      return read(new ByteArrayInputStream(bytes.toByteArray()), false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -232,6 +232,11 @@ public final class Image {
   }
 
   static State read(InputStream stream) throws IOException {
+    return read(stream, true);
+  }
+
+  /** Only a controller that is waiting for the state may take every core, in {@code parallel}. */
+  private static State read(InputStream stream, boolean parallel) throws IOException {
     DataInputStream in = new DataInputStream(new BufferedInputStream(stream));
     if (in.readInt() != MAGIC) {
       throw new IOException("this is not a snapshot of Tern's configuration");
@@ -270,7 +275,10 @@ public final class Image {
     for (int left = in.readInt(); left > 0; left--) {
       blocks.add(readBlock(in));
     }
-    var stored = CompletableFuture.runAsync(() -> fill(state.store, blocks, resource));
+    var stored =
+        CompletableFuture.runAsync(
+            () ->
+                fill(state.store, parallel ? blocks.parallelStream() : blocks.stream(), resource));
     Answers.Captured answers =
         new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
     for (int pages = in.readInt(); pages > 0; pages--) {
@@ -284,10 +292,10 @@ public final class Image {
   /**
    * Adds one tenant's resources after another's, so that its indexes are in the cache meanwhile.
    */
-  private static void fill(Store store, List<byte[]> blocks, Function<ByteBuf, Resource> resource) {
+  private static void fill(
+      Store store, Stream<byte[]> blocks, Function<ByteBuf, Resource> resource) {
     Stream<Resource> decoded =
-        blocks.parallelStream()
-            .flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
+        blocks.flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
     sorted(decoded, Resource::tenant).forEach(store::add);
   }
 

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.Operation.Verb;
+import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -13,8 +14,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 
 /**
  * Says what {@link Work} a request is, before anything is saved. It goes by a recent {@link
@@ -22,28 +21,51 @@ import java.util.stream.IntStream;
  * Thread-safe.
  */
 public final class Prices {
-  /** Measuring a tenant takes time in proportion to its size, so it is repeated in proportion. */
-  private static final long FRESH_NANOS = 100_000_000;
+  private static final Footprint NOTHING = new Footprint();
 
-  private static final long FRESH_NANOS_PER_RESOURCE = 20_000;
-
-  private static final long KEPT_NANOS = 2_000_000_000;
-
-  private record Measured(Footprint footprint, List<?> stamps, int ports, long untilNanos) {}
-
-  private final Map<Integer, Measured> measured = new ConcurrentHashMap<>();
   private final RuleCounts counts;
   private final Function<Resource, ? extends Extent> extents;
-  private final Footprint nothing;
-  private final LongSupplier nanoTime;
+
+  /** By the tenant's key. */
+  private volatile Map<Integer, Footprint> footprints = new ConcurrentHashMap<>();
 
   /** The counts price what operations ask for, and the extents what is saved. */
-  public Prices(
-      RuleCounts counts, Function<Resource, ? extends Extent> extents, LongSupplier nanoTime) {
+  public Prices(RuleCounts counts, Function<Resource, ? extends Extent> extents) {
     this.counts = counts;
     this.extents = extents;
-    this.nothing = new Footprint(extents, List.of());
-    this.nanoTime = nanoTime;
+  }
+
+  /** Measures every tenant. One thread at a time may call this and {@link #follow}. */
+  public void restart(Catalog catalog) {
+    Map<Integer, Footprint> measured = new ConcurrentHashMap<>();
+    catalog
+        .all(Resource.SYSTEM_TENANT, Kind.TENANT)
+        .flatMap(tenant -> catalog.resourcesOf(tenant.key()).stream())
+        .forEach(resource -> count(measured, resource, 1));
+    footprints = measured;
+  }
+
+  /** Takes in the records of the group after {@code before}, so that no price scans a tenant. */
+  public void follow(Catalog before, List<ConfigRecord> records) {
+    for (ConfigRecord record : records) {
+      if (record instanceof ConfigRecord.Put(Resource resource)) {
+        count(footprints, resource, 1);
+      }
+      Resource old = before.find(record.kind(), record.key());
+      if (old != null) {
+        count(footprints, old, -1);
+      }
+    }
+  }
+
+  private void count(Map<Integer, Footprint> all, Resource resource, int sign) {
+    if (resource.tenant() != Resource.SYSTEM_TENANT) {
+      Footprint footprint = all.computeIfAbsent(resource.tenant(), _ -> new Footprint());
+      footprint.count(resource, extents.apply(resource), sign);
+      if (footprint.resources() == 0) {
+        all.remove(resource.tenant());
+      }
+    }
   }
 
   /** Another tenant's resources count for nothing, so that a price does not show their size. */
@@ -75,15 +97,9 @@ public final class Prices {
   }
 
   /** The work of compiling all that a tenant has, as a trace does. */
-  public long ofCompiling(Catalog catalog, int tenant) {
-    Footprint footprint = footprint(catalog, tenant);
-    return footprint.resources * Work.ENTRY + footprint.toCompile();
-  }
-
-  /** Forgets the tenants that have stopped asking. */
-  public void sweep() {
-    long now = nanoTime.getAsLong();
-    measured.values().removeIf(old -> now - old.untilNanos > KEPT_NANOS);
+  public long ofCompiling(int tenant) {
+    Footprint footprint = footprint(tenant);
+    return footprint.resources() * Work.ENTRY + footprint.toCompile();
   }
 
   private Bill bill(Catalog catalog, Map<String, Bill> bills, String tenant) {
@@ -92,30 +108,12 @@ public final class Prices {
         _ -> {
           Resource saved = catalog.find(ResourceName.ofTenant(tenant));
           return new Bill(
-              counts, extents, catalog, saved == null ? nothing : footprint(catalog, saved.key()));
+              counts, extents, catalog, saved == null ? NOTHING : footprint(saved.key()));
         });
   }
 
-  private Footprint footprint(Catalog catalog, int tenant) {
-    long now = nanoTime.getAsLong();
-    int ports = catalog.count(tenant, Kind.PORT);
-    Measured known = measured.get(tenant);
-    if (known == null || now - known.untilNanos > 0 || ports > known.ports + known.ports / 8 + 8) {
-      List<?> stamps = catalog.stamps(tenant);
-      Footprint footprint =
-          known != null && identical(known.stamps, stamps)
-              ? known.footprint
-              : new Footprint(extents, catalog.resourcesOf(tenant));
-      long fresh = FRESH_NANOS + footprint.resources * FRESH_NANOS_PER_RESOURCE;
-      known = new Measured(footprint, stamps, ports, now + fresh);
-      measured.put(tenant, known);
-    }
-    return known.footprint;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private static boolean identical(List<?> some, List<?> others) {
-    return IntStream.range(0, some.size()).allMatch(i -> some.get(i) == others.get(i));
+  private Footprint footprint(int tenant) {
+    return footprints.getOrDefault(tenant, NOTHING);
   }
 
   private static List<Port> portsRewritten(Catalog catalog, Operation op) {

@@ -3,8 +3,11 @@ package dev.tern.input;
 import dev.tern.config.Catalog;
 import dev.tern.config.Group;
 import dev.tern.config.Image;
+import dev.tern.config.Prices;
 import dev.tern.model.ConfigRecord;
 import dev.tern.node.Fatal;
+import dev.tern.pipeline.Pipeline;
+import dev.tern.pipeline.RuleCensus;
 import dev.tern.stream.Position;
 import java.util.List;
 import java.util.Queue;
@@ -17,18 +20,28 @@ import java.util.function.UnaryOperator;
  */
 final class Catalogs {
   private final Queue<UnaryOperator<Catalog>> steps = new ConcurrentLinkedQueue<>();
+  private final Prices prices = new Prices(RuleCensus.COUNTS, Pipeline::recipe);
   private volatile Catalog latest = Catalog.EMPTY;
 
   /** The machine was founded or loaded. Call on the apply thread. */
   void restart(Image image) {
-    steps.add(_ -> Catalog.of(image));
+    steps.add(
+        _ -> {
+          Catalog loaded = Catalog.of(image);
+          prices.restart(loaded);
+          return loaded;
+        });
   }
 
   /** Call on the apply thread. */
   void add(Group group) {
     Position position = group.position();
     List<ConfigRecord> records = group.records();
-    steps.add(catalog -> catalog.after(position, records));
+    steps.add(
+        catalog -> {
+          prices.follow(catalog, records);
+          return catalog.after(position, records);
+        });
   }
 
   /** Has every group that was added before the call. It may take long, so call it on a worker. */
@@ -40,6 +53,11 @@ final class Catalogs {
           }
         });
     return latest;
+  }
+
+  /** They keep in step with {@link #latest}. */
+  Prices prices() {
+    return prices;
   }
 
   /** The catalog as of the last {@link #current}. It takes no time. */

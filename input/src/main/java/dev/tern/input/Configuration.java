@@ -7,7 +7,6 @@ import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
-import dev.tern.config.Prices;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox.DryRun;
@@ -17,8 +16,6 @@ import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.http.Conditions;
-import dev.tern.pipeline.Pipeline;
-import dev.tern.pipeline.RuleCensus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -34,7 +31,6 @@ final class Configuration {
   private final ReplicatedLog<Result> log;
   private final Catalogs catalogs;
   private final DryRuns dryRuns;
-  private final Prices prices = new Prices(RuleCensus.COUNTS, Pipeline::recipe, System::nanoTime);
 
   Configuration(
       ConfigMachine machine, ReplicatedLog<Result> log, Catalogs catalogs, DryRuns dryRuns) {
@@ -104,12 +100,12 @@ final class Configuration {
 
   /** What a change would cost, going by {@link #catalog}. */
   Work price(Access caller, List<Operation> ops) {
-    return prices.ofChange(catalog(), caller, ops);
+    return catalogs.prices().ofChange(catalog(), caller, ops);
   }
 
   /** What it costs to compile the caller's tenant. Operators have no budget, and get 0. */
   long priceOfCompiling(Access caller) {
-    return caller.isOperator() ? 0 : prices.ofCompiling(catalog(), caller.key());
+    return caller.isOperator() ? 0 : catalogs.prices().ofCompiling(caller.key());
   }
 
   /** Tries a change after all that this node has applied. Call it on a worker. */
@@ -127,7 +123,6 @@ final class Configuration {
   void keepUp() {
     var _ = catalogs.current();
     dryRuns.keepUp();
-    prices.sweep();
   }
 
   /** The ids of a tenant's tokens, oldest first. */

@@ -81,14 +81,17 @@ class PriceSearchTest {
     machine.found(1);
     machine.apply(0, submit(ExtremeTenant.switches().parsed(), "switches"));
     Catalog catalog = Catalog.of(machine.capture());
+    Prices prices = measured(catalog);
     CompiledTenant rules = compile(catalog);
     for (int i = 0; i <= REQUESTS; i++) {
       Request request = i == 0 ? tenant.create() : tenant.next();
       List<Operation> ops = request.parsed();
-      double price =
-          new Prices(RuleCensus.COUNTS, Pipeline::recipe, () -> 0)
-              .ofChange(catalog, machine.accessOf(Caller.OPERATOR), ops)
-              .total();
+      var operator = machine.accessOf(Caller.OPERATOR);
+      Work work = prices.ofChange(catalog, operator, ops);
+      assertThat(work)
+          .as("a running price")
+          .isEqualTo(measured(catalog).ofChange(catalog, operator, ops));
+      double price = work.total();
       List<byte[]> command = submit(ops, "k" + i);
 
       long bytes = THREADS.getCurrentThreadAllocatedBytes();
@@ -100,6 +103,7 @@ class PriceSearchTest {
       CompiledTenant before = rules;
       if (group != null) {
         accepted++;
+        prices.follow(catalog, group.records());
         catalog = catalog.after(group.position(), group.records());
         rules = compile(catalog);
         machine.apply(0, List.of(new Command.Settle(group.position().group(), List.of()).encode()));
@@ -118,6 +122,12 @@ class PriceSearchTest {
       keep("memory", request, found, Finding::memory);
       keep("time", request, found, Finding::time);
     }
+  }
+
+  private static Prices measured(Catalog catalog) {
+    var prices = new Prices(RuleCensus.COUNTS, Pipeline::recipe);
+    prices.restart(catalog);
+    return prices;
   }
 
   private static List<byte[]> submit(List<Operation> ops, String key) {

@@ -46,8 +46,9 @@ class RuleBoundsTest {
   }
 
   private long price(Function<Resource, ? extends Extent> extents) {
-    return new Prices(RuleCensus.COUNTS, extents, () -> 0)
-        .ofCompiling(Catalog.of(saved.machine.capture()), resources.getFirst().tenant());
+    var prices = new Prices(RuleCensus.COUNTS, extents);
+    prices.restart(Catalog.of(saved.machine.capture()));
+    return prices.ofCompiling(resources.getFirst().tenant());
   }
 
   /** An extent that is found by building the rules. */
