@@ -58,3 +58,5 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |
 | [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch, and checks it after each gap |
 | [changing-the-rules](changing-the-rules.md) | A second tier takes each switch over, marked so that the first leaves it |
+| [schema](schema.md) | Declaring each kind of resource once |
+| [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |

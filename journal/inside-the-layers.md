@@ -258,7 +258,7 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 | --- | --- | --- |
 | `RuleStore` | the compute loop | Holds each universal rule once. A switch is only its tenants and a digest |
 | `Backlog` | the compute loop | The updates that one switch has not confirmed |
-| `SwitchControl` | the compute loop | Decides the next job for one switch |
+| `SwitchControl`, `JobChooser` | the compute loop | Follow one switch, and decide its next job |
 | `Twin`, `Duty` | the compute loop | Decide which replica drives which switch |
 | `Session`, `JobRun` | a driver loop | The connection; translates, merges and sends a bundle |
 | `Usher` | a driver loop | [Seats](#seats) a real switch's interfaces |
