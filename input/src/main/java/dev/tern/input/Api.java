@@ -74,10 +74,14 @@ final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(response -> pace.send(request.thread(), response, respond));
+          .thenAccept(response -> pace.send(request.thread(), response, waited(request), respond));
     } else {
       admin.handle(request, respond);
     }
+  }
+
+  private static long waited(Request request) {
+    return request.unreadNanos() + System.nanoTime() - request.arrivedNanos();
   }
 
   private CompletableFuture<Identity> identify(Request request) {

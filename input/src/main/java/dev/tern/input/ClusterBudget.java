@@ -42,6 +42,12 @@ final class ClusterBudget {
 
   private static final double MODEST_OPERATOR = 4 / 3.0;
 
+  /**
+   * An operator's change must be parsed to see whose it is. Once this many have been refused after
+   * that in a tick, operators count as one caller until the next, so their flood is not parsed.
+   */
+  private static final int PARSED_IN_VAIN = 10;
+
   private record Saved(long group, Work work, long sinceNanos) {}
 
   private record Reported(long group, long unwritten) {}
@@ -54,13 +60,13 @@ final class ClusterBudget {
   private final Map<String, Reported> reports = new HashMap<>();
   private final LastSeconds logSpeed = new LastSeconds(1);
   private final LastSeconds switchSpeed = new LastSeconds(DRAIN_SECONDS);
-  private long unsaved;
-  private long unwritten;
-  private long elsewhere;
+  private volatile long unsaved;
+  private volatile long unwritten;
+  private volatile long elsewhere;
   private long applied;
-  private long appliedLately;
+  private volatile long appliedLately;
   private long drained;
-  private long drainedLately;
+  private volatile long drainedLately;
 
   /** The newest group that any controller knows to be written. */
   private long written;
@@ -68,8 +74,9 @@ final class ClusterBudget {
   /** The least that a waiting controller has said it knows, since it was last told more. */
   private long leastKnown = Long.MAX_VALUE;
 
-  private long strainedUntilNanos;
+  private volatile long strainedUntilNanos;
   private long excusedUntilNanos;
+  private volatile int parsedInVain;
 
   ClusterBudget(Tuning tuning, LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -80,16 +87,20 @@ final class ClusterBudget {
   }
 
   /**
-   * Says whether there is room. When there will be cannot be told from a drain that may resume.
+   * Says whether there is room. When there will be cannot be told from a drain that may resume. A
+   * flood is refused without the lock, where threads that are short of CPU would queue.
    *
-   * @param tenant null if it is not known yet, and then taken to be modest
+   * @param tenant null if it is not known yet, and then usually taken to be modest
    * @param work at least a unit
    */
-  synchronized boolean hasRoom(@Nullable String tenant, long work, boolean operator) {
+  boolean hasRoom(@Nullable String tenant, long work, boolean operator) {
     boolean strained = strained();
     double fullness = Math.max(logFullness(strained), switchFullness(strained));
     if (fullness <= 1
-        || (isModest(tenant, work) && fullness <= (operator ? MODEST_OPERATOR : MODEST_TOKEN))) {
+        || (fullness <= (operator ? MODEST_OPERATOR : MODEST_TOKEN)
+            && (tenant == null
+                ? parsedInVain < PARSED_IN_VAIN
+                : isModest(tenant, work, operator)))) {
       return true;
     }
     if (strained) {
@@ -116,14 +127,16 @@ final class ClusterBudget {
     return nanoTime.getAsLong() - strainedUntilNanos < 0;
   }
 
-  private boolean isModest(@Nullable String tenant, long work) {
-    return tenant == null
-        || (byTenant.getLong(tenant) + work - Work.UNIT) * Math.max(2L, byTenant.size())
+  private synchronized boolean isModest(String tenant, long work, boolean operator) {
+    boolean modest =
+        (byTenant.getLong(tenant) + work - Work.UNIT) * Math.max(2L, byTenant.size())
             <= unsaved + unwritten;
+    parsedInVain += operator && !modest ? 1 : 0;
+    return modest;
   }
 
   /** Whether the log has less room than the switches. */
-  synchronized boolean waitsForLog() {
+  boolean waitsForLog() {
     boolean strained = strained();
     return logFullness(strained) > switchFullness(strained);
   }
@@ -162,7 +175,7 @@ final class ClusterBudget {
   }
 
   /** Work has waited too long, or is still being refused for that. */
-  synchronized void strain() {
+  void strain() {
     strainedUntilNanos = nanoTime.getAsLong() + QUIET_NANOS;
   }
 
@@ -191,6 +204,7 @@ final class ClusterBudget {
     }
     reports.values().removeIf(report -> report.group <= through);
     elsewhere = reports.values().stream().mapToLong(Reported::unwritten).sum();
+    parsedInVain = 0;
     appliedLately = logSpeed.growth(applied, now);
     drainedLately = switchSpeed.growth(drained, now);
     if (excused) {
@@ -222,7 +236,7 @@ final class ClusterBudget {
   }
 
   /** The saved work that is not written, at all controllers. */
-  synchronized long backlog() {
+  long backlog() {
     return unwritten + elsewhere;
   }
 

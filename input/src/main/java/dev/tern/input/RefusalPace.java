@@ -1,6 +1,7 @@
 package dev.tern.input;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.tern.node.http.Response;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,11 +29,17 @@ final class RefusalPace {
   private final LastSeconds servedLately = new LastSeconds(1);
   private volatile long holdMillis;
 
-  void send(ScheduledExecutorService thread, Response response, Consumer<Response> respond) {
+  /** {@code waitedNanos} is how long the client has waited already, which counts as held. */
+  void send(
+      ScheduledExecutorService thread,
+      Response response,
+      long waitedNanos,
+      Consumer<Response> respond) {
     boolean refusal = response.status() == 429;
     (refusal ? refused : served).increment();
-    if (refusal && holdMillis > 0) {
-      thread.schedule(() -> respond.accept(response), holdMillis, MILLISECONDS);
+    long leftMillis = holdMillis - NANOSECONDS.toMillis(waitedNanos);
+    if (refusal && leftMillis > 0) {
+      thread.schedule(() -> respond.accept(response), leftMillis, MILLISECONDS);
     } else {
       respond.accept(response);
     }

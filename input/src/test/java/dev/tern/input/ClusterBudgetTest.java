@@ -107,6 +107,25 @@ class ClusterBudgetTest {
   }
 
   @Test
+  void anOperatorsFloodIsSoonRefusedUnparsedButATokensDoesNotShutOperatorsOut() {
+    save("t", 110, 1);
+    for (int i = 0; i < 100; i++) {
+      assertThat(budget.hasRoom("t", Work.UNIT, false)).isFalse();
+    }
+    int parsed = 0;
+    for (int i = 0; i < 100; i++) {
+      if (budget.hasRoom(null, Work.UNIT, true)) {
+        parsed++;
+        assertThat(budget.hasRoom("t", Work.UNIT, true)).isFalse();
+      }
+    }
+    assertThat(parsed).isEqualTo(10);
+    assertThat(budget.hasRoom("calm", Work.UNIT, false)).isTrue();
+    budget.update(0, false);
+    assertThat(budget.hasRoom(null, Work.UNIT, true)).isTrue();
+  }
+
+  @Test
   void theFloorIsForAllControllersTogether() {
     save("t", 50, 1);
     assertThat(fullAt(0, replica(0, 0))).isFalse();

@@ -11,6 +11,7 @@ class RefusalPaceTest {
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final RefusalPace pace = new RefusalPace();
   private long nowNanos;
+  private long waitedNanos;
   private int answered;
 
   /** Plays a second, and returns how many answers were not sent at once. */
@@ -18,7 +19,11 @@ class RefusalPaceTest {
     answered = 0;
     pace.update(nowNanos);
     for (int i = 0; i < served + refused; i++) {
-      pace.send(channel.eventLoop(), Response.text(i < served ? 200 : 429, ""), _ -> answered++);
+      pace.send(
+          channel.eventLoop(),
+          Response.text(i < served ? 200 : 429, ""),
+          waitedNanos,
+          _ -> answered++);
     }
     int held = served + refused - answered;
     channel.advanceTimeBy(1, TimeUnit.SECONDS);
@@ -26,6 +31,15 @@ class RefusalPaceTest {
     assertThat(answered).isEqualTo(served + refused);
     nowNanos += TimeUnit.SECONDS.toNanos(1);
     return held;
+  }
+
+  @Test
+  void aRefusalThatIsLateAlreadyIsNotHeld() {
+    heldOf(1000, 9000);
+    waitedNanos = TimeUnit.MILLISECONDS.toNanos(400);
+    assertThat(heldOf(1000, 9000)).isEqualTo(9000);
+    waitedNanos = TimeUnit.MILLISECONDS.toNanos(450);
+    assertThat(heldOf(1000, 9000)).isZero();
   }
 
   @Test
