@@ -59,7 +59,7 @@ class Client:
             resources = reply.body["resources"]
             answer = {"group": reply.body["group"], "installed": reply.body["installed"],
                       "revision": max(resource.get("revision", 0) for resource in resources),
-                      "digest": digest([{**resource, "up": None} for resource in resources])}  # `up` is live.
+                      "digest": digest(resources)}
         elif reply.status not in TRY_AGAIN and reply.status != 200:
             answer["detail"] = reply.body["detail"]
         self.record.add("send", number=change.number, **reply.fields(), **answer)
