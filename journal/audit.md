@@ -17,13 +17,13 @@ alone, the 10 s run from when the client was last told to return. A 429 for the 
 
 ## What it found
 
-All on a shared machine, with 80 to 200 runnable threads for 32 cores.
+All on a shared machine, with 50 to 200 runnable threads for 32 cores. Later runs, after the fixes, showed none of these.
 
 | Finding | How it showed |
 | --- | --- |
 | An input controller that had lost only the chassis layer asked for waits of 11 s, while the others refused nothing | a client that obeyed took 11.03 s |
 | After both replicas had lost a switch for seconds, one wrote on top of an edit, and the status called the switch good | for 40 ms, with an edit 6.8 s old |
-| With no majority, the status left out two flushed switches | for 8 to 10 s, at 4,000 switches; never at 200 |
+| With no majority, the status left out two flushed switches | for 8 to 10 s, at 4,000 switches. Then 7 of 60, by flushing, restoring old flows and flushing again |
 | A tenant's `Retry-After` can be too short, since a node answers before it has heard what was spent elsewhere | 14 of 102 returns were refused again |
 
 ## Wrong guesses
