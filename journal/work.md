@@ -95,11 +95,14 @@ that test on the same machine.
 | An input controller cut off from the chassis layer refused for 4 s | It took its own deafness for a standstill | Reports in the log carry how far the switches are written, and a controller that knows more answers one that waits. Silence does not cut the floor |
 | `Retry-After` was 11 after a stall of 3 s | The excess was divided by a drain that tended to 0 | Always 1. Nothing tells when a stall will end |
 | A tenant's `Retry-After` was too short | It was worked out before the refused body was charged, without the large debt, and before word came from other controllers | It is worked out last, and the refusal of a long body waits 150 ms for that word |
-| A full-size upgrade on starved cores drew 61,107 refusals | Probably delay taken for a queue; see below | Saved work may be what drained in 3 s. The log's queue is judged apart, by the log's own speed |
+| A full-size upgrade on starved cores drew 61,107 refusals | Probably delay taken for a queue; see below | The floor is not cut below what drained in 3 s. The log's queue is judged apart, by the log's own speed |
 
 Two tiers cannot read slower than one, since the faster one counts. But layers that keep up with a delay of 2 s hold 2 s of work,
 and the limit was 1 s of drain. Refusing lowered the drain, and so the limit, down to the floor. The upgrade's median delay was 1.2 s.
 A unit test shows this; that run's records were not kept.
+
+I first allowed 3 s of drain at any load. In a flood with slowed chassis controllers on starved cores, changes then took over 10 s
+and `OverloadTest` failed the checker. So above the floor the limit is still 1 s.
 
 Not counting silent chassis controllers at all would have been shorter. But one that is silent from overload would then lift the limit.
 

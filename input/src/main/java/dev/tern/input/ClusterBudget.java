@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the {@link Work} that is under way by how fast it drains: what waits for the log by what
- * the log saved lately, and what waits for the switches by what reached them lately. So the wait is
- * short at any speed, whichever layer is the slowest.
+ * the log saved in the last second, and what waits for the switches by what reached them. So the
+ * wait is short at any speed, whichever layer is the slowest.
  *
  * <p>A burst, a cold start or a failover makes a long queue too, but one that drains, and refusing
  * it would only start retries. So there is a floor, and work that waits for the log is not counted,
@@ -32,8 +32,9 @@ final class ClusterBudget {
   private static final int FLOOR_CUT = 8;
 
   /**
-   * Saved work may be what drained in this many seconds. Layers that are slow to answer but keep up
-   * hold as many seconds of work as they take, and refusing it would make them no quicker.
+   * Layers that are slow to answer but keep up hold as many seconds of work as they take, and
+   * refusing it would make them no quicker. So the floor is not cut below what drained in this
+   * time.
    */
   private static final int DRAIN_SECONDS = 3;
 
@@ -59,7 +60,8 @@ final class ClusterBudget {
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
   private final Map<String, Reported> reports = new HashMap<>();
   private final LastSeconds logSpeed = new LastSeconds(1);
-  private final LastSeconds switchSpeed = new LastSeconds(DRAIN_SECONDS);
+  private final LastSeconds switchSpeed = new LastSeconds(1);
+  private final LastSeconds slowSpeed = new LastSeconds(DRAIN_SECONDS);
   private volatile long unsaved;
   private volatile long unwritten;
   private volatile long elsewhere;
@@ -67,6 +69,7 @@ final class ClusterBudget {
   private volatile long appliedLately;
   private long drained;
   private volatile long drainedLately;
+  private volatile long drainedSlowly;
 
   /** The newest group that any controller knows to be written. */
   private long written;
@@ -115,8 +118,10 @@ final class ClusterBudget {
 
   /** Each controller is held to its own part of what drains, but the floor is for all together. */
   private double switchFullness(boolean strained) {
-    return Math.min(
-        unwritten / (drainedLately + 1.0), (double) backlog() / (strained ? cutFloor() : floor));
+    double all = (double) backlog();
+    double ofCutFloor =
+        strained ? Math.min(all / cutFloor(), unwritten / (drainedSlowly + 1.0)) : 0;
+    return Math.min(unwritten / (drainedLately + 1.0), Math.max(all / floor, ofCutFloor));
   }
 
   private long cutFloor() {
@@ -207,6 +212,7 @@ final class ClusterBudget {
     parsedInVain = 0;
     appliedLately = logSpeed.growth(applied, now);
     drainedLately = switchSpeed.growth(drained, now);
+    drainedSlowly = slowSpeed.growth(drained, now);
     if (excused) {
       excusedUntilNanos = now + LONG_WAIT_NANOS;
     }

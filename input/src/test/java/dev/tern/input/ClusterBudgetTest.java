@@ -56,11 +56,11 @@ class ClusterBudgetTest {
   }
 
   @Test
-  void allowsWhatTheLowerLayersClearInThreeSeconds() {
+  void allowsWhatTheLowerLayersClearInASecond() {
     save("t", 1000, 1);
     assertThat(fullAt(0, replica(0, 100))).isTrue();
     assertThat(fullAt(SECOND, replica(0, 600))).isFalse();
-    assertThat(fullAt(4 * SECOND, replica(0, 600))).isTrue();
+    assertThat(fullAt(3 * SECOND, replica(0, 600))).isTrue();
   }
 
   @Test
@@ -145,7 +145,7 @@ class ClusterBudgetTest {
       assertThat(fullAt(tick * SECOND / 20, replica(0, sent[Math.max(0, seen)])))
           .as("at tick %d", tick)
           .isFalse();
-      save("t", 5, 1);
+      save("t", 2, 1);
       sent[tick] = group;
     }
   }
