@@ -33,7 +33,8 @@ class WorkloadTest {
     options.surges = true;
     Map<ChangeKind, Long> kinds =
         play(0, 1, 30).stream().collect(groupingBy(Edit::kind, counting()));
-    assertThat(kinds).containsOnlyKeys(EnumSet.complementOf(EnumSet.of(ChangeKind.POPULATE)));
+    assertThat(kinds)
+        .containsOnlyKeys(EnumSet.complementOf(EnumSet.of(ChangeKind.POPULATE, ChangeKind.BULLY)));
     assertThat(kinds)
         .containsEntry(ChangeKind.SUBNET_MOVE, 30L)
         .containsEntry(ChangeKind.SURGE, 15L);
