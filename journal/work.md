@@ -106,6 +106,24 @@ and `OverloadTest` failed the checker. So above the floor the limit is still 1 s
 
 Not counting silent chassis controllers at all would have been shorter. But one that is silent from overload would then lift the limit.
 
+## `OverloadTest` beside 0.2.0
+
+Both ran at once on the shared machine, one run for each row. The figures are the p99 of a 429 in seconds, with the logical and then the
+chassis layer slowed. The limit is 1 s.
+
+| step | cores | 0.2.0 | this code |
+| --- | --- | --- | --- |
+| as first written | all, load about 110 | passed | 2.2, 1.6 |
+| the fixes above | all, load about 110 | 0.4, 0.6 | 1.4, 1.4 |
+| a flood is refused unparsed and without the lock; time unread counts as held | all, load about 60 | 0.4, 0.4 | 0.6, 0.5 |
+| the same | 12 for both | 0.7, 0.5 | 1.5, 0.7, and late changes |
+| 3 s of drain only below the floor | 12 for both | 0.9, 0.4 | 0.9, 0.7 |
+| HTTP threads that are 200 ms behind take no more of a flood | 12 for both | 0.8, 0.8 | 1.1, 1.3 |
+
+So it was the code. The log now saves up to twice as much of a flood, and the HTTP threads, which also price it, fall behind first.
+The last step was kept though its run failed: few refusals were slow after the first 10 s, against over 4,000 in the fourth row.
+What remains is the flood's start on cold controllers, where the log takes back what has waited 2 s. 0.2.0 does that too.
+
 ## What is not covered
 
 - The search does not run the lower layers. It counts the rules that they must write.

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -45,6 +46,15 @@ final class Admission {
 
   /** A change that lay unread for this long may not be installed within the promised time. */
   private static final long STALE_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * A change that is taken costs its HTTP thread far more than one that is refused. So while those
+   * threads are this far behind on operators' flood, they take no more of it.
+   */
+  private static final long STALE_IN_FLOOD_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Operators flood when more of their changes than this are refused in a tick. */
+  private static final int FEW_REFUSALS = 50;
 
   /** The end of a turn takes a tick and a commit to be heard, so the next change waits a little. */
   private static final int TICKS_FOR_TURN = 5;
@@ -82,6 +92,8 @@ final class Admission {
   private final Function<Usage, CompletableFuture<?>> log;
   private final LongSupplier nanoTime;
   private final Installing installs;
+  private final LongAdder operatorsRefused = new LongAdder();
+  private volatile boolean operatorsFlood;
   private volatile boolean nobodyHeard = true;
   private CompletableFuture<?> reporting = completedFuture(true);
 
@@ -166,15 +178,20 @@ final class Admission {
    * @param tenant whose resources it names, or null if that is not known yet
    */
   @Nullable Response screen(Access caller, @Nullable String tenant, long unreadNanos) {
-    if (unreadNanos > STALE_NANOS) {
-      cluster.strain();
-      InputMetrics.STALE.inc();
-      return STALE;
-    }
     boolean operator = caller.isOperator();
-    return cluster.hasRoom(operator ? tenant : caller.tenant(), Work.UNIT, operator)
-        ? null
-        : overloaded();
+    boolean stale = unreadNanos > (operator && operatorsFlood ? STALE_IN_FLOOD_NANOS : STALE_NANOS);
+    if (!stale && cluster.hasRoom(operator ? tenant : caller.tenant(), Work.UNIT, operator)) {
+      return null;
+    }
+    if (operator) {
+      operatorsRefused.increment();
+    }
+    if (!stale) {
+      return overloaded();
+    }
+    cluster.strain();
+    InputMetrics.STALE.inc();
+    return STALE;
   }
 
   /**
@@ -295,6 +312,7 @@ final class Admission {
    * @param outOfDate whether this controller has stopped hearing of that progress
    */
   long update(long written, boolean outOfDate) {
+    operatorsFlood = operatorsRefused.sumThenReset() > FEW_REFUSALS;
     nobodyHeard = outOfDate || written == ChassisProgress.NOBODY;
     cluster.update(written, outOfDate || turns.busy());
     if (reporting.isDone()) {

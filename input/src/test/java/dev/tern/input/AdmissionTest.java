@@ -7,6 +7,7 @@ import dev.tern.config.Result;
 import dev.tern.config.Work;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.Rejection;
+import dev.tern.model.Resource;
 import dev.tern.node.Tuning;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -113,6 +114,21 @@ class AdmissionTest {
     var flood = new Caller(1, 10_000);
     run(1000, 0, flood);
     assertThat(log).hasSizeLessThan(1000);
+  }
+
+  @Test
+  void threadsThatAreBehindOnAnOperatorsFloodTakeNoMoreOfIt() {
+    var operator = new Access(Resource.SYSTEM_TENANT, "");
+    assertThat(admission.screen(operator, null, 300 * MILLI)).isNull();
+    for (int i = 0; i < 100; i++) {
+      assertThat(admission.screen(operator, null, 2100 * MILLI)).isNotNull();
+    }
+    admission.update(1, false);
+    assertThat(admission.screen(operator, null, 300 * MILLI).status()).isEqualTo(429);
+    assertThat(admission.screen(operator, null, 100 * MILLI)).isNull();
+    assertThat(admission.screen(new Access(1, "t1"), null, 300 * MILLI)).isNull();
+    admission.update(1, false);
+    assertThat(admission.screen(operator, null, 300 * MILLI)).isNull();
   }
 
   /** The callers' counts start afresh. */
