@@ -10,27 +10,27 @@
   <description>The control cluster of a virtual network.</description>
 
   <modules>
-    <module>node</module>
-    <module>stream</module>
-    <module>openflow</module>
-    <module>model</module>
-    <module>confirm</module>
-    <module>config</module>
-    <module>consensus</module>
-    <module>universal</module>
-    <module>pipeline</module>
-    <module>input</module>
-    <module>logical</module>
-    <module>chassis</module>
-    <module>daemon</module>
-    <module>client</module>
-    <module>launcher</module>
-    <module>load</module>
-    <module>check</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>system-tests</module>
+    <module>platform/node</module>
+    <module>platform/stream</module>
+    <module>network/openflow</module>
+    <module>network/model</module>
+    <module>platform/confirm</module>
+    <module>controllers/config</module>
+    <module>controllers/consensus</module>
+    <module>network/universal</module>
+    <module>network/pipeline</module>
+    <module>controllers/input</module>
+    <module>controllers/logical</module>
+    <module>controllers/chassis</module>
+    <module>controllers/daemon</module>
+    <module>cli/client</module>
+    <module>testing/launcher</module>
+    <module>testing/load</module>
+    <module>testing/check</module>
+    <module>testing/bench</module>
+    <module>cli/command</module>
+    <module>testing/simulation</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

@@ -48,7 +48,7 @@ class Switch:
         self.folder.mkdir(parents=True)
         with open(self.folder / "ovs.log", "w") as log:
             self.process = subprocess.Popen(
-                ["nice", "-n", "15", ROOT / "release/libexec/ovs-switch", self.folder,
+                ["nice", "-n", "15", ROOT / "packaging/release/libexec/ovs-switch", self.folder,
                  f"ptcp:{port}:127.0.0.1", self.datapath, "", self.ip, "", "--pidfile",
                  "--enable-dummy=system", "--disable-system", "--disable-system-route"],
                 stdout=log, stderr=log)

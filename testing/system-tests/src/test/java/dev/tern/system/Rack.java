@@ -1,0 +1,200 @@
+package dev.tern.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.launcher.Namespaces;
+import dev.tern.node.Json;
+import dev.tern.system.Fabric.Frame;
+import dev.tern.system.Fabric.Plug;
+import java.io.BufferedReader;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Three hypervisors with real interfaces, attached to a cluster. {@code tools/rack} plays them, in
+ * network namespaces: on this machine with the user-space datapath, or with {@code
+ * -Dtern.datapath=kernel} inside {@code tools/guest}.
+ */
+public final class Rack implements Fabric.Switches, AutoCloseable {
+  public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
+  public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
+
+  private static final String ATTACH =
+      Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString();
+
+  /** Well within the queue between the datapath and the switch. */
+  private static final int FRAMES_AT_ONCE = 64;
+
+  private final int firstPort;
+  private final Path log;
+  private final Process process;
+  private final BufferedWriter requests;
+  private final BufferedReader answers;
+
+  private static boolean onKernel(String datapath) {
+    return switch (datapath) {
+      case "kernel" -> true;
+      case "user" -> false;
+      default -> throw new IllegalArgumentException("tern.datapath is user or kernel");
+    };
+  }
+
+  /** Whether this process may run one. */
+  public static boolean permitted() {
+    return KERNEL || (Namespaces.permitted() && Files.isWritable(Path.of("/dev/net/tun")));
+  }
+
+  /** Starts the hypervisors, and registers them with a cluster that has no switches. */
+  public Rack(TestCluster cluster) {
+    firstPort = cluster.sparePort();
+    log = cluster.local().dir().resolve("logs/rack.log");
+    try {
+      process = new ProcessBuilder(command()).redirectError(log.toFile()).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    requests = process.outputWriter(UTF_8);
+    answers = process.inputReader(UTF_8);
+    cluster.client().changeAndWait(SWITCHES.stream().map(this::attach).toList());
+  }
+
+  private List<String> command() {
+    var words = new ArrayList<String>();
+    if (KERNEL) {
+      words.add(Cli.ROOT.resolve("tools/guest").toString());
+      IntStream.range(firstPort, firstPort + 2 * SWITCHES.size())
+          .forEach(port -> words.addAll(List.of("--forward", "" + port)));
+    }
+    words.addAll(List.of("python3", "-B", Cli.ROOT.resolve("tools/rack").toString()));
+    words.addAll(KERNEL ? List.of("kernel", "0.0.0.0") : List.of("user", "127.0.0.1"));
+    words.addAll(List.of("" + firstPort, "" + SWITCHES.size()));
+    return words;
+  }
+
+  private Map<String, String> attach(String name) {
+    int number = SWITCHES.indexOf(name);
+    String datapathId = "%016x".formatted(number + 1);
+    String type = KERNEL ? "system" : "netdev";
+    run(name, List.of(ATTACH, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type));
+    return Map.of(
+        "op",
+        "put",
+        "kind",
+        "switch",
+        "name",
+        name,
+        "address",
+        "tcp:127.0.0.1:" + (firstPort + 2 * number),
+        "ovsdb",
+        ovsdb(name),
+        "datapath_id",
+        datapathId,
+        "tunnel_ip",
+        call("tunnel_ip", name).asString());
+  }
+
+  /** Kills Open vSwitch and its database, and starts them as an attached hypervisor does. */
+  public void restart(String switchName) {
+    call("restart", switchName);
+    run(switchName, List.of(ATTACH, "--limits-only"));
+  }
+
+  /** Where the controllers reach a hypervisor's database. */
+  public String ovsdb(String switchName) {
+    return "tcp:127.0.0.1:" + (firstPort + 2 * SWITCHES.indexOf(switchName) + 1);
+  }
+
+  /** Calls a method of the tool's {@code Rack}. */
+  public synchronized JsonNode call(String method, Object... arguments) {
+    try {
+      var request = Stream.concat(Stream.of(method), Stream.of(arguments)).toList();
+      requests.write(Json.MAPPER.writeValueAsString(request) + "\n");
+      requests.flush();
+      String line = answers.readLine();
+      if (line == null) {
+        throw new IllegalStateException(
+            "the rack ended with code "
+                + process.onExit().join().exitValue()
+                + ": "
+                + Files.readString(log));
+      }
+      JsonNode answer = Json.MAPPER.readTree(line);
+      if (answer.has("error")) {
+        throw new IllegalStateException(answer.get("error").asString());
+      }
+      return answer.get("result");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Runs a program on a hypervisor or in a machine, and returns what it printed. */
+  public String run(String host, List<String> words) {
+    return call("run", host, words).asString();
+  }
+
+  @Override
+  public List<String> names() {
+    return SWITCHES;
+  }
+
+  @Override
+  public String vsctl(String switchName, List<String> arguments) {
+    return run(switchName, Stream.concat(Stream.of("ovs-vsctl"), arguments.stream()).toList());
+  }
+
+  @Override
+  public String appctl(String switchName, String command, String... arguments) {
+    return call("control", switchName, command, arguments).asString();
+  }
+
+  @Override
+  public List<String> addDevice(Plug plug) {
+    call("add_tap", plug.switchName(), plug.device());
+    return List.of();
+  }
+
+  @Override
+  public void removeDevice(Plug plug) {
+    call("remove_tap", plug.switchName(), plug.device());
+  }
+
+  @Override
+  public List<Frame> exchange(List<Frame> frames) {
+    var hex = HexFormat.of();
+    var out = new ArrayList<Frame>();
+    for (List<Frame> some :
+        frames.stream().gather(Gatherers.windowFixed(FRAMES_AT_ONCE)).toList()) {
+      var sent =
+          some.stream()
+              .map(
+                  f -> List.of(f.plug().switchName(), f.plug().device(), hex.formatHex(f.bytes())));
+      for (JsonNode each : call("exchange", sent.toList())) {
+        var plug = new Plug(each.get(0).asString(), each.get(1).asString());
+        out.add(new Frame(plug, hex.parseHex(each.get(2).asString())));
+      }
+    }
+    return out;
+  }
+
+  @Override
+  public void close() {
+    try {
+      requests.close();
+    } catch (IOException _) {
+      process.destroy();
+    }
+    process.onExit().join();
+  }
+}

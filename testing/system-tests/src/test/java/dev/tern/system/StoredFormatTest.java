@@ -1,0 +1,174 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.TernClient;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.Image;
+import dev.tern.config.Schema;
+import dev.tern.consensus.disk.Backups;
+import dev.tern.consensus.disk.NoteFile;
+import dev.tern.consensus.disk.SnapshotFile;
+import dev.tern.input.InputController;
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Ports;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.node.Json;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Files written by each release must stay readable. A data folder is that of a sole input
+ * controller after both files in examples/ and a token: a snapshot, and log entries after it.
+ * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
+ * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
+ * kind and field added. When a format changes, add a folder with tools/make-fixture, and keep the
+ * others.
+ */
+class StoredFormatTest {
+  private static final Path RESOURCES = Cli.ROOT.resolve("testing/system-tests/src/test/resources");
+  private static final List<String> SINCE_FORMAT_3 = List.of("iface_id", "by_number", "up");
+
+  @TempDir Path data;
+
+  @ParameterizedTest
+  @CsvSource({"1, data", "1, backup", "2, data", "2, backup", "3, data", "3, backup"})
+  void stillGivesTheSameResources(int format, String source) throws IOException {
+    Path stored = RESOURCES.resolve("format-" + format);
+    try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
+      var cluster = SoleInput.cluster(ports);
+      var input = cluster.inputs().getFirst();
+      if (source.equals("backup")) {
+        Backups.restore(stored.resolve(source), cluster, input.name(), data);
+      } else {
+        PathUtils.copyDirectory(stored.resolve(source), data);
+      }
+      Files.deleteIfExists(NoteFile.pathOf(input));
+
+      try (var _ = InputController.start(cluster, input.name(), data, false);
+          var client =
+              new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
+        JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));
+        if (format < 3 && source.equals("data")) {
+          assertThat(listed(client, expected)).isEqualTo(expected);
+          assertThat(
+                  client
+                      .send("PATCH", "/v1/switches/hv-0", Map.of("ovsdb", "tcp:h:1"), "k")
+                      .json()
+                      .toString())
+              .contains("needs feature level 3");
+          SoleInput.finishUpgrade(cluster, client);
+        }
+        JsonNode listed = listed(client, expected);
+        if (format < 3) {
+          assertThat(listed.findValuesAsString("iface_id"))
+              .hasSameSizeAs(expected.path("ports"))
+              .doesNotHaveDuplicates();
+          listed.path("ports").forEach(port -> ((ObjectNode) port).remove(SINCE_FORMAT_3));
+        }
+        if (source.equals("backup")) {
+          // A restored cluster trusts no number.
+          expected
+              .findParents("by_number")
+              .forEach(port -> ((ObjectNode) port).remove("by_number"));
+        }
+        assertThat(listed).isEqualTo(expected);
+        if (format >= 2) {
+          for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
+            JsonNode again =
+                client
+                    .send(
+                        "POST", "/v1/changes", earlier.path("body"), earlier.path("key").asString())
+                    .orThrow()
+                    .json();
+            assertThat(again.path("group")).isEqualTo(earlier.path("group"));
+          }
+        }
+        client.change(List.of(Ledger.create("newer")));
+      }
+    }
+  }
+
+  /** A member that has not raised its level must write what the older members read. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
+    var written = new ByteArrayOutputStream();
+    loaded(format).writeTo(written);
+    assertThat(written.toByteArray()).isEqualTo(image(format));
+  }
+
+  @Test
+  void seatsAndZonesAreKept() throws IOException {
+    var bindings =
+        loaded(3).resources().stream()
+            .map(resource -> resource instanceof Port port ? port.binding() : null)
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(bindings)
+        .anyMatch(at -> at.byNumber() && at.zone() == at.ofport())
+        .anyMatch(at -> at.seat() >= Port.Binding.FIRST_SEAT && at.zone() == at.ofport())
+        .anyMatch(at -> at.seat() >= Port.Binding.FIRST_SEAT && at.zone() == at.seat());
+  }
+
+  @Test
+  void theNewestFormatHasEveryKindAndField() throws IOException {
+    JsonNode stored = Json.MAPPER.readTree(RESOURCES.resolve("format-3/expected.json"));
+    assertThat(stored.findValuesAsString("kind"))
+        .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
+    List<String> fields =
+        Stream.of(Kind.values())
+            .flatMap(
+                kind ->
+                    Schema.of(kind)
+                        .describe(Schema.Form.SAVED)
+                        .path("properties")
+                        .propertyNames()
+                        .stream())
+            .toList();
+    assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
+  }
+
+  private static Image loaded(int format) throws IOException {
+    var machine = new ConfigMachine();
+    machine.load(new ByteArrayInputStream(image(format)));
+    return machine.capture();
+  }
+
+  private static byte[] image(int format) throws IOException {
+    Path backup = RESOURCES.resolve("format-" + format + "/backup");
+    try (InputStream image = SnapshotFile.check(backup).openImage()) {
+      return image.readAllBytes();
+    }
+  }
+
+  /** The lists that are named by a tenant's collection, or by a whole path. */
+  private static JsonNode listed(TernClient client, JsonNode expected) {
+    ObjectNode lists = Json.MAPPER.createObjectNode();
+    for (String name : expected.propertyNames()) {
+      JsonNode items =
+          client.get(name.startsWith("/") ? name : "/v1/tenants/shop/" + name).path("items");
+      assertThat(items).isNotEmpty();
+      lists.set(name, items);
+    }
+    return lists;
+  }
+}
