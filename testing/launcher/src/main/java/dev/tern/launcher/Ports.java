@@ -19,6 +19,9 @@ public final class Ports implements AutoCloseable {
   private static final int END = 32_768;
   private static final int BLOCK = 200;
 
+  /** The first port serves the status page, and this one is X11's. */
+  private static final int REFUSED_BY_BROWSERS = 6000;
+
   private final int base;
   private final List<DatagramSocket> held = new ArrayList<>();
 
@@ -29,7 +32,7 @@ public final class Ports implements AutoCloseable {
   public static Ports reserve(int count) {
     for (int base = FIRST; base + count <= END; base += BLOCK) {
       var ports = new Ports(base);
-      if (ports.hold(count)) {
+      if (base != REFUSED_BY_BROWSERS && ports.hold(count)) {
         return ports;
       }
       ports.close();
