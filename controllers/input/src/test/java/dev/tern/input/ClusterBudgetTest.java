@@ -136,7 +136,7 @@ class ClusterBudgetTest {
   }
 
   @Test
-  void layersThatTakeSecondsButKeepUpRefuseNothing() {
+  void aLoadBelowTheFloorIsNotRefusedWhileTheLayersTakeSecondsButKeepUp() {
     int lag = 40;
     long[] sent = new long[600];
     for (int tick = 0; tick < sent.length; tick++) {

@@ -94,13 +94,13 @@ class LogCertificatesTest {
         start(secondHost, running, second);
         start(oldHost, cluster(first, old), old);
 
-        // Each question follows a command on the same link.
+        // Each question follows a command on the same link. Strangers would get in after 300.
         assertThat(
                 Waiting.until(
                     Duration.ofSeconds(60),
                     () ->
                         Collections.frequency(frames, "input-1 QUESTION") > 20
-                            && Collections.frequency(frames, "input-old QUESTION") > 40))
+                            && Collections.frequency(frames, "input-old QUESTION") > 400))
             .isTrue();
         assertThat(frames).contains("input-1 COMMANDS");
         Duration patience = Duration.ofSeconds(heard ? 60 : 0);
