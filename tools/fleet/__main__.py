@@ -1,0 +1,72 @@
+"""Runs a load test on several machines, checks it, and reports its times.
+
+Make a plan, and copy its folder to every host. Then run each of the steps start, load, check and
+stop on all hosts at once, by any means. A host does its own share of a step, and returns when the
+next step may begin. Gather the hosts' results folders for the report.
+"""
+import argparse
+import socket
+import sys
+from pathlib import Path
+
+import plan
+import report
+import watch
+from host import Host
+
+TERN = Path(__file__).resolve().parents[2] / "target/tern/bin/tern"
+HOST_STEPS = {
+    "start": "start this host's controller or switches; also after a crash",
+    "load": "start 'tern load' with the options after --, and return when it begins to measure",
+    "check": "wait for the load to end, and check this host's record or switch logs",
+    "stop": "stop all that this host runs, and delete its data",
+    "watch": "sample this host and its round trips until stopped; start runs this",
+}
+
+
+def arguments():
+    parser = argparse.ArgumentParser(prog="tools/fleet", description=__doc__)
+    steps = parser.add_subparsers(dest="step", required=True)
+
+    making = steps.add_parser("plan", help="give each host a role, and make the cluster's files")
+    making.add_argument("--generators", type=int, default=1)
+    making.add_argument("--logical", type=int, default=3)
+    making.add_argument("--chassis", type=int, default=8)
+    making.add_argument("--switches", type=int, default=4000)
+    making.add_argument("hosts", nargs="+", help="3 inputs, generators, logical, chassis, then hosts of switches")
+
+    for name, text in HOST_STEPS.items():
+        step = steps.add_parser(name, help=text)
+        step.add_argument("--host", default=socket.gethostname(), help="this host, as the plan names it")
+        step.add_argument("--data", type=Path, default="fleet-data", help="an input controller's disk")
+        step.add_argument("--scratch", type=Path, default="fleet-scratch", help="for switch logs and records")
+        step.add_argument("--results", type=Path, default="fleet-results")
+    steps.choices["load"].add_argument("options", nargs="*")
+    steps.choices["check"].add_argument("--clients-only", action="store_true", help="skip the switches' logs")
+
+    reporting = steps.add_parser("report", help="print times, CPU and memory, and the joined check")
+    reporting.add_argument("--window", action="append", default=[], metavar="FROM:TO",
+                           help="seconds since measuring began; default: the whole run")
+    reporting.add_argument("gathered", type=Path, help="a folder with every host's results below it")
+
+    for name, step in steps.choices.items():
+        step.add_argument("--tern", type=Path, default=TERN)
+        if name != "report":
+            step.add_argument("--plan", type=Path, default="fleet-plan", help="the plan's folder")
+    return parser.parse_args()
+
+
+def main():
+    args = arguments()
+    match args.step:
+        case "plan":
+            return plan.make(args)
+        case "report":
+            return report.show(args)
+        case "watch":
+            return watch.run(Host(args))
+        case step:
+            return getattr(Host(args), step)()
+
+
+sys.exit(main())
