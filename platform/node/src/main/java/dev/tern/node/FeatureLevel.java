@@ -12,8 +12,11 @@ public final class FeatureLevel {
   /** Interfaces are known by identity: {@code iface_id}, {@code ovsdb}, seats and {@code up}. */
   public static final int IDENTITY = 3;
 
+  /** Release 0.3.0. A restore or a forced recovery skips group numbers and revisions. */
+  public static final int HISTORY = 4;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = IDENTITY;
+  public static final int TOP = HISTORY;
 
   private FeatureLevel() {}
 }
