@@ -9,7 +9,6 @@ public sealed interface Action {
   Output IN_PORT = new Output(Output.IN_PORT_NUMBER);
 
   DecTtl DEC_TTL = new DecTtl();
-  PushMpls PUSH_MPLS = new PushMpls();
   CtClear CT_CLEAR = new CtClear();
 
   static Output output(int port) {
@@ -104,22 +103,6 @@ public sealed interface Action {
   }
 
   record DecTtl() implements Action {}
-
-  /** Drops what exceeds a meter's rate. A switch refuses the rule unless it has that meter. */
-  record Meter(int id) implements Action {
-    public Meter {
-      require(id > 0, "no such meter", id);
-    }
-  }
-
-  record PushMpls() implements Action {}
-
-  /** The switch parses the packet afresh before the next look-up. */
-  record PopMpls(int ethType) implements Action {
-    public PopMpls {
-      require(ethType >>> 16 == 0, "no such Ethernet type", ethType);
-    }
-  }
 
   /**
    * Connection tracking.

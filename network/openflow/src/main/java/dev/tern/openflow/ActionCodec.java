@@ -14,11 +14,8 @@ import java.util.List;
  */
 final class ActionCodec {
   static final int NICIRA = 0x2320;
-  static final int METER = 29;
 
   private static final int OUTPUT = 0;
-  private static final int PUSH_MPLS = 19;
-  private static final int POP_MPLS = 20;
   private static final int DEC_TTL = 24;
   private static final int SET_FIELD = 25;
   private static final int COPY_FIELD = 28;
@@ -36,7 +33,6 @@ final class ActionCodec {
   private static final int COMMIT = 1;
   private static final int FORCE = 2;
   private static final int SAME_IN_PORT = 0xfff8;
-  private static final int ETH_TYPE_MPLS = 0x8847;
   private static final int MAX_DEPTH = 16;
 
   private ActionCodec() {}
@@ -72,9 +68,6 @@ final class ActionCodec {
       case Action.Push(Slice from) -> writeStack(extension(out, PUSH), from);
       case Action.Pop(Slice to) -> writeStack(extension(out, POP), to);
       case Action.DecTtl _ -> begin(out, DEC_TTL);
-      case Action.Meter(int id) -> begin(out, METER).writeInt(id);
-      case Action.PushMpls _ -> begin(out, PUSH_MPLS).writeShort(ETH_TYPE_MPLS);
-      case Action.PopMpls(int ethType) -> begin(out, POP_MPLS).writeShort(ethType);
       case Action.CtClear _ -> extension(out, CT_CLEAR);
       case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
       case Action.GotoTable _ -> throw new IllegalStateException("goto_table is an instruction");
@@ -129,12 +122,6 @@ final class ActionCodec {
     return switch (type) {
       case OUTPUT -> new Action.Output(in.readInt());
       case DEC_TTL -> Action.DEC_TTL;
-      case METER -> new Action.Meter(in.readInt());
-      case PUSH_MPLS -> {
-        unless(in.readUnsignedShort() == ETH_TYPE_MPLS, "a multicast label is pushed");
-        yield Action.PUSH_MPLS;
-      }
-      case POP_MPLS -> new Action.PopMpls(in.readUnsignedShort());
       case SET_FIELD -> {
         Match.Term term = Oxm.read(in);
         yield new Action.SetField(term.field(), term.value(), term.mask());

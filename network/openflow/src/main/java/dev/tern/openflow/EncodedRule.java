@@ -65,14 +65,6 @@ public final class EncodedRule {
     return new Key(this);
   }
 
-  /** The meter that is the rule's only action, or 0. */
-  public int soleMeter() {
-    int action = keyEnd() + 8;
-    return bytes.length == action + 8 && unsignedShort(action) == ActionCodec.METER
-        ? ByteBuffer.wrap(bytes).getInt(action + 4)
-        : 0;
-  }
-
   /** The rule, unless it is a foreign one that {@link Rule} cannot express. */
   public Optional<Rule> decode() {
     try {

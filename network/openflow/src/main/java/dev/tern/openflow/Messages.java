@@ -36,9 +36,7 @@ public final class Messages {
   private static final int BUNDLE_BYTES = 16;
   private static final int ATOMIC_AND_ORDERED = 3;
   private static final int ADDED_REMOVED_AND_MODIFIED = 2 | 4 | 8;
-  private static final int PACKETS_WITH_BURST = 2 | 4;
-  private static final int DROP_BAND = 1;
-  private static final int FLUSH_ZONE = 29;
+  private static final int DELETE_METER = 2;
   private static final int ADD_MONITOR = 0;
   private static final int DELETE_MONITOR = 2;
 
@@ -112,16 +110,9 @@ public final class Messages {
     return out;
   }
 
-  /** Makes a meter that drops packets beyond a rate. It fails if the switch has one of that id. */
-  public static ByteBuf addMeter(ByteBuf out, int xid, int id, int perSecond, int burst) {
-    header(out, METER_MOD, 32, xid).writeInt(PACKETS_WITH_BURST).writeInt(id);
-    return out.writeShort(DROP_BAND).writeShort(16).writeInt(perSecond).writeInt(burst).writeInt(0);
-  }
-
-  /** Forgets every connection that is tracked in a zone. Only a failure is answered. */
-  public static ByteBuf flushZone(ByteBuf out, int xid, int zone) {
-    header(out, EXPERIMENTER, 24, xid).writeInt(ActionCodec.NICIRA).writeInt(FLUSH_ZONE);
-    return out.writeLong(zone);
+  /** Deletes every meter, with any rule that names one. Only a failure is answered. */
+  public static ByteBuf deleteMeters(ByteBuf out, int xid) {
+    return header(out, METER_MOD, 16, xid).writeShort(DELETE_METER).writeShort(0).writeInt(-1);
   }
 
   static ByteBuf header(ByteBuf out, int type, int length, int xid) {

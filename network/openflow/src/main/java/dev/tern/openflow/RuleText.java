@@ -58,9 +58,6 @@ final class RuleText {
       case Action.Push(Slice from) -> slice(out.append("push:"), from);
       case Action.Pop(Slice to) -> slice(out.append("pop:"), to);
       case Action.DecTtl _ -> out.append("dec_ttl");
-      case Action.Meter(int id) -> out.append("meter:").append(id);
-      case Action.PushMpls _ -> out.append("push_mpls:0x8847");
-      case Action.PopMpls(int ethType) -> hex(out.append("pop_mpls:"), ethType);
       case Action.CtClear _ -> out.append("ct_clear");
       case Action.Clone(List<Action> actions) -> actions(out.append("clone("), actions).append(')');
     };

@@ -54,8 +54,7 @@ final class AntiSpoofing {
                 .with(MatchField.ARP_SPA, unsigned(port.ip()))
                 .with(MatchField.ARP_SHA, port.mac()),
             Register.NETWORK.set(network),
-            Register.ZONE.set(binding.zone()),
-            Table.SLOW.call())
+            Table.ARP.call())
         .withCookie(
             binding.byNumber() ? Seat.UNMARKED : Seat.mark(Objects.requireNonNull(port.ifaceId())));
   }

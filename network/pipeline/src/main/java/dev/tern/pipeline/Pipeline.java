@@ -29,7 +29,6 @@ public final class Pipeline {
                   AddressBook.base(),
                   Routing.base(),
                   Gateways.base(),
-                  SlowPath.base(),
                   Connections.base(),
                   Roles.base(),
                   SecurityGroups.base(),

@@ -15,9 +15,7 @@ public enum Register {
       MatchField.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(MatchField.METADATA.slice(0, 48), "That MAC alone"),
   SEAT(MatchField.REG3.slice(0, 16), "The OpenFlow port number of the port being filtered"),
-  ZONE(
-      MatchField.REG3.slice(16, 16),
-      "Its connection tracking zone, which is also the number of its meter"),
+  ZONE(MatchField.REG3.slice(16, 16), "Its connection tracking zone"),
   FILTERED(MatchField.REG4.slice(0, 1), "The port is filtered"),
   INBOUND(MatchField.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
   FIRST_INBOUND(

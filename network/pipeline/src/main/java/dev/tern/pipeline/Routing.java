@@ -71,7 +71,7 @@ final class Routing {
         Table.ROUTE.rule(
             GATEWAY_PRIORITY,
             IP.and(router).with(MatchField.IP_DST, unsigned(subnet.gatewayIp())),
-            Table.SLOW.call()),
+            Table.GATEWAY.call()),
         Table.ROUTE.rule(
             priority(cidr) + 1,
             within(IP.and(router), MatchField.IP_DST, cidr),

@@ -11,8 +11,6 @@ import dev.tern.openflow.Rule;
  */
 public enum Table {
   ADMIT(0, "Lets in a port's own MAC and IP, and tunnel traffic; loads the network"),
-  SLOW(3, "Holds ARP requests and pings to the router to the port's rate"),
-  METER(4, "Applies the port's meter"),
   ARP(5, "Looks up the address that a request asks for"),
   ARP_REPLY(6, "Turns the request into its reply, if the address was found"),
   FORWARD(10, "Routes what is addressed to the gateway MAC; switches the rest"),

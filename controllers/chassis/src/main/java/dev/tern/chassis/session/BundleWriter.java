@@ -55,9 +55,7 @@ final class BundleWriter {
         if (written < deletes) {
           add(out, DELETE_STRICT, delta.deletes().get(written));
         } else {
-          EncodedRule rule = delta.adds().get(written - deletes);
-          PortLimits.prepare(out, rule);
-          add(out, ADD, rule);
+          add(out, ADD, delta.adds().get(written - deletes));
         }
       }
       if (written == delta.size()) {

@@ -70,7 +70,6 @@ final class JobRun {
 
   private Phase phase = Phase.READING;
   private List<EncodedRule> dumped = List.of();
-  private List<EncodedRule> deleted = List.of();
   private @Nullable Version from;
   private @Nullable Version to;
   private @Nullable BundleWriter writer;
@@ -145,9 +144,6 @@ final class JobRun {
 
   /** Returns the outcome once the job is over. */
   @Nullable Outcome handle(Reply reply) {
-    if (PortLimits.answeredBy(reply)) {
-      return null;
-    }
     if (reply instanceof Reply.Failure(int _, ErrorCode error)) {
       failed(error);
     } else if (phase == Phase.DISCARDING) {
@@ -172,7 +168,10 @@ final class JobRun {
         && bundle.done() == BundleControl.COMMIT
         && phase == Phase.COMMITTING) {
       lap(Stage.COMMIT);
-      PortLimits.release(link, deleted);
+      if (job instanceof Job.Resync) {
+        // Rules version 2 left a meter for each port that the switch ever had.
+        link.send(Messages.deleteMeters(link.buffer(16), xid));
+      }
       SessionMetrics.committed(job, size);
       return new Outcome(to, null, difference, job instanceof Job.Resync);
     } else if (reply instanceof Reply.Flows flows
@@ -296,7 +295,6 @@ final class JobRun {
     from = base;
     to = target;
     size = delta.size();
-    deleted = delta.deletes();
     phase = Phase.STAGING;
     phaseBegan = loop.nanoTime();
     writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, xid);

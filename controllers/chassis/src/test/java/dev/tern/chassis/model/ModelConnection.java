@@ -22,7 +22,6 @@ final class ModelConnection implements LinkHandler {
   private static final int HELLO = 0;
   private static final int ERROR = 1;
   private static final int ECHO = 2;
-  private static final int FLUSH_ZONE = 4;
   private static final int FEATURES = 5;
   private static final int MULTIPART = 18;
   private static final int BARRIER = 20;
@@ -32,7 +31,6 @@ final class ModelConnection implements LinkHandler {
   private static final int COMMIT = 4;
   private static final int FLOW_MONITOR = 16;
   private static final int RULES_PER_PART = 20;
-  private static final ErrorCode METER_EXISTS = new ErrorCode(12, 1);
   private static final ErrorCode BAD_ACTION = new ErrorCode(2, 0);
 
   private final ModelSwitch model;
@@ -62,12 +60,7 @@ final class ModelConnection implements LinkHandler {
       fail(0, ErrorCode.BUNDLE_TIMEOUT);
     }
     switch (type) {
-      case HELLO, FLUSH_ZONE -> {}
-      case METER_MOD -> {
-        if (!model.meters.add(in.getInt(12))) {
-          fail(xid, METER_EXISTS);
-        }
-      }
+      case HELLO, METER_MOD -> {}
       case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
       case FEATURES -> send(type + 1, xid, out -> out.writeLong(model.datapathId()).writeZero(16));
       case MULTIPART -> {

@@ -47,7 +47,6 @@ public final class ModelSwitch {
   private Map<EncodedRule.Key, EncodedRule> versionTable = new LinkedHashMap<>();
   private Consumer<Commit> afterCommit = _ -> {};
   final Set<ModelConnection> monitors = new LinkedHashSet<>();
-  final Set<Integer> meters = new HashSet<>();
   private SimHost host;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
@@ -63,7 +62,6 @@ public final class ModelSwitch {
   }
 
   private void boot() {
-    meters.clear();
     host = world.host(address.host());
     Loop loop = host.newLoop("switch");
     loop.execute(
@@ -176,9 +174,6 @@ public final class ModelSwitch {
         continue;
       }
       boolean deletes = mod.command == FlowCommand.DELETE_STRICT;
-      if (!deletes && mod.rule.soleMeter() != 0 && !meters.contains(mod.rule.soleMeter())) {
-        throw new AssertionError("a rule came before its meter: " + mod.rule);
-      }
       events.add(new FlowEvent(deletes ? Kind.REMOVED : Kind.ADDED, mod.rule.table()));
       if (mod.rule.table() == Version.TABLE) {
         apply(mod, versions);

@@ -114,7 +114,6 @@ final class Interpreter {
           exit = new Exit(switchKey, (int) packet.get(MatchField.IN_PORT), packet.copy());
       case Action.Output(int port) -> output(switchKey, port, packet);
       case Action.OutputField(Slice port) -> output(switchKey, (int) packet.get(port), packet);
-      case Action.Meter _, Action.PushMpls _, Action.PopMpls _ -> {}
       case Action.Ct ct -> track(switchKey, ct, packet.copy());
       default -> throw new IllegalStateException("trace cannot follow the action " + action);
     }

@@ -4,12 +4,10 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.Pause;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -21,7 +19,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** One tenant does its worst to a hypervisor, hv-0, and another goes about its business there. */
 @RealStacks
 class NoisyNeighbourTest {
-  private static final int ANSWERS_A_SECOND = 1_000;
   private static final String GATEWAY_MAC = "02:74:72:00:00:00";
 
   @RegisterExtension static final Site site = new Site();
@@ -48,7 +45,7 @@ class NoisyNeighbourTest {
   }
 
   @Test
-  void aPortGetsOnlyItsShareOfTheConnectionTableAndItsConnectionsGoWithIt() {
+  void aPortGetsOnlyItsShareOfTheConnectionTable() {
     int table = site.rack().call("connection_table", "hv-0").asInt();
     Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
 
@@ -57,11 +54,6 @@ class NoisyNeighbourTest {
     assertThat(opened)
         .as("connections, in a table of %d", table)
         .isBetween(table / 200, table / 100);
-
-    site.deleteTenant("loud");
-    Site.await(
-        "the tenant's connections are gone",
-        () -> !site.rack().appctl("hv-0", "dpctl/dump-conntrack").contains("dport=7)"));
   }
 
   @ParameterizedTest
@@ -73,19 +65,10 @@ class NoisyNeighbourTest {
         IntStream.range(1, 200)
             .mapToObj(id -> new Datagram(kind, bully.port().end(id), gateway, Datagram.TTL).bytes())
             .toList();
-    long lookUps = slowPathLookUps();
-    long began = System.nanoTime();
-    bully.floodDuring(frames, () -> Pause.sleep(Duration.ofSeconds(1)));
-    double seconds = (System.nanoTime() - began) / 1e9;
-    assertThat((double) slowPathLookUps() - lookUps)
-        .as("packets that reached the slow path in %.1f s", seconds)
-        .isLessThan(ANSWERS_A_SECOND * (seconds + 2));
-
-    bully.floodDuring(frames, this::assertQuietTenantWorksWithNothingCached);
+    assertQuietTenantOutlasts(frames);
     assertThat(bully.pings(gateway.ip(), 56)).isTrue();
   }
 
-  /** The kernel queues every port's cache misses together, so there only cached flows are safe. */
   @Test
   void aFloodOfNewFlowsStopsNoOtherTenant() {
     List<byte[]> frames =
@@ -93,6 +76,11 @@ class NoisyNeighbourTest {
             .mapToObj(i -> new End(GATEWAY_MAC, "10.0.2." + i % 256, i + 1))
             .map(to -> new Datagram(Kind.UDP, bully.port().end(9), to, 2 + to.port() / 256).bytes())
             .toList();
+    assertQuietTenantOutlasts(frames);
+  }
+
+  /** The kernel queues every port's cache misses together, so there only cached flows are safe. */
+  private void assertQuietTenantOutlasts(List<byte[]> frames) {
     Connection cached = client.connect("tcp", server, 22);
     assertThat(cached.ways()).allMatch(way -> way.carries(100));
     bully.floodDuring(
@@ -113,10 +101,5 @@ class NoisyNeighbourTest {
       site.forgetCachedVerdicts();
       assertQuietTenantWorks();
     }
-  }
-
-  private static long slowPathLookUps() {
-    return Long.parseLong(
-        site.rack().appctl("hv-0", "coverage/read-counter", "xlate_actions").strip());
   }
 }
