@@ -8,7 +8,6 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -120,8 +119,7 @@ final class Drafts {
     Holdings saved = store.around(name);
     if ((access.isOperator() || name.kind().inTenant())
         && saved.count(name.kind()) <= MOST_NAMES_SEARCHED) {
-      near.addAll(saved.namesAfter(name.kind(), name.name(), Comparator.reverseOrder(), 100));
-      near.addAll(saved.namesAfter(name.kind(), name.name(), Comparator.naturalOrder(), 100));
+      near.addAll(saved.near(name));
     }
     for (Draft draft : of(name.kind())) {
       if (draft.name.tenant().equals(name.tenant())) {

@@ -1,62 +1,120 @@
 package dev.tern.config;
 
-import static java.util.Comparator.comparing;
-
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
-import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * One tenant's resources by name, and its subnets by range. The system tenant holds the switches
- * and the tenants. Names are not kept in order, which every change would pay for; the far rarer
- * lists scan instead.
+ * and the tenants. Only its own {@link Table edition} may write to it.
  */
 final class Holdings {
-  /** Ports and switches are kept apart, so that the few things they refer to lie close together. */
-  private final NameTable many = new NameTable();
+  /** How many names on each side of a missing one are compared with it. */
+  static final int NEIGHBOURS = 100;
 
-  private final NameTable few = new NameTable();
-  private final int[] counts = new int[Operation.KINDS.size()];
-  private final RuleEstimate estimate = new RuleEstimate();
+  /** Seeded anew in each process, so that no tenant can choose names that collide. */
+  private static final Hasher64 HASHER = Hashing.komihash5_0(Table.SCATTER);
+
+  private record Sorted(Kind kind, NavigableMap<String, Resource> names) {}
+
+  final long edition;
+  private final int[] counts;
+  private final RuleEstimate estimate;
+
+  /** Ports and switches are kept apart, so that the few things they refer to lie close together. */
+  private Table<Resource> many = Table.ofObjects();
+
+  private Table<Resource> few = Table.ofObjects();
 
   /** Subnets by the key of their network or router, and then by first address. */
-  private final TreeMap<Long, Subnet> ranges = new TreeMap<>();
+  private TreePMap<Long, Subnet> ranges = TreePMap.empty();
+
+  /** These are many and seldom change, so they are kept in order. A list sorts any other kind. */
+  private TreePMap<String, Resource> switches = TreePMap.empty();
+
+  private TreePMap<String, Resource> tenants = TreePMap.empty();
+
+  /** The last long list, for its next page. Readers may race to set it. */
+  private @Nullable Sorted sorted;
+
+  Holdings() {
+    edition = 0;
+    counts = new int[Operation.KINDS.size()];
+    estimate = new RuleEstimate();
+  }
+
+  Holdings(Holdings other, long edition) {
+    this.edition = edition;
+    counts = other.counts.clone();
+    estimate = new RuleEstimate(other.estimate, edition);
+    many = other.many;
+    few = other.few;
+    ranges = other.ranges;
+    switches = other.switches;
+    tenants = other.tenants;
+  }
 
   @Nullable Resource find(Kind kind, String name) {
-    return table(kind).find(kind, name);
+    Resource found = table(kind).get(hash(kind, name));
+    return found != null && found.kind() == kind && found.name().equals(name) ? found : null;
   }
 
   int count(Kind kind) {
     return counts[Store.index(kind)];
   }
 
-  /** The first names in an order, of those that come after {@code start}. */
-  List<String> namesAfter(Kind kind, String start, Comparator<String> order, long limit) {
-    var lastOnTop = new PriorityQueue<>(order.reversed());
-    for (String name : table(kind).of(kind).map(Resource::name).toList()) {
-      if (order.compare(name, start) > 0
-          && (lastOnTop.size() < limit || order.compare(name, lastOnTop.element()) < 0)) {
-        lastOnTop.add(name);
-        if (lastOnTop.size() > limit) {
-          lastOnTop.remove();
-        }
-      }
+  /** The resources of a kind, by name. Do not change the map. */
+  NavigableMap<String, Resource> named(Kind kind) {
+    if (!kind.inTenant()) {
+      return kind == Kind.SWITCH ? switches : tenants;
     }
-    return lastOnTop.stream().sorted(order).toList();
+    Sorted last = sorted;
+    if (last != null && last.kind == kind) {
+      return last.names;
+    }
+    var names = new TreeMap<String, Resource>();
+    table(kind)
+        .forEach(
+            resource -> {
+              if (resource.kind() == kind) {
+                names.put(resource.name(), resource);
+              }
+            });
+    if (names.size() > 2 * NEIGHBOURS) {
+      sorted = new Sorted(kind, names);
+    }
+    return names;
+  }
+
+  /** The names before this one, nearest first, and then those after it. */
+  Set<String> near(ResourceName missing) {
+    NavigableMap<String, Resource> names = named(missing.kind());
+    Set<String> near = new LinkedHashSet<>();
+    for (var side :
+        List.of(
+            names.headMap(missing.name(), false).descendingMap(),
+            names.tailMap(missing.name(), false))) {
+      side.values().stream().limit(NEIGHBOURS).map(Resource::name).forEach(near::add);
+    }
+    return near;
   }
 
   /** Ordered by kind and then name. */
   List<Resource> all() {
     return Operation.KINDS.stream()
         .filter(kind -> count(kind) > 0)
-        .flatMap(kind -> table(kind).of(kind).sorted(comparing(Resource::name)))
+        .flatMap(kind -> named(kind).values().stream())
         .toList();
   }
 
@@ -75,33 +133,63 @@ final class Holdings {
   }
 
   boolean isEmpty() {
-    return many.isEmpty() && few.isEmpty();
+    return many.size() + few.size() == 0;
   }
 
+  /** The name must be free. */
   void add(Resource resource) {
-    table(resource.kind()).add(resource);
+    int before = table(resource.kind()).size();
+    name(resource, resource);
+    if (table(resource.kind()).size() == before) {
+      // The odds are below one in 10^13, and the next start draws another seed.
+      throw new IllegalStateException("another name has the hash of " + resource.name());
+    }
     counts[Store.index(resource.kind())]++;
     estimate.count(resource, 1);
     if (resource instanceof Subnet subnet) {
-      ranges.put(range(subnet.network(), subnet.cidr().base()), subnet);
+      ranges = ranges.plus(range(subnet.network(), subnet.cidr().base()), subnet);
       if (subnet.routed()) {
-        ranges.put(range(subnet.router(), subnet.cidr().base()), subnet);
+        ranges = ranges.plus(range(subnet.router(), subnet.cidr().base()), subnet);
       }
     }
   }
 
   void remove(Resource resource) {
-    table(resource.kind()).remove(resource);
+    name(resource, null);
     counts[Store.index(resource.kind())]--;
     estimate.count(resource, -1);
     if (resource instanceof Subnet subnet) {
-      ranges.remove(range(subnet.network(), subnet.cidr().base()));
-      ranges.remove(range(subnet.router(), subnet.cidr().base()));
+      ranges =
+          ranges
+              .minus(range(subnet.network(), subnet.cidr().base()))
+              .minus(range(subnet.router(), subnet.cidr().base()));
     }
   }
 
-  NameTable table(Kind kind) {
+  /** Lets a resource's name stand for another form of it, or for nothing. */
+  void name(Resource resource, @Nullable Resource now) {
+    Kind kind = resource.kind();
+    String name = resource.name();
+    Table<Resource> written = table(kind).with(edition, hash(kind, name), now);
+    if (kind == Kind.PORT || kind == Kind.SWITCH) {
+      many = written;
+    } else {
+      few = written;
+    }
+    if (kind == Kind.SWITCH) {
+      switches = now == null ? switches.minus(name) : switches.plus(name, now);
+    } else if (kind == Kind.TENANT) {
+      tenants = now == null ? tenants.minus(name) : tenants.plus(name, now);
+    }
+    sorted = null;
+  }
+
+  private Table<Resource> table(Kind kind) {
     return kind == Kind.PORT || kind == Kind.SWITCH ? many : few;
+  }
+
+  private static long hash(Kind kind, String name) {
+    return HASHER.hashCharsToLong(name) + kind.id();
   }
 
   private static long range(int parent, int ip) {

@@ -24,7 +24,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -92,7 +91,7 @@ public final class Image {
   private final Levels levels;
   private final long revision;
   private final @Nullable Long rulesPerChange;
-  private final List<Collection<Resource>> live;
+  private final Store live;
   private final List<Switch> deletedSwitches;
   private final byte[] tombstones;
   private final byte[] successions;
@@ -289,14 +288,11 @@ public final class Image {
     return state;
   }
 
-  /**
-   * Adds one tenant's resources after another's, so that its indexes are in the cache meanwhile.
-   */
   private static void fill(
       Store store, Stream<byte[]> blocks, Function<ByteBuf, Resource> resource) {
     Stream<Resource> decoded =
         blocks.flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
-    sorted(decoded, Resource::tenant).forEach(store::add);
+    store.fill(sorted(decoded, Resource::tenant));
   }
 
   /** By kind and then key. */
@@ -314,7 +310,7 @@ public final class Image {
   }
 
   private Stream<Resource> live() {
-    return live.stream().flatMap(Collection::stream);
+    return Operation.KINDS.stream().flatMap(kind -> live.all(kind).stream());
   }
 
   private static void writeBlock(DataOutputStream out, byte[] block) throws IOException {

@@ -4,14 +4,11 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
-import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -25,10 +22,10 @@ final class Numbers {
       List.of(Kind.SWITCH, Kind.TENANT, Kind.NETWORK, Kind.SUBNET, Kind.SECURITY_GROUP, Kind.PORT);
 
   /** By subnet, the offset of the address last given out. */
-  final Int2IntOpenHashMap lastOffsets;
+  final Cursors lastOffsets;
 
   /** By switch. */
-  final Int2IntOpenHashMap lastOfports;
+  final Cursors lastOfports;
 
   final ReleasedOfports ofports;
   final Seats seats;
@@ -36,16 +33,16 @@ final class Numbers {
 
   Numbers() {
     this(
-        new Int2IntOpenHashMap(),
-        new Int2IntOpenHashMap(),
+        new Cursors(),
+        new Cursors(),
         new ReleasedOfports(),
         new Seats(),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
   }
 
   private Numbers(
-      Int2IntOpenHashMap lastOffsets,
-      Int2IntOpenHashMap lastOfports,
+      Cursors lastOffsets,
+      Cursors lastOfports,
       ReleasedOfports ofports,
       Seats seats,
       Map<Kind, KeySpace> spaces) {
@@ -99,8 +96,8 @@ final class Numbers {
 
   Numbers copy() {
     return new Numbers(
-        lastOffsets.clone(),
-        lastOfports.clone(),
+        lastOffsets.copy(),
+        lastOfports.copy(),
         ofports.copy(),
         seats.copy(),
         spaces(kind -> keys(kind).copy()));
@@ -108,22 +105,15 @@ final class Numbers {
 
   /** The seats are written apart, since they came with a later format. */
   void write(ByteBuf out) {
-    for (Int2IntOpenHashMap cursors : List.of(lastOffsets, lastOfports)) {
-      Wire.writeList(
-          out,
-          new TreeMap<>(cursors).entrySet(),
-          (to, entry) -> to.writeInt(entry.getKey()).writeInt(entry.getValue()));
-    }
+    lastOffsets.write(out);
+    lastOfports.write(out);
     ofports.write(out);
     FIRST_KINDS.forEach(kind -> keys(kind).write(out));
   }
 
   void read(ByteBuf in) {
-    for (Int2IntOpenHashMap cursors : List.of(lastOffsets, lastOfports)) {
-      for (int count = Wire.readCount(in); count > 0; count--) {
-        cursors.put(in.readInt(), in.readInt());
-      }
-    }
+    lastOffsets.read(in);
+    lastOfports.read(in);
     ofports.read(in);
     FIRST_KINDS.forEach(kind -> keys(kind).read(in));
   }

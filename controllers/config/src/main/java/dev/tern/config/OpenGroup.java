@@ -14,7 +14,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -110,8 +109,7 @@ final class OpenGroup implements Transaction.Effects {
 
   private void rewritePorts(UnaryOperator<Port> rewrite) {
     List<Resource> ports =
-        state.store.keyed(Kind.PORT).capture().stream()
-            .flatMap(Collection::stream)
+        state.store.all(Kind.PORT).stream()
             .sorted(Comparator.comparingInt(Resource::tenant).thenComparingInt(Resource::key))
             .toList();
     for (Resource resource : ports) {

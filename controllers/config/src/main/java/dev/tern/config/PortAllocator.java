@@ -203,12 +203,8 @@ final class PortAllocator {
    * 0.
    */
   private static int next(
-      Int2IntOpenHashMap drafted,
-      Int2IntOpenHashMap saved,
-      int scope,
-      int most,
-      IntPredicate take) {
-    int number = drafted.getOrDefault(scope, saved.get(scope));
+      Int2IntOpenHashMap drafted, Cursors saved, int scope, int most, IntPredicate take) {
+    int number = drafted.getOrDefault(scope, saved.getOrDefault(scope, 0));
     for (int tried = 0; tried < most; tried++) {
       number = number >= most ? 1 : number + 1;
       if (take.test(number)) {

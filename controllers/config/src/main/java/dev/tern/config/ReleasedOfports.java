@@ -1,10 +1,10 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
+import dev.tern.config.Releases.Entry;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
@@ -31,13 +31,13 @@ final class ReleasedOfports {
   record Release(int tenant, long group, long revision) {}
 
   private final RestingNumbers resting;
-  private final Long2ObjectLinkedOpenHashMap<Release> unsettled;
+  private final Releases unsettled;
 
   ReleasedOfports() {
-    this(new RestingNumbers(), new Long2ObjectLinkedOpenHashMap<>());
+    this(new RestingNumbers(), new Releases());
   }
 
-  private ReleasedOfports(RestingNumbers resting, Long2ObjectLinkedOpenHashMap<Release> unsettled) {
+  private ReleasedOfports(RestingNumbers resting, Releases unsettled) {
     this.resting = resting;
     this.unsettled = unsettled;
   }
@@ -45,7 +45,7 @@ final class ReleasedOfports {
   void release(long slot, int tenant, long group, long revision) {
     Release release = new Release(tenant, group, revision);
     resting.add(slot, release);
-    unsettled.putAndMoveToLast(slot, release);
+    unsettled.add(slot, release);
   }
 
   /** Called after every accepted change. */
@@ -64,13 +64,14 @@ final class ReleasedOfports {
   }
 
   void checkSettled(long slot, int taker) {
-    if (unsettled(slot, taker)) {
+    Release release = unsettled.get(slot);
+    if (release != null && release.tenant != taker) {
       throw new Refusal(
               Code.UNSETTLED,
               "another tenant had "
                   + (slot & OFPORT_BITS)
                   + " until group "
-                  + unsettled.get(slot).group
+                  + release.group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
           .in(PortSchema.OFPORT);
     }
@@ -78,12 +79,11 @@ final class ReleasedOfports {
 
   void settle(long group, LongStream laggingDatapaths) {
     LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths.map(datapath -> slot(datapath, 0)));
-    unsettled
-        .long2ObjectEntrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().group <= group
-                    && !lagging.contains(entry.getLongKey() & ~OFPORT_BITS));
+    for (Entry entry : unsettled.all()) {
+      if (entry.release().group <= group && !lagging.contains(entry.slot() & ~OFPORT_BITS)) {
+        unsettled.remove(entry.slot());
+      }
+    }
   }
 
   /**
@@ -95,10 +95,11 @@ final class ReleasedOfports {
   IntStream registeredAgain(long datapathId, long group) {
     IntStream.Builder tenants = IntStream.builder();
     long datapath = slot(datapathId, 0);
-    for (var entry : unsettled.long2ObjectEntrySet()) {
-      if ((entry.getLongKey() & ~OFPORT_BITS) == datapath) {
-        entry.setValue(new Release(entry.getValue().tenant, group, entry.getValue().revision));
-        tenants.add(entry.getValue().tenant);
+    for (Entry entry : unsettled.all()) {
+      if ((entry.slot() & ~OFPORT_BITS) == datapath) {
+        var again = new Release(entry.release().tenant, group, entry.release().revision);
+        unsettled.replace(new Entry(entry.slot(), again, entry.order()));
+        tenants.add(entry.release().tenant);
       }
     }
     return tenants.build();
@@ -107,9 +108,9 @@ final class ReleasedOfports {
   /** The tenants that have left each datapath unconfirmed, by the datapath's slot 0. */
   Map<Long, Set<Integer>> departures() {
     Map<Long, Set<Integer>> left = new HashMap<>();
-    for (var entry : unsettled.long2ObjectEntrySet()) {
-      left.computeIfAbsent(entry.getLongKey() & ~OFPORT_BITS, _ -> new HashSet<>())
-          .add(entry.getValue().tenant);
+    for (Entry entry : unsettled.all()) {
+      left.computeIfAbsent(entry.slot() & ~OFPORT_BITS, _ -> new HashSet<>())
+          .add(entry.release().tenant);
     }
     return left;
   }
@@ -119,19 +120,19 @@ final class ReleasedOfports {
   }
 
   ReleasedOfports copy() {
-    return new ReleasedOfports(resting.copy(), unsettled.clone());
+    return new ReleasedOfports(resting.copy(), unsettled.copy());
   }
 
   void write(ByteBuf out) {
-    for (var releases : List.of(resting.inOrder(), unsettled)) {
+    for (var releases : List.of(resting.inOrder(), unsettled.inOrder())) {
       Wire.writeList(
           out,
-          releases.long2ObjectEntrySet(),
+          releases,
           (to, entry) ->
-              to.writeLong(entry.getLongKey())
-                  .writeInt(entry.getValue().tenant)
-                  .writeLong(entry.getValue().group)
-                  .writeLong(entry.getValue().revision));
+              to.writeLong(entry.slot())
+                  .writeInt(entry.release().tenant)
+                  .writeLong(entry.release().group)
+                  .writeLong(entry.release().revision));
     }
   }
 
@@ -140,7 +141,7 @@ final class ReleasedOfports {
       resting.add(in.readLong(), readRelease(in));
     }
     for (int count = Wire.readCount(in); count > 0; count--) {
-      unsettled.put(in.readLong(), readRelease(in));
+      unsettled.add(in.readLong(), readRelease(in));
     }
   }
 

@@ -1,9 +1,8 @@
 package dev.tern.config;
 
 import dev.tern.config.ReleasedOfports.Release;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Comparator;
+import dev.tern.config.Releases.Entry;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,57 +12,52 @@ import org.jspecify.annotations.Nullable;
  * whole.
  */
 final class RestingNumbers {
-  private record Entry(long slot, Release release, long order) {}
-
-  private Long2ObjectOpenHashMap<Entry> newer = new Long2ObjectOpenHashMap<>();
+  private Releases newer = new Releases();
 
   /** Never written to, so copies share it. */
-  private Long2ObjectOpenHashMap<Entry> older = new Long2ObjectOpenHashMap<>();
+  private Releases older = new Releases();
 
   private long olderExpiresAt;
   private long revision;
-  private long added;
 
   void add(long slot, Release release) {
-    newer.put(slot, new Entry(slot, release, added++));
+    newer.add(slot, release);
   }
 
   void age(long now) {
     revision = now;
     if (olderExpiresAt <= now) {
       older = newer;
-      newer = new Long2ObjectOpenHashMap<>(older.size());
+      newer = new Releases();
       olderExpiresAt = now + ReleasedOfports.RESTING_CHANGES;
     }
   }
 
   @Nullable Release get(long slot) {
-    Entry entry = newer.get(slot);
-    entry = entry == null ? older.get(slot) : entry;
-    return entry != null && rests(entry) ? entry.release : null;
+    Release release = newer.get(slot);
+    release = release == null ? older.get(slot) : release;
+    return release != null && rests(release) ? release : null;
   }
 
   /** Oldest first. */
-  Long2ObjectLinkedOpenHashMap<Release> inOrder() {
-    var all = new Long2ObjectLinkedOpenHashMap<Release>();
-    Stream.concat(older.values().stream(), newer.values().stream())
-        .filter(this::rests)
-        .sorted(Comparator.comparingLong(Entry::order))
-        .forEachOrdered(entry -> all.putAndMoveToLast(entry.slot, entry.release));
-    return all;
+  List<Entry> inOrder() {
+    return Stream.concat(
+            older.inOrder().stream().filter(entry -> newer.get(entry.slot()) == null),
+            newer.inOrder().stream())
+        .filter(entry -> rests(entry.release()))
+        .toList();
   }
 
   RestingNumbers copy() {
     var copy = new RestingNumbers();
-    copy.newer = newer.clone();
+    copy.newer = newer.copy();
     copy.older = older;
     copy.olderExpiresAt = olderExpiresAt;
     copy.revision = revision;
-    copy.added = added;
     return copy;
   }
 
-  private boolean rests(Entry entry) {
-    return entry.release.revision() + ReleasedOfports.RESTING_CHANGES > revision;
+  private boolean rests(Release release) {
+    return release.revision() + ReleasedOfports.RESTING_CHANGES > revision;
   }
 }

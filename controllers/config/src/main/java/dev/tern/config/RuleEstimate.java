@@ -8,7 +8,6 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collection;
 
 /**
@@ -31,8 +30,9 @@ public final class RuleEstimate {
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
    * cache misses than four.
    */
-  private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap(8);
+  private Table<Void> counts = Table.ofNumbers();
 
+  private final long edition;
   private int switches;
 
   /** On every switch of the tenant. */
@@ -46,7 +46,20 @@ public final class RuleEstimate {
 
   private long placedFilters;
 
-  RuleEstimate() {}
+  RuleEstimate() {
+    edition = Table.newEdition();
+  }
+
+  /** Goes on from another, which must count no more. */
+  RuleEstimate(RuleEstimate other, long edition) {
+    this.edition = edition;
+    counts = other.counts;
+    switches = other.switches;
+    shared = other.shared;
+    local = other.local;
+    filters = other.filters;
+    placedFilters = other.placedFilters;
+  }
 
   /** The estimate for one tenant's resources. */
   public static RuleEstimate of(Collection<Resource> resources) {
@@ -80,15 +93,15 @@ public final class RuleEstimate {
   }
 
   int portsOn(int switchKey) {
-    return counts.get(place(ANY_GROUP, switchKey));
+    return (int) counts.number(place(ANY_GROUP, switchKey));
   }
 
   int switchesOf(int group) {
-    return counts.get(place(group, SWITCHES));
+    return (int) counts.number(place(group, SWITCHES));
   }
 
   int filtersOf(int group) {
-    return counts.get(place(group, RULES));
+    return (int) counts.number(place(group, RULES));
   }
 
   /** What a security group puts on each switch with a member. */
@@ -160,10 +173,8 @@ public final class RuleEstimate {
   /** Returns whether the count was 0 before, or is now. */
   private boolean add(int group, int switchKey, int amount) {
     long place = place(group, switchKey);
-    int before = counts.addTo(place, amount);
-    if (before + amount == 0) {
-      counts.remove(place);
-    }
+    long before = counts.number(place);
+    counts = counts.withNumber(edition, place, before + amount);
     return before == 0 || before + amount == 0;
   }
 

@@ -1,18 +1,20 @@
 package dev.tern.config;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,29 +25,52 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A look-up in a large store costs what its cache misses cost. So the indexes hold numbers
  * rather than objects, and the resource of each kind that was used last is at hand without one.
+ * Thus even look-ups write: only a {@link Catalog} may share a store between threads.
  */
 final class Store implements Resources {
-  private static final Holdings NOTHING = new Holdings();
+  static final Holdings NOTHING = new Holdings();
 
-  private final List<KeyTable> byKey = Operation.KINDS.stream().map(_ -> new KeyTable()).toList();
-  private final Holdings system = new Holdings();
-  private final Int2ObjectOpenHashMap<Holdings> byTenant = new Int2ObjectOpenHashMap<>();
+  private final List<Table<Resource>> byKey;
+  private Table<Holdings> byHolder = Table.ofObjects();
 
-  /** By {@link Unique#index}, each made on first use. */
-  private @Nullable Claims[] claims = new Claims[0];
-
-  /** By kind, those of the {@link #claims} that also count as references to it. */
-  private final List<List<Claims>> referringClaims =
-      Operation.KINDS.stream().<List<Claims>>map(_ -> new ArrayList<>()).toList();
+  /** By {@link Unique#index}. */
+  private final Claims[] claims;
 
   /** By the kind and key that are referred to. A referrer is both the value and its owner. */
-  private final List<Claims> references = Operation.KINDS.stream().map(_ -> new Claims()).toList();
+  private final Claims[] references;
+
+  private long edition = Table.newEdition();
 
   /** By kind, the key that was used last, and its resource or null if it has none. */
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
 
   private final int[] recentKeys = new int[recent.length];
   private final int[] recentHolders = new int[recent.length];
+
+  Store() {
+    byKey = new ArrayList<>(Collections.nCopies(recent.length, Table.ofObjects()));
+    claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
+    references = Stream.generate(Claims::new).limit(recent.length).toArray(Claims[]::new);
+  }
+
+  private Store(Store other) {
+    byKey = new ArrayList<>(other.byKey);
+    byHolder = other.byHolder;
+    claims = copies(other.claims);
+    references = copies(other.references);
+  }
+
+  private static Claims[] copies(Claims[] originals) {
+    Claims[] copies = new Claims[originals.length];
+    Arrays.setAll(copies, i -> originals[i].copy());
+    return copies;
+  }
+
+  /** It takes the same short time at any size. Each of the two then copies what it writes to. */
+  Store copy() {
+    edition = Table.newEdition();
+    return new Store(this);
+  }
 
   /** A kind's place in memory, after the kinds that it refers to. It is never stored. */
   @SuppressWarnings("EnumOrdinal")
@@ -60,6 +85,10 @@ final class Store implements Resources {
 
   static long id(Resource resource) {
     return id(resource.kind(), resource.key());
+  }
+
+  static Kind kindOf(long id) {
+    return Operation.KINDS.get((int) (id >>> Integer.SIZE));
   }
 
   @Nullable Resource find(Kind kind, int key) {
@@ -99,7 +128,7 @@ final class Store implements Resources {
   /** The holdings that the name is, or would be, among. */
   Holdings around(ResourceName name) {
     if (!name.kind().inTenant()) {
-      return system;
+      return holdings(Resource.SYSTEM_TENANT);
     }
     Resource tenant = find(Resource.SYSTEM_TENANT, Kind.TENANT, name.tenant());
     return tenant == null ? NOTHING : holdings(tenant.key());
@@ -114,7 +143,16 @@ final class Store implements Resources {
   }
 
   Holdings holdings(int tenant) {
-    return tenant == Resource.SYSTEM_TENANT ? system : byTenant.getOrDefault(tenant, NOTHING);
+    return requireNonNullElse(byHolder.get(tenant), NOTHING);
+  }
+
+  private Holdings toWrite(int holder) {
+    Holdings holdings = holdings(holder);
+    if (holdings.edition != edition) {
+      holdings = new Holdings(holdings, edition);
+      byHolder = byHolder.with(edition, holder, holdings);
+    }
+    return holdings;
   }
 
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
@@ -137,18 +175,20 @@ final class Store implements Resources {
   }
 
   /** In no order. A claim in a resource's own scope, as a subnet has, is no reference. */
-  private LongList referrerIds(Resource to) {
+  LongList referrerIds(Resource to) {
     LongList ids = new LongArrayList();
-    for (Claims scopes : referringClaims.get(index(to.kind()))) {
-      scopes.forEachOwner(to.key(), ids::add);
+    for (Unique unique : Unique.all()) {
+      if (unique.refersTo == to.kind()) {
+        claims[unique.index].forEachOwner(to.key(), ids::add);
+      }
     }
     ids.rem(id(to));
-    references.get(index(to.kind())).forEachOwner(to.key(), ids::add);
+    references[index(to.kind())].forEachOwner(to.key(), ids::add);
     return ids;
   }
 
   private Resource get(long id) {
-    return get(Operation.KINDS.get((int) (id >>> Integer.SIZE)), (int) id);
+    return get(kindOf(id), (int) id);
   }
 
   boolean isTaken(Claim claim) {
@@ -170,26 +210,41 @@ final class Store implements Resources {
 
   /** For a caller that has the {@link #claimsOf} the resource at hand. */
   void add(Resource resource, List<Claim> claimed) {
-    keyed(resource.kind()).add(resource);
-    keep(resource);
-    int holder = holder(resource);
-    (holder == Resource.SYSTEM_TENANT
-            ? system
-            : byTenant.computeIfAbsent(holder, _ -> new Holdings()))
-        .add(resource);
+    key(resource, resource);
+    toWrite(holder(resource)).add(resource);
     link(resource, claimed, true);
+  }
+
+  /**
+   * Fills an empty store, several indexes at a time. One tenant's resources should follow
+   * another's, so that its tables are in the cache meanwhile.
+   */
+  void fill(List<Resource> resources) {
+    Resources others = (kind, key) -> requireNonNull(keyed(kind).get(key));
+    resources.forEach(each -> key(each, each));
+    List<Consumer<Resource>> indexes = new ArrayList<>();
+    indexes.add(each -> toWrite(holder(each)).add(each));
+    indexes.add(each -> refer(each, true));
+    for (Unique unique : Unique.all()) {
+      indexes.add(
+          each -> {
+            for (Claim claim : Schema.of(each.kind()).claimsOf(each, others)) {
+              if (claim.unique() == unique) {
+                hold(claim, each, true);
+              }
+            }
+          });
+    }
+    indexes.parallelStream().forEach(resources::forEach);
   }
 
   /** Takes out the very object that was added. */
   void remove(Resource resource) {
-    keyed(resource.kind()).remove(resource.key());
-    recent[index(resource.kind())] = null;
-    recentKeys[index(resource.kind())] = resource.key();
-
-    Holdings holdings = holdings(holder(resource));
+    key(resource, null);
+    Holdings holdings = toWrite(holder(resource));
     holdings.remove(resource);
     if (holdings.isEmpty()) {
-      byTenant.remove(holder(resource));
+      byHolder = byHolder.with(edition, holder(resource), null);
     }
     link(resource, claimsOf(resource), false);
   }
@@ -198,42 +253,37 @@ final class Store implements Resources {
    * Exchanges two forms of a port that differ at most in revision and claims; see {@link #hold}.
    */
   void swap(Resource old, Resource now) {
-    keyed(old.kind()).remove(old.key());
-    keyed(old.kind()).add(now);
-    keep(now);
-    NameTable names = holdings(holder(old)).table(old.kind());
-    names.remove(old);
-    names.add(now);
+    key(old, now);
+    toWrite(holder(old)).name(old, now);
+  }
+
+  /** Lets a resource's key stand for a form of it, or for nothing. */
+  private void key(Resource resource, @Nullable Resource now) {
+    int index = index(resource.kind());
+    byKey.set(index, byKey.get(index).with(edition, resource.key(), now));
+    recent[index] = now;
+    recentKeys[index] = resource.key();
+    recentHolders[index] = holder(resource);
   }
 
   /** Enters one claim or takes it out. The caller must leave them as {@link #add} would. */
   void hold(Claim claim, Resource owner, boolean held) {
-    claims(claim).set(claim.scope(), claim.value(), id(owner), held);
+    claims(claim).set(edition, claim.scope(), claim.value(), held ? id(owner) : Resource.NO_KEY);
   }
 
-  /** Every resource, in no order. Later changes leave the collections alone. */
-  List<Collection<Resource>> copy() {
-    List<Collection<Resource>> copy = new ArrayList<>();
-    byKey.forEach(keyed -> copy.addAll(keyed.capture()));
-    return copy;
+  /** In no order. */
+  List<Resource> all(Kind kind) {
+    List<Resource> all = new ArrayList<>(count(kind));
+    keyed(kind).forEach(all::add);
+    return all;
   }
 
-  KeyTable keyed(Kind kind) {
+  Table<Resource> keyed(Kind kind) {
     return byKey.get(index(kind));
   }
 
   private Claims claims(Claim claim) {
-    Unique unique = claim.unique();
-    Claims table = unique.index < claims.length ? claims[unique.index] : null;
-    if (table == null) {
-      table = new Claims();
-      claims = Arrays.copyOf(claims, Math.max(claims.length, unique.index + 1));
-      claims[unique.index] = table;
-      if (unique.refersTo != null) {
-        referringClaims.get(index(unique.refersTo)).add(table);
-      }
-    }
-    return table;
+    return claims[claim.unique().index];
   }
 
   static int holder(Resource resource) {
@@ -242,12 +292,17 @@ final class Store implements Resources {
 
   /** Enters the resource's claims and references, or takes them out. */
   private void link(Resource resource, List<Claim> claimed, boolean present) {
-    long id = id(resource);
     for (Claim claim : claimed) {
-      claims(claim).set(claim.scope(), claim.value(), id, present);
+      hold(claim, resource, present);
     }
+    refer(resource, present);
+  }
+
+  private void refer(Resource resource, boolean present) {
+    long id = id(resource);
+    long owner = present ? id : Resource.NO_KEY;
     Schema.of(resource.kind())
         .findReferences(
-            resource, (kind, key) -> references.get(index(kind)).set(key, id, id, present));
+            resource, (kind, key) -> references[index(kind)].set(edition, key, id, owner));
   }
 }

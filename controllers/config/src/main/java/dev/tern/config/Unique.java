@@ -1,7 +1,8 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,20 @@ final class Unique {
   /** The scope of a value that is unique in the whole cluster. */
   static final int CLUSTER = 0;
 
-  private static final AtomicInteger DECLARED = new AtomicInteger();
+  private static final List<Unique> DECLARED = new ArrayList<>();
+
+  /** Made on first use, once every schema has declared its own. */
+  private static final class All {
+    static final List<Unique> LIST;
+
+    static {
+      Operation.KINDS.forEach(Schema::of);
+      LIST = List.copyOf(DECLARED);
+    }
+  }
 
   /** Its place among a store's tables. It may differ in another process. */
-  final int index = DECLARED.getAndIncrement();
+  final int index = declare(this);
 
   /** Where a clash is reported. */
   final Field<?> field;
@@ -39,6 +50,15 @@ final class Unique {
     this.spelling = spelling;
     this.refersTo = scope.target;
     scope.foundByClaim = true;
+  }
+
+  private static synchronized int declare(Unique unique) {
+    DECLARED.add(unique);
+    return DECLARED.size() - 1;
+  }
+
+  static List<Unique> all() {
+    return All.LIST;
   }
 
   /** The scope is a resource's key, or {@link #CLUSTER}. */

@@ -26,7 +26,7 @@ class RestingNumbersTest {
         assertThat(resting.get(expected.pollFirstEntry().getKey())).isNull();
       }
       if (revision % 9_000 == 0) {
-        assertThat(List.copyOf(resting.copy().inOrder().values()))
+        assertThat(resting.copy().inOrder().stream().map(Releases.Entry::release).toList())
             .isEqualTo(List.copyOf(expected.values()));
       }
     }

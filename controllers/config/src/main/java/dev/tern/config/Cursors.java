@@ -1,0 +1,60 @@
+package dev.tern.config;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** For each subnet or switch, where allocation stopped in its ring of numbers. */
+final class Cursors {
+  /** Each is one higher here, since a table takes 0 for nothing. */
+  private Table<Void> places = Table.ofNumbers();
+
+  private long edition = Table.newEdition();
+
+  int getOrDefault(int scope, int otherwise) {
+    long stored = places.number(scope);
+    return stored == 0 ? otherwise : (int) (stored - 1);
+  }
+
+  void put(int scope, int place) {
+    places = places.withNumber(edition, scope, place + 1L);
+  }
+
+  void putAll(Int2IntMap moved) {
+    if (!moved.isEmpty()) {
+      moved.int2IntEntrySet().forEach(entry -> put(entry.getIntKey(), entry.getIntValue()));
+    }
+  }
+
+  void remove(int scope) {
+    places = places.withNumber(edition, scope, 0);
+  }
+
+  SortedMap<Integer, Integer> inOrder() {
+    SortedMap<Integer, Integer> all = new TreeMap<>();
+    places.forEachNumber((scope, stored) -> all.put((int) scope, (int) (stored - 1)));
+    return all;
+  }
+
+  Cursors copy() {
+    var copy = new Cursors();
+    copy.places = places;
+    edition = Table.newEdition();
+    return copy;
+  }
+
+  void write(ByteBuf out) {
+    Wire.writeList(
+        out,
+        inOrder().entrySet(),
+        (to, entry) -> to.writeInt(entry.getKey()).writeInt(entry.getValue()));
+  }
+
+  void read(ByteBuf in) {
+    for (int count = Wire.readCount(in); count > 0; count--) {
+      put(in.readInt(), in.readInt());
+    }
+  }
+}
