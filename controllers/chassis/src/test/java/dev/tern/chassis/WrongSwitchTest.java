@@ -1,5 +1,6 @@
 package dev.tern.chassis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +12,8 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.Rule;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -206,5 +209,28 @@ class WrongSwitchTest {
       bed.install(bed.plug(1, 2, ofport), 1);
     }
     assertThat(machine.fullDumps()).isEqualTo(dumps);
+  }
+
+  /** A driver that cannot ask for the commit point leaves the fill to its twin, and watches. */
+  @Test
+  void aTwinsFirstFillRaisesNoAlarmButAnEditDoes() {
+    PrintStream original = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      bed.world.cut("chassis-0", "input-0");
+      for (int added = 0; added < 4; added++) {
+        bed.cloud.register(bed.newMachine(), bed.group() + 1, 0);
+      }
+      bed.commit();
+      bed.converge();
+      bed.world.heal();
+      bed.world.run(ofSeconds(15));
+      assertThat(log.toString(UTF_8)).doesNotContain("something else");
+      expectRepair(Edit.ADD, ofMillis(30));
+      assertThat(log.toString(UTF_8)).contains("something else has written to switch hv-2");
+    } finally {
+      System.setErr(original);
+    }
   }
 }

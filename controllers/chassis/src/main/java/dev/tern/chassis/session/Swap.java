@@ -30,10 +30,16 @@ public final class Swap {
 
   private Swap() {}
 
-  /** A null version stands for a switch that has none. */
+  /**
+   * A null version stands for a switch that has none. Such a bundle adds and deletes a rule too, so
+   * that another replica knows it by how it {@link #begins}.
+   */
   public static void begin(
       @Nullable EncodedRule from, BiConsumer<FlowCommand, EncodedRule> bundle) {
-    if (from != null) {
+    if (from == null) {
+      bundle.accept(ADD, ANY_RULE);
+      bundle.accept(DELETE_STRICT, ANY_RULE);
+    } else {
       bundle.accept(ADD_KEEPING_COOKIE, from);
       bundle.accept(ASSERT_ABSENT, WITH_NO_COOKIE);
       bundle.accept(DELETE_STRICT, from);
