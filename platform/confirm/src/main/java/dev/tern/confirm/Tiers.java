@@ -340,12 +340,15 @@ final class Tiers {
         Math.max(0, view.frontier()));
   }
 
-  /** An idle link to the switch's most advanced replica, if that has computed the group. */
+  /**
+   * An idle link to the switch's most advanced replica of the newest release, if it has the group.
+   */
   @Nullable ChassisLink toAsk(int switchKey, long group) {
     return all()
         .filter(replicas -> replicas.shard.owns(switchKey))
         .flatMap(replicas -> replicas.links.stream())
         .filter(link -> ours(link.view()) && link.view().head() >= group && link.idle())
+        .filter(link -> !superseded(link, switchKey))
         .max(Comparator.comparingLong(link -> link.view().head()))
         .orElse(null);
   }
