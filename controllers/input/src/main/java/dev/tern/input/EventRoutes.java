@@ -50,6 +50,7 @@ record EventRoutes(
             _ ->
                 LongPoll.until(
                     call,
+                    configuration,
                     wait,
                     workers.bulk(call),
                     start(call),

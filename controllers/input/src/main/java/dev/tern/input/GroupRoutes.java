@@ -67,6 +67,7 @@ record GroupRoutes(
             _ ->
                 LongPoll.until(
                     call,
+                    configuration,
                     wait,
                     workers.bulk(),
                     List.<Entry>of(),

@@ -37,12 +37,13 @@ final class LongPoll<T> {
 
   /**
    * Gives the first result that is enough, or the last one once the wait is over or the client has
-   * left.
+   * left. It fails, as a new request would, once this node may be missing changes.
    *
    * @param look runs on {@code where}, and gets what the look before found
    */
   static <T> CompletableFuture<T> until(
       Call call,
+      Configuration configuration,
       Duration wait,
       Executor where,
       T initial,
@@ -53,7 +54,12 @@ final class LongPoll<T> {
     long deadline = call.request().arrivedNanos() + wait.toNanos();
     BooleanSupplier over =
         () -> call.request().over().isDone() || System.nanoTime() - deadline >= 0;
-    var poll = new LongPoll<>(over, later, look, enough);
+    Function<T, CompletableFuture<T>> whileReady =
+        last ->
+            configuration.ready()
+                ? look.apply(last)
+                : configuration.caughtUp().thenComposeAsync(_ -> look.apply(last), where);
+    var poll = new LongPoll<>(over, later, whileReady, enough);
     poll.lookAfter(initial, where);
     return poll.result;
   }

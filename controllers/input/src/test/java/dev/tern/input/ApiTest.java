@@ -16,7 +16,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -271,6 +273,11 @@ class ApiTest {
   void withoutAMajorityCallsAreRefusedButStatusAnswers(@TempDir Path dir) throws IOException {
     try (var three = new Inputs(dir, 3, Map.of())) {
       CheckedApi last = three.api(0);
+      var held =
+          Stream.of("/v1/events?wait=10m", "/v1/groups?wait=10m&from=99")
+              .map(path -> last.start("GET", path, ""))
+              .toList();
+      last.get("/v1/tenants").ok();
       three.controller(1).close();
       three.controller(2).close();
       assertThat(Waiting.until(Duration.ofSeconds(60), () -> last.get("/readyz").status() == 503))
@@ -280,6 +287,7 @@ class ApiTest {
         assertThat(refused.expect(503).get("detail").asString()).contains("majority");
         assertThat(refused.headers().firstValue("Retry-After")).isPresent();
       }
+      held.forEach(poll -> poll.orTimeout(10, TimeUnit.SECONDS).join().expect(503));
       assertThat(last.get("/healthz").status()).isEqualTo(200);
       assertThat(last.get("/v1/status").ok().get("nodes"))
           .hasSize(5)
