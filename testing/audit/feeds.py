@@ -37,7 +37,9 @@ def poll_status(client, rng, node):
     reply, said = client.api.call(node, "GET", "/v1/status"), {}
     if reply.status == 200:
         listed = "".join(f"<{switch['name']}>" for switch in reply.body["lagging_switches"])  # Thousands, at times.
-        said = {"listed": listed, **{name: reply.body[name] for name in ("committed", "installed", "switches")}}
+        own = next(each for each in reply.body["nodes"] if each["name"] == reply.body["node"])
+        said = {"listed": listed, "committed": reply.body.get("committed", own.get("group", 0)),
+                "installed": reply.body.get("installed", 0), "switches": reply.body["switches"]}
     client.record.add("status", **reply.fields(), **said)
 
 

@@ -51,22 +51,39 @@ final class StatusCommand implements Callable<Integer> {
     lagging
         .valueStream()
         .limit(MOST_SWITCHES_SHOWN)
-        .forEach(each -> switches.row(cell(each, "name"), cell(each, "lag"), cell(each, "reason")));
+        .forEach(each -> switches.row(cell(each, "name"), lag(status, each), cell(each, "reason")));
     switches.print(out);
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");
     }
   }
 
+  private static String lag(JsonNode status, JsonNode lagging) {
+    return lagging.path("unknown").asBoolean(false)
+        ? "-"
+        : (status.path("at_least").asBoolean(false) ? "at least " : "") + cell(lagging, "lag");
+  }
+
   private static String summary(JsonNode status, int lagging) {
-    boolean loaded =
+    boolean level =
         status
             .path("nodes")
             .valueStream()
-            .anyMatch(node -> node.path("name").equals(status.path("node")) && node.has("group"));
-    String committed = "Committed through group " + cell(status, "committed");
-    if (!loaded) {
-      return cell(status, "node") + " has not loaded the log, and knows nothing of the switches.";
+            .filter(node -> node.path("name").equals(status.path("node")))
+            .anyMatch(
+                node ->
+                    node.path("healthy").asBoolean(false)
+                        || node.path("group").asLong(-1)
+                            >= status.path("committed").asLong(Long.MAX_VALUE));
+    String committed =
+        status.has("committed")
+            ? "Committed through group "
+                + cell(status, "committed")
+                + (status.path("at_least").asBoolean(false) ? " at least" : "")
+            : "How far the log has come is not known";
+    if (!level) {
+      return "%s. %s has not caught up, and may not know of every switch."
+          .formatted(committed, cell(status, "node"));
     } else if (lagging > 0) {
       return "%s. Of %s switches, %d %s not known to be up to date."
           .formatted(committed, cell(status, "switches"), lagging, lagging == 1 ? "is" : "are");

@@ -23,8 +23,11 @@ record EventFeed(
     Function<Reach, CompletableFuture<Boolean>> installed) {
   static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  /** While the cursor is full: how long the feed stands still before it drops the oldest. */
-  static final long CROWDED_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /**
+   * For the oldest change of a full cursor, which makes the feed stand still; and in a rolling
+   * restart, when a change must be told while some controller still has it.
+   */
+  static final long SHORT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int SCANNED_BYTES = 1 << 20;
 
@@ -82,7 +85,7 @@ record EventFeed(
     }
   }
 
-  private static Page decide(
+  private Page decide(
       EventCursor last, List<Candidate> candidates, Place end, int limit, long nowNanos) {
     List<Event> events = new ArrayList<>();
     var awaited = new ArrayDeque<Candidate>();
@@ -98,13 +101,15 @@ record EventFeed(
         continue;
       }
       boolean installed = candidate.installed.join();
-      if (installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS) {
+      long patience =
+          history.endangered(candidate.place().group()) ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
+      if (installed || nowNanos - candidate.appliedNanos >= patience) {
         events.add(new Event(candidate.change, installed));
         bytes += candidate.change.encoded().readableBytes();
         continue;
       }
       if (awaited.size() == EventCursor.MOST_AWAITED) {
-        if (nowNanos - awaited.getFirst().appliedNanos < CROWDED_PATIENCE_NANOS) {
+        if (nowNanos - awaited.getFirst().appliedNanos < SHORT_PATIENCE_NANOS) {
           next = candidate.place();
           break;
         }

@@ -38,6 +38,7 @@ final class GroupHistory {
   private long oldest = 1;
   private long bytes;
   private volatile long newest;
+  private volatile long lostElsewhere;
 
   GroupHistory(long maxBytes, LongSupplier nanoTime) {
     this.maxBytes = maxBytes;
@@ -82,6 +83,16 @@ final class GroupHistory {
       ring[(int) (oldest++ % ring.length)] = null;
       bytes -= OVERHEAD_BYTES + dropped.encoded.length;
     }
+  }
+
+  /** Another input controller is back, and if it has restarted it lacks the groups so far. */
+  void peerReturned() {
+    lostElsewhere = newest;
+  }
+
+  /** Whether a few more restarts could leave no input controller with the group. */
+  boolean endangered(long group) {
+    return group <= lostElsewhere;
   }
 
   long newest() {

@@ -26,6 +26,7 @@ final class Monitor {
   record Own(
       boolean ready,
       long group,
+      long installed,
       String state,
       @Nullable String leader,
       long term,
@@ -41,6 +42,8 @@ final class Monitor {
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
+  private volatile long installed;
+  private int votersInTouch;
 
   Monitor(
       ReplicatedLog<Result> log,
@@ -92,6 +95,7 @@ final class Monitor {
     return new Own(
         ready,
         state.group(),
+        installed,
         raft.role(),
         raft.leader(),
         raft.term(),
@@ -101,6 +105,12 @@ final class Monitor {
   }
 
   private void measure(InstallStatus status) {
+    installed = status.installed();
+    int voters = log.voters().size();
+    if (voters > votersInTouch) {
+      state.history().peerReturned();
+    }
+    votersInTouch = voters;
     var progress = new ChassisProgress(status.reporters());
     InputMetrics.BACKLOG.set((double) admission.update(progress.written(), progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);

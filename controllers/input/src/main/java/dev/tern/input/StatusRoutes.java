@@ -33,19 +33,25 @@ record StatusRoutes(
     Timeline timeline,
     Workers workers) {
 
+  /**
+   * The groups are null where nothing but this node's own disk speaks for them.
+   *
+   * @param atLeast no input controller that serves is heard, so groups and lags may be too low
+   */
   record Status(
       String node,
       String cluster,
       @Nullable String leader,
-      long committed,
-      long installed,
+      @Nullable Long committed,
+      @Nullable Long installed,
+      boolean atLeast,
       int switches,
       long switchesChanged,
       List<Node> nodes,
       List<Lagging> laggingSwitches,
       List<String> goneSwitches) {}
 
-  /** One controller. Its lag is in groups; both are null unless it is heard and loaded. */
+  /** One controller. Its group and its lag, in groups, are null unless they are known. */
   record Node(
       String name,
       String role,
@@ -55,9 +61,13 @@ record StatusRoutes(
       @Nullable Long lag,
       @Nullable String detail) {}
 
-  /** A switch that is not known to be right. It is {@code unknown} if nothing is known of it. */
+  /** A switch that is not known to be right. If it is {@code unknown}, its lag is a bound. */
   record Lagging(
-      String name, long lag, String reason, boolean unknown, @Nullable String foreignCluster) {}
+      String name,
+      @Nullable Long lag,
+      String reason,
+      boolean unknown,
+      @Nullable String foreignCluster) {}
 
   void addTo(Routes routes) {
     routes.forOperators("GET /v1/status", _ -> status());
@@ -104,40 +114,52 @@ record StatusRoutes(
             workers.bulk());
   }
 
-  /** Lag is measured from the group at which the nodes were asked, not from a later one. */
+  /**
+   * A node that does not serve may be far behind, so it goes by the others. One that serves
+   * measures lag from the group at which the nodes were asked, not from a later one.
+   */
   private Status assemble(Map<String, JsonNode> reports, InstallStatus heard, long askedAt) {
     Monitor.Own own = monitor.own();
     reports.put(name, Json.MAPPER.valueToTree(own));
-    long committed = heard.installed();
-    List<Node> nodes = new ArrayList<>();
-    for (Member member : cluster.inputs()) {
-      Node node = node(member, "input", reports.get(member.name()), askedAt);
-      committed = Math.max(committed, node.group() == null ? 0 : node.group());
-      nodes.add(node);
+    List<JsonNode> inputs =
+        cluster.inputs().stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
+    List<JsonNode> serving = inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();
+    boolean outage = serving.isEmpty();
+    long installed = Math.max(heard.installed(), highest(outage ? inputs : serving, "installed"));
+    long newest = Math.max(installed, highest(outage ? inputs : serving, "group"));
+    boolean known = inputs.stream().anyMatch(it -> !it.path("state").asString().equals("waiting"));
+    for (InstallStatus.Reporter chassis : heard.reporters()) {
+      known |= chassis.loaded();
+      newest = Math.max(newest, chassis.loaded() ? chassis.written() : 0);
     }
+    Long committed = known ? newest : null;
+    Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
+    List<Node> nodes = new ArrayList<>();
+    cluster.inputs().forEach(it -> nodes.add(node(it, "input", reports.get(it.name()), from)));
     for (String voter : monitor.members()) {
       if (cluster.inputs().stream().noneMatch(listed -> listed.name().equals(voter))) {
         String detail = "it votes, but " + name + " was started from a cluster file without it";
         nodes.add(new Node(voter, "input", "unlisted", false, null, null, detail));
       }
     }
-    cluster
-        .logical()
-        .forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), askedAt)));
-    cluster
-        .chassis()
-        .forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), askedAt)));
+    cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
+    cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
         own.leader(),
         committed,
-        heard.installed(),
+        outage && installed == 0 ? null : installed,
+        outage,
         state.switches(),
         state.switchesChanged(),
         nodes,
-        lagging(heard, committed),
+        lagging(heard, committed, installed),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList());
+  }
+
+  private static long highest(List<JsonNode> reports, String field) {
+    return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
   }
 
   private Stream<Resource> switches() {
@@ -145,7 +167,7 @@ record StatusRoutes(
   }
 
   /** No news of a switch is good news only while its chassis shard is heard. */
-  private List<Lagging> lagging(InstallStatus heard, long committed) {
+  private List<Lagging> lagging(InstallStatus heard, @Nullable Long committed, long installed) {
     var byKey = new TreeMap<Integer, Lagging>();
     var unknown = "unknown: no chassis controller speaks for it";
     switches()
@@ -154,14 +176,15 @@ record StatusRoutes(
             node ->
                 byKey.put(
                     node.key(),
-                    new Lagging(node.name(), committed - heard.installed(), unknown, true, null)));
+                    new Lagging(node.name(), lag(committed, installed), unknown, true, null)));
     heard.lagging().stream()
         .filter(entry -> !entry.gone())
-        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed)));
+        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed, installed)));
     return List.copyOf(byKey.values());
   }
 
-  private static Node node(Member member, String role, @Nullable JsonNode report, long newest) {
+  private static Node node(
+      Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
     if (report == null) {
       return new Node(member.name(), role, "unreachable", false, null, null, null);
     }
@@ -174,16 +197,22 @@ record StatusRoutes(
         report.path("state").stringValue(ready ? "ready" : group > 0 ? "stalled" : "loading"),
         ready,
         loaded ? group : null,
-        loaded ? Math.max(0, newest - group) : null,
+        loaded ? lag(newest, group) : null,
         report.path("detail").stringValue(null));
   }
 
-  private static Lagging lagging(LaggingSwitch entry, long committed) {
+  /** A replica that has started since a switch went away cannot tell what that switch holds. */
+  private static Lagging lagging(LaggingSwitch entry, @Nullable Long committed, long installed) {
+    boolean unknown = entry.firstLacking() == 0;
     return new Lagging(
         entry.name(),
-        Math.max(0, committed - Math.max(0, entry.firstLacking() - 1)),
+        lag(committed, unknown ? installed : entry.firstLacking() - 1),
         entry.reason(),
-        false,
+        unknown,
         entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()));
+  }
+
+  private static @Nullable Long lag(@Nullable Long newest, long reached) {
+    return newest == null ? null : Math.max(0, newest - reached);
   }
 }

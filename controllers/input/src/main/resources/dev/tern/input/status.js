@@ -8,6 +8,7 @@ const LISTED_OPERATIONS = 3;
 const $ = id => document.getElementById(id);
 const number = value => value.toLocaleString('en');
 const count = (value, one, many = `${one}s`) => `${number(value)} ${value === 1 ? one : many}`;
+const own = status => status.nodes.find(node => node.name === status.node);
 const millis = ms => ms === undefined ? '–' : `${ms < 100 ? ms.toFixed(1) : number(Math.round(ms))} ms`;
 
 let fleet = {version: null, names: []};
@@ -57,13 +58,14 @@ function showVerdict(status) {
 }
 
 function showFigures(status, seconds) {
-  const last = seconds.at(-1) ?? {changes: 0};
-  $('rate').textContent = number(last.changes);
+  const last = (own(status).healthy && seconds.at(-1)) || {};
+  $('rate').textContent = last.changes === undefined ? '–' : number(last.changes);
   const time = ms => ms === undefined && last.overdue ? 'over 10 s' : millis(ms);
   $('p50').textContent = time(last.install_p50_ms);
   $('p99').textContent = time(last.install_p99_ms);
-  $('committed').textContent = number(status.committed);
-  $('installed').textContent = number(status.installed);
+  for (const figure of ['committed', 'installed']) {
+    $(figure).textContent = status[figure] ? (status.at_least ? '≥ ' : '') + number(status[figure]) : '–';
+  }
   drawChart($('chart'), seconds);
 }
 
@@ -76,9 +78,9 @@ function showLayers(status) {
 }
 
 function showSwitches(status) {
-  const loaded = status.nodes.find(node => node.name === status.node)?.group !== undefined;
-  $('fleet-count').textContent = loaded ? number(fleet.names.length) : 'not known yet';
-  $('none-lagging').textContent = loaded ? 'None.' : 'Not known yet.';
+  const level = own(status).healthy || own(status).group >= status.committed;
+  $('fleet-count').textContent = level ? number(fleet.names.length) : 'not known';
+  $('none-lagging').textContent = level ? 'None.' : 'Not known.';
   $('gone').textContent = status.gone_switches.length === 0 ? ''
     : `Deleted, and replaced at their address: ${status.gone_switches.join(', ')}. See tern forget.`;
   switchAt = drawMap($('map'), fleet.names, lagging);
@@ -88,13 +90,14 @@ function showSwitches(status) {
   $('none-lagging').hidden = lagging.size > 0;
   $('lagging-table').hidden = lagging.size === 0;
   $('lagging').replaceChildren(...worst.map(each => element('tr', '',
-    ...[each.name, each.unknown ? '–' : number(each.lag), each.reason].map(text => element('td', '', text)))));
+    ...[each.name, each.unknown ? '–' : each.prefix + number(each.lag), each.reason].map(text => element('td', '', text)))));
 }
 
 async function showGroup(status) {
-  const wanted = pickedGroup || Math.min(status.installed + 1, status.committed);
+  const wanted = pickedGroup || Math.min(status.installed + 1, status.committed) || status.committed;
   let group;
   try {
+    if (wanted === undefined) throw new Error('The newest group is not known.');
     if (wanted === 0) throw new Error('No change has been saved yet.');
     group = await get(`/v1/groups/${wanted}`);
   } catch (error) {
@@ -118,7 +121,8 @@ async function showGroup(status) {
   $('stages').replaceChildren(
     row('good', 'Saved', '', 'on a majority'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
     row(group.installed ? 'good' : 'warn', 'Installed', '',
-      group.installed ? 'on every affected switch' : `waiting for ${count(pending.length, 'switch', 'switches')}`,
+      group.installed ? 'on every affected switch' : pending.length === 0 ? 'not known'
+        : `waiting for ${count(pending.length, 'switch', 'switches')}`,
       pending.slice(0, LISTED_SWITCHES).join(', ')));
   $('operations').replaceChildren(...operations.slice(0, LISTED_OPERATIONS).map(op =>
     element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)));
@@ -133,7 +137,7 @@ async function refresh() {
   const [status, {seconds}] = await Promise.all([get('/v1/status'), get('/v1/status/timing')]);
   if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
   if (!sessionStorage.token) return;
-  lagging = new Map(status.lagging_switches.map(each => [each.name, each]));
+  lagging = new Map(status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]));
   $('sign-in').hidden = true;
   $('board').hidden = $('sign-out').hidden = false;
   $('board').className = '';
@@ -181,7 +185,7 @@ $('pick').onsubmit = event => {
 $('map').onpointermove = event => {
   const name = switchAt(event.offsetX, event.offsetY);
   const entry = lagging.get(name);
-  const state = !entry ? 'up to date' : entry.unknown || !entry.lag ? entry.reason : `${count(entry.lag, 'group')} behind`;
+  const state = !entry ? 'up to date' : entry.unknown || !entry.lag ? entry.reason : `${entry.prefix}${count(entry.lag, 'group')} behind`;
   $('pointed').textContent = name === undefined ? '' : `${name}: ${state}`;
 };
 $('map').onpointerleave = () => { $('pointed').textContent = ''; };

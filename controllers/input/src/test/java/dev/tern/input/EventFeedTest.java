@@ -69,8 +69,20 @@ class EventFeedTest {
     IntStream.rangeClosed(1, EventCursor.MOST_AWAITED + 1).forEach(held::add);
     addGroup(EventCursor.MOST_AWAITED + 2);
     assertThat(look(1000, start)).isEmpty();
-    assertThat(look(1000, System.nanoTime() + EventFeed.CROWDED_PATIENCE_NANOS))
+    assertThat(look(1000, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS))
         .containsExactly("1 late", "" + created);
+  }
+
+  @Test
+  void aHeldChangeIsToldWhileARollingRestartStillLeavesItSomewhere() {
+    held.addAll(List.of(1, 2));
+    addGroup(1);
+    assertThat(look(10, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS)).isEmpty();
+    groups.history.peerReturned();
+    addGroup(1);
+    assertThat(look(10, start)).isEmpty();
+    assertThat(look(10, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS))
+        .containsExactly("1 late");
   }
 
   @ParameterizedTest
