@@ -66,6 +66,7 @@ public final class ConfigMachine {
     OpenGroup group = new OpenGroup(state);
     raise(group, level, true);
     Group closed = group.close();
+    state.upPorts.afterRestore(state.store);
     showApplied();
     return closed;
   }
@@ -216,7 +217,9 @@ public final class ConfigMachine {
 
   /** Replaces the state with what {@link Image#writeTo} wrote, or leaves it if that fails. */
   public void load(InputStream in) throws IOException {
-    state = Image.read(in);
+    State loaded = Image.read(in);
+    loaded.upPorts.name(loaded.store);
+    state = loaded;
     showApplied();
   }
 

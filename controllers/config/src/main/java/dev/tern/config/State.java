@@ -20,7 +20,7 @@ final class State {
   final Numbers numbers = new Numbers();
   final Tombstones tombstones = new Tombstones();
   final Successions successions = new Successions();
-  final UpPorts upPorts = new UpPorts();
+  final UpPorts upPorts = new UpPorts(() -> this.levels);
   final Tokens tokens = new Tokens();
   final Answers answers = new Answers();
   Position position = new Position(0, 0, 0);

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
@@ -10,31 +11,50 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ports that are up as far as the log has been told, and the latest changes to that. It exists
- * so that every member numbers these events alike; no rule, number or refusal depends on it. The
- * public methods may be called from any thread.
+ * The ports that are up, and the latest changes to that. Reads, waits and events all come from
+ * here; no rule, number or refusal depends on it. The public methods may be called from any thread.
  */
 public final class UpPorts {
   /** Four times the ports of a full-size cluster. A snapshot holds only their count. */
   static final int KEPT_EVENTS = 1 << 18;
 
   /** A port went up or down. Events are numbered from 0. */
-  public record Event(int tenantKey, String tenant, String name, boolean up) {}
+  public record Event(int switchKey, int tenantKey, ResourceName port, boolean up) {}
 
   /** The sets never change. */
   private final Map<Integer, IntSet> bySwitch = new ConcurrentHashMap<>();
 
+  /** The same ports, so that an answer can show {@code up} without looking its port up. */
+  private final Set<ResourceName> names = ConcurrentHashMap.newKeySet();
+
   /** A ring, which starts with event {@link #loaded}. */
   private final List<Event> events = new ArrayList<>();
 
+  private final Supplier<Levels> levels;
   private long loaded;
   private long count;
+  private @Nullable Runnable watcher;
+
+  UpPorts(Supplier<Levels> levels) {
+    this.levels = levels;
+  }
+
+  public boolean isUp(ResourceName port) {
+    return names.contains(port);
+  }
+
+  /** Runs this, in place of any earlier one, when a port next comes up. It must take no time. */
+  public synchronized void atNextUp(Runnable action) {
+    watcher = action;
+  }
 
   public IntSet seatsOn(int switchKey) {
     return bySwitch.getOrDefault(switchKey, IntSet.of());
@@ -68,35 +88,48 @@ public final class UpPorts {
     var concerned = new IntAVLTreeSet(before);
     concerned.addAll(reported);
     IntSet after = new IntOpenHashSet();
+    List<Event> changes = new ArrayList<>();
     for (int seat : concerned) {
-      if (store.owner(PortSchema.SEATS.claim(switchKey, seat)) instanceof Port port
-          && port.binding() != null
-          && port.binding().seat() == seat) {
-        boolean up = reported.contains(seat);
+      Port port = holder(store, switchKey, seat);
+      if (port != null) {
+        boolean up = reported.contains(seat) && mayBeUp(port);
         if (up) {
           after.add(seat);
         }
         if (up != before.contains(seat)) {
-          add(port, store.nameOf(port), up);
+          changes.add(new Event(switchKey, port.tenant(), store.nameOf(port), up));
         }
       }
     }
     put(switchKey, after);
+    changes.forEach(this::add);
   }
 
-  /** A port that is deleted or gets another seat is down at once. */
+  private boolean mayBeUp(Port port) {
+    return port.enabled() || levels.get().current() < FeatureLevel.HISTORY;
+  }
+
+  private static @Nullable Port holder(Store store, int switchKey, int seat) {
+    return store.owner(PortSchema.SEATS.claim(switchKey, seat)) instanceof Port port
+            && port.binding() != null
+            && port.binding().seat() == seat
+        ? port
+        : null;
+  }
+
+  /** A port that is deleted, is disabled or gets another seat is down at once. */
   void follow(List<Draft> ports) {
     for (int i = 0; !bySwitch.isEmpty() && i < ports.size(); i++) {
       Draft draft = ports.get(i);
       if (draft.before instanceof Port old && old.binding() != null) {
         Binding was = old.binding();
-        Binding now = draft.after instanceof Port port ? port.binding() : null;
+        Binding now = draft.after instanceof Port port && mayBeUp(port) ? port.binding() : null;
         if ((now == null || now.switchKey() != was.switchKey() || now.seat() != was.seat())
             && seatsOn(was.switchKey()).contains(was.seat())) {
           IntSet rest = new IntOpenHashSet(seatsOn(was.switchKey()));
           rest.remove(was.seat());
           put(was.switchKey(), rest);
-          add(old, draft.name, false);
+          add(new Event(was.switchKey(), old.tenant(), draft.name, false));
         }
       }
     }
@@ -106,23 +139,27 @@ public final class UpPorts {
     var _ = seats.isEmpty() ? bySwitch.remove(switchKey) : bySwitch.put(switchKey, seats);
   }
 
-  private synchronized void add(Port port, ResourceName name, boolean up) {
-    var event = new Event(port.tenant(), name.tenant(), name.name(), up);
+  private synchronized void add(Event event) {
+    var _ = event.up ? names.add(event.port) : names.remove(event.port);
     if (events.size() < KEPT_EVENTS) {
       events.add(event);
     } else {
       events.set(place(count), event);
     }
     count++;
+    if (event.up && watcher != null) {
+      watcher.run();
+      watcher = null;
+    }
   }
 
   private int place(long number) {
     return (int) ((number - loaded) % KEPT_EVENTS);
   }
 
-  /** Without the events. */
+  /** For writing: without the events and the names. */
   UpPorts copy() {
-    var copy = new UpPorts();
+    var copy = new UpPorts(levels);
     copy.bySwitch.putAll(bySwitch);
     copy.loaded = copy.count = next();
     return copy;
@@ -135,6 +172,26 @@ public final class UpPorts {
   synchronized void read(ByteBuf in) {
     loaded = count = in.readLong();
     bySwitch.putAll(readSeats(in));
+  }
+
+  /** A backup knows nothing of the present. No cursor outlives it, so this needs no events. */
+  void afterRestore(Store store) {
+    if (levels.get().current() >= FeatureLevel.HISTORY) {
+      bySwitch.clear();
+    }
+    name(store);
+  }
+
+  /** Completes {@link #read}, once the store is loaded too. */
+  void name(Store store) {
+    names.clear();
+    bySwitch.forEach(
+        (switchKey, seats) ->
+            seats
+                .intStream()
+                .mapToObj(seat -> holder(store, switchKey, seat))
+                .filter(Objects::nonNull)
+                .forEach(port -> names.add(store.nameOf(port))));
   }
 
   static void writeSeats(ByteBuf out, Map<Integer, IntSet> seats) {

@@ -115,18 +115,44 @@ class IdentityTest {
     var report = new Command.ReportUp(Map.of(port("a").binding().switchKey(), seats));
     driver.apply(report);
     Driver loaded = driver.copy();
+    var a = new ResourceName(Kind.PORT, "acme", "a");
     for (Driver member : List.of(driver, loaded)) {
       member.accept("patch port acme/a {filtered: false}");
+      assertThat(member.machine.upPorts().isUp(a)).isTrue();
       member.accept("delete tenant bolt {cascade: true}", "patch port acme/a {switch: 'hv-2'}");
       member.apply(report);
+      assertThat(member.machine.upPorts().isUp(a)).isFalse();
     }
     assertThat(driver.machine.upPorts().from(0, 10))
-        .map(event -> event.tenant() + "/" + event.name() + " " + event.up())
+        .map(event -> event.port().tenant() + "/" + event.port().name() + " " + event.up())
         .containsExactly("acme/a true", "bolt/b true", "bolt/b false", "acme/a false");
     assertThat(loaded.machine.upPorts().from(2, 10))
         .isEqualTo(driver.machine.upPorts().from(2, 10));
     assertThat(loaded.machine.upPorts().from(1, 10)).isNull();
     assertThat(loaded.image()).isEqualTo(driver.image());
+  }
+
+  @Test
+  void aDisabledPortIsDownAtOnceWhateverIsReported() {
+    driver.accept("put port acme/a" + ON_1);
+    var at = port("a").binding();
+    var report = new Command.ReportUp(Map.of(at.switchKey(), IntSet.of(at.seat())));
+    driver.apply(report);
+    driver.accept("patch port acme/a {enabled: false}");
+    driver.apply(report);
+    assertThat(driver.machine.upPorts().from(0, 10))
+        .map(UpPorts.Event::up)
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void noPortIsUpAfterARestore() {
+    driver.accept("put port acme/a" + ON_1);
+    var at = port("a").binding();
+    driver.apply(new Command.ReportUp(Map.of(at.switchKey(), IntSet.of(at.seat()))));
+    driver.machine.found(99);
+    assertThat(driver.machine.upPorts().isUp(new ResourceName(Kind.PORT, "acme", "a"))).isFalse();
+    assertThat(driver.machine.upPorts().switches()).isEmpty();
   }
 
   @Test

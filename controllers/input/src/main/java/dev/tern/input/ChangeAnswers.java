@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tern.config.ResourceName;
 import dev.tern.config.Result;
 import dev.tern.config.View;
 import dev.tern.input.InstallWaits.Standing;
@@ -17,10 +18,10 @@ import tools.jackson.core.JsonGenerator;
  * for the switches. So many resources are printed at once, and wait as bytes that are counted.
  */
 record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
-  /** Resources with every port shown down, and the keys of those ports. */
-  private record Printed(Response resources, int[] ports) {}
+  /** Printed resources, and the ports among them. */
+  private record Printed(Response resources, List<ResourceName> ports) {}
 
-  private static final Printed NO_RESOURCES = new Printed(resources(List.of()), new int[0]);
+  private static final Printed NO_RESOURCES = new Printed(resources(List.of()), List.of());
 
   /** The answer, once it is known how the change stands. */
   CompletableFuture<Response> when(
@@ -29,13 +30,15 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
     List<View> views = accepted.resources();
     if (Workers.few(views)) {
       call.request().lease().hold(0);
-      return standing.thenCompose(stands -> printFew(call, group, stands, views));
+      return standing.thenApplyAsync(
+          stands -> printFew(call, group, stands, views), call.request().thread());
     }
     return CompletableFuture.supplyAsync(
             () -> {
               List<View> shown = ports.show(views, false);
               return keep(
-                  call, new Printed(tagged(resources(shown), call, shown), ports.keysOf(views)));
+                  call,
+                  new Printed(tagged(resources(shown), call, shown), PortStates.among(views)));
             },
             workers.bulk(call))
         .thenCombineAsync(
@@ -43,32 +46,33 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
             (kept, stands) ->
                 Responses.merge(
                     Responses.object(json -> writeHead(json, call, group, stands)),
-                    refresh(kept.getAndSet(NO_RESOURCES))),
+                    refresh(kept.getAndSet(NO_RESOURCES), stands)),
             workers.bulk(call));
   }
 
-  private Response refresh(Printed printed) {
+  private Response refresh(Printed printed, Standing stands) {
     Response old = printed.resources;
     return new Response(
-        old.status(), old.contentType(), old.headers(), ports.refresh(old.body(), printed.ports));
+        old.status(),
+        old.contentType(),
+        old.headers(),
+        ports.refresh(old.body(), printed.ports, allUp(stands)));
   }
 
-  private CompletableFuture<Response> printFew(
-      Call call, long group, Standing stands, List<View> views) {
-    boolean slow = ports.mustLookUp(views);
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<View> shown = ports.show(views, slow);
-          return tagged(
-              Responses.object(
-                  json -> {
-                    writeHead(json, call, group, stands);
-                    Responses.writeList(json, "resources", shown);
-                  }),
-              call,
-              shown);
-        },
-        slow ? workers.bulk(call) : call.request().thread());
+  private static boolean allUp(Standing stands) {
+    return Boolean.TRUE.equals(stands.up());
+  }
+
+  private Response printFew(Call call, long group, Standing stands, List<View> views) {
+    List<View> shown = ports.show(views, allUp(stands));
+    return tagged(
+        Responses.object(
+            json -> {
+              writeHead(json, call, group, stands);
+              Responses.writeList(json, "resources", shown);
+            }),
+        call,
+        shown);
   }
 
   /** A write to a resource's own URL gets the ETag that a read of it would. */

@@ -97,7 +97,7 @@ record DryRunAnswers(
         json -> {
           counts.accept(json.writeObjectPropertyStart("dry_run"));
           Responses.writeList(
-              json.writeEndObject(), "resources", ports.show(run.answer().resources(), true));
+              json.writeEndObject(), "resources", ports.show(run.answer().resources(), false));
         });
   }
 }

@@ -108,9 +108,9 @@ public final class InputController implements AutoCloseable {
       var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
-      var ports = new PortStates(installs.takenSeats(), configuration);
-      var upReporter =
-          new UpReporter(installs.takenSeats(), machine::upPorts, configuration::submit);
+      var ports = new PortStates(configuration, workers.housekeeping());
+      installs.recordSeatsIn(
+          new LoggedSeats(configuration, () -> log.status().role().equals("leader")));
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
       var rollout =
@@ -127,15 +127,7 @@ public final class InputController implements AutoCloseable {
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(50),
                 () -> workers.housekeeping().execute(configuration::keepUp));
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(20), () -> ports.reviewOn(workers.housekeeping()));
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(100),
-                () -> {
-                  if (log.ready() && log.status().role().equals("leader")) {
-                    workers.housekeeping().execute(upReporter::report);
-                  }
-                });
+            loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
             loop.every(Admission.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),

@@ -48,8 +48,8 @@ record PortFeed(List<UpPorts.Event> events, long next) {
     json.writeArrayPropertyStart("ports");
     for (UpPorts.Event event : events) {
       json.writeStartObject()
-          .writeStringProperty("tenant", event.tenant())
-          .writeStringProperty("name", event.name())
+          .writeStringProperty("tenant", event.port().tenant())
+          .writeStringProperty("name", event.port().name())
           .writeBooleanProperty("up", event.up())
           .writeEndObject();
     }

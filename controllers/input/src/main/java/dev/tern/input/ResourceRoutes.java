@@ -52,7 +52,7 @@ record ResourceRoutes(
   private CompletableFuture<Response> get(Call call, Kind kind) {
     var name = new ResourceName(kind, call.variable("tenant"), call.variable("name"));
     if (!call.waitsForUp()) {
-      return get(call, name);
+      return get(call, name, false);
     }
     return configuration
         .read(
@@ -60,18 +60,21 @@ record ResourceRoutes(
             workers.bulk(call),
             catalog -> {
               configuration.levels().require(FeatureLevel.IDENTITY);
-              return ports.until(call, catalog.resource(call.access(), name).key());
+              var _ = catalog.resource(call.access(), name);
+              return ports.until(call, List.of(name));
             })
         .thenCompose(waiting -> waiting)
-        .thenCompose(_ -> get(call, name));
+        .thenCompose(up -> get(call, name, up));
   }
 
-  private CompletableFuture<Response> get(Call call, ResourceName name) {
+  private CompletableFuture<Response> get(Call call, ResourceName name, boolean foundUp) {
     return configuration.read(
         call,
         workers.bulk(call),
         catalog -> {
-          View view = ports.show(catalog, call.access(), catalog.resource(call.access(), name));
+          View view =
+              ports.show(
+                  catalog.view(call.access(), catalog.resource(call.access(), name)), foundUp);
           byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
           return tagged(catalog, view.revision(), Response.of(Response.JSON, body));
         });
@@ -145,7 +148,7 @@ record ResourceRoutes(
                   items.hasNext() && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
                 Resource item = items.next();
-                ports.show(catalog, call.access(), item).writeTo(json);
+                ports.show(catalog.view(call.access(), item), false).writeTo(json);
                 last = item;
               }
               json.writeEndArray();

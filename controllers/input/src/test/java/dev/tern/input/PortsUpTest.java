@@ -10,6 +10,7 @@ import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
 import dev.tern.confirm.SeatReport;
 import dev.tern.confirm.SwitchRules;
+import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -21,6 +22,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +56,7 @@ class PortsUpTest {
   void start(@TempDir Path dir) {
     inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
     api = inputs.api(0);
-    chassis = new Chassis();
+    chassis = new Chassis(0, 1, 2);
   }
 
   @AfterEach
@@ -64,7 +66,7 @@ class PortsUpTest {
   }
 
   @Test
-  void aPortIsUpOnlyWhileAChassisControllerSaysSoOfItsSeat() {
+  void aPortIsUpFromWhenAChassisControllerSaysSoUntilOneSaysOtherwise() {
     addSwitches(2);
     api.addTenant("acme");
     api.addTenant("bolt");
@@ -100,8 +102,51 @@ class PortsUpTest {
     assertThat(all.take(1)).containsExactly("acme/a false");
 
     chassis.host.close();
-    assertThat(all.take(1)).containsExactly("bolt/b false");
+    assertThat(all.page("2s")).as("silence").isEmpty();
+    assertThat(bolt.get("/v1/tenants/bolt/ports/b").ok().get("up").asBoolean()).isTrue();
+    chassis = new Chassis(0, 1, 2);
+    assertThat(all.take(1)).as("a replica that lacks the switch").containsExactly("bolt/b false");
     assertThat(bolt.get("/v1/tenants/bolt/ports/b").ok().get("up").asBoolean()).isFalse();
+  }
+
+  @Test
+  void oneControllerThatHearsIsEnoughForAll() {
+    addSwitches(1);
+    api.addTenant("acme");
+    var follower = new Follower();
+    for (int hearing = 0; hearing < 3; hearing++) {
+      api.change("", put("port", "acme/p" + hearing, ON_0)).ok();
+      chassis.host.close();
+      chassis = new Chassis(hearing);
+      chassis.plugAll();
+      for (int asked = 0; asked < 3; asked++) {
+        String path = "/v1/tenants/acme/ports/p" + hearing + "?wait=up&timeout=60s";
+        assertThat(inputs.api(asked).get(path).ok().get("up").asBoolean()).isTrue();
+      }
+      assertThat(follower.take(1)).containsExactly("acme/p" + hearing + " true");
+    }
+    assertThat(follower.page("2s")).isEmpty();
+  }
+
+  @Test
+  void whileAPortFlapsNoWaitEndsEarlyAndEachChangeThatIsReadHasItsEvent() {
+    addSwitches(1);
+    api.addTenant("acme");
+    api.change("", put("port", "acme/a", ON_0)).ok();
+    var follower = new Follower();
+    String port = "/v1/tenants/acme/ports/a";
+    for (int round = 0; round < 30; round++) {
+      var waiting = inputs.api(round % 3).start("GET", port + "?wait=up&timeout=60s", "");
+      chassis.plugAll();
+      assertThat(waiting.join().ok().get("up").asBoolean()).isTrue();
+      chassis.unplugAll();
+      CheckedApi other = inputs.api((round + 1) % 3);
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(60), () -> !other.get(port).ok().get("up").asBoolean()))
+          .isTrue();
+      assertThat(follower.page("0s")).containsExactly("acme/a true", "acme/a false");
+    }
   }
 
   @Test
@@ -200,7 +245,17 @@ class PortsUpTest {
     List<String> take(int count) {
       List<String> events = new ArrayList<>();
       while (events.size() < count) {
-        JsonNode page = inputs.api(asked++ % 3).get("/v1/events?wait=1s&cursor=" + cursor).ok();
+        events.addAll(page("1s"));
+      }
+      return events;
+    }
+
+    /** Waits for a port's event, past those of changes. */
+    List<String> page(String wait) {
+      List<String> events = new ArrayList<>();
+      JsonNode page;
+      do {
+        page = inputs.api(asked++ % 3).get("/v1/events?wait=" + wait + "&cursor=" + cursor).ok();
         cursor = page.get("cursor").asString();
         for (JsonNode port : page.get("ports")) {
           events.add(
@@ -210,7 +265,7 @@ class PortsUpTest {
                   + " "
                   + port.get("up"));
         }
-      }
+      } while (events.isEmpty() && !page.get("events").isEmpty());
       return events;
     }
   }
@@ -222,11 +277,12 @@ class PortsUpTest {
     final Loop loop = host.newLoop("chassis");
     final InputLinks links = new InputLinks(loop, name, new Shard(0, 1), this);
 
-    Chassis() {
+    Chassis(int... heardBy) {
       loop.execute(
           () -> {
             links.start(
-                inputs.cluster().inputs().stream()
+                IntStream.of(heardBy)
+                    .mapToObj(inputs.cluster().inputs()::get)
                     .map(input -> inputs.cluster().endpoint(input, Member.Service.CONFIRMATIONS))
                     .toList());
             loop.every(Duration.ofMillis(20).toNanos(), links::report);
@@ -246,6 +302,14 @@ class PortsUpTest {
         var report = new SeatReport(catalog.position().cluster(), true, seats);
         loop.execute(() -> links.seats(node.key(), report));
       }
+    }
+
+    void unplugAll() {
+      Catalog catalog = catalog();
+      var report = new SeatReport(catalog.position().cluster(), true, IntSet.of());
+      catalog
+          .all(Resource.SYSTEM_TENANT, Kind.SWITCH)
+          .forEach(node -> loop.execute(() -> links.seats(node.key(), report)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.tern.confirm;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -23,7 +25,7 @@ final class ChassisLink implements LinkHandler {
 
   private final Loop loop;
   private final Tiers tiers;
-  private final SeatReports seats;
+  private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
   private final Supplier<List<Endpoint>> voters;
@@ -33,6 +35,7 @@ final class ChassisLink implements LinkHandler {
   private @Nullable Consumer<Optional<SwitchRules>> rulesWanted;
   private @Nullable Link link;
   private @Nullable Shard shard;
+  private SeatReports.@Nullable Replica seats;
   private String node = "";
   private int rulesVersion;
   private int lastTypeRead;
@@ -41,7 +44,7 @@ final class ChassisLink implements LinkHandler {
   ChassisLink(
       Loop loop,
       Tiers tiers,
-      SeatReports seats,
+      SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
       Supplier<List<Endpoint>> voters,
@@ -49,7 +52,7 @@ final class ChassisLink implements LinkHandler {
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
-    this.seats = seats;
+    this.seatReports = seatReports;
     this.adoptions = adoptions;
     this.commitPoints = commitPoints;
     this.afterReport = afterReport;
@@ -102,7 +105,8 @@ final class ChassisLink implements LinkHandler {
     switch (type) {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
-      case Frames.SEATS -> seats.read(this, frame);
+      case Frames.SEATS -> requireNonNull(seats).read(frame);
+      case Frames.ECHO -> requireNonNull(seats).echoed();
       case Frames.ADOPTION -> adoptions.read(frame);
       case Frames.SOME_RULES -> {
         if (rulesWanted == null || rules.size() > MAX_RULES) {
@@ -114,6 +118,9 @@ final class ChassisLink implements LinkHandler {
       default -> {
         view.read(type, frame);
         afterReport.run();
+        if (lastTypeRead < Frames.ECHO) {
+          requireNonNull(seats).echoed(); // An older release's next report has to do.
+        }
         tellVoters();
       }
     }
@@ -132,8 +139,15 @@ final class ChassisLink implements LinkHandler {
     lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
     rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
     shard = reported;
+    seats = seatReports.new Replica(reported, view::cluster, this::askForEcho);
     tiers.add(reported, this);
     adoptions.links.add(this);
+  }
+
+  private void askForEcho() {
+    if (lastTypeRead >= Frames.ECHO) {
+      send(Frames.ECHO, _ -> {});
+    }
   }
 
   private void tellVoters() {
@@ -178,7 +192,7 @@ final class ChassisLink implements LinkHandler {
   public void closed(String reason) {
     if (shard != null) {
       tiers.remove(shard, this);
-      seats.closed(this);
+      requireNonNull(seats).closed();
       adoptions.links.remove(this);
     }
   }

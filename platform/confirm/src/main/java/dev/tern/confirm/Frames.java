@@ -46,5 +46,8 @@ final class Frames {
   /** Chassis: an {@link Adoption}, with the rules that it would add and remove. */
   static final int ADOPTION = 12;
 
+  /** Input: asks for one back. Chassis: every word on seats until the question has been sent. */
+  static final int ECHO = 13;
+
   private Frames() {}
 }

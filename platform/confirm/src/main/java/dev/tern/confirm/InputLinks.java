@@ -190,7 +190,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shard.index());
             Wire.writeVarLong(out, shard.count());
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.ASK_ADOPTION);
+            Wire.writeVarLong(out, Frames.ECHO);
             Wire.writeVarLong(out, reporter.rulesVersion());
           });
       seatsOwed.addAll(seats.keySet());
@@ -201,13 +201,17 @@ public final class InputLinks {
 
     void report(Progress progress) {
       if (link.writable()) {
-        ByteBuf out = link.buffer(256);
-        while (!seatsOwed.isEmpty()) {
-          int switchKey = seatsOwed.removeFirst();
-          SeatReports.write(out, switchKey, seats.get(switchKey));
-        }
-        link.send(writer.write(out, progress));
+        link.send(writer.write(owedSeats(), progress));
       }
+    }
+
+    private ByteBuf owedSeats() {
+      ByteBuf out = link.buffer(256);
+      while (!seatsOwed.isEmpty()) {
+        int switchKey = seatsOwed.removeFirst();
+        SeatReports.write(out, switchKey, seats.get(switchKey));
+      }
+      return out;
     }
 
     void ask() {
@@ -222,6 +226,7 @@ public final class InputLinks {
       switch (type) {
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
+        case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.VOTERS -> {
           voters = Wire.readList(frame, Endpoint::read);
           dialAll();

@@ -48,7 +48,7 @@ public final class Installs {
   private final Loop loop;
   private final Supplier<AppliedLog> log;
   private final Tiers tiers = new Tiers();
-  private final SeatReports seats = new SeatReports();
+  private final SeatReports seats;
   private final AdoptionQuestions adoptions;
   private final List<Wait> young = new ArrayList<>();
   private final Queue<Wait> old = new ArrayDeque<>();
@@ -69,6 +69,7 @@ public final class Installs {
       Loop loop, Endpoint local, Supplier<AppliedLog> log, CommitPoint.Source commitPoints) {
     this.loop = loop;
     this.log = log;
+    this.seats = new SeatReports(loop);
     this.adoptions = new AdoptionQuestions(loop::nanoTime);
     loop.execute(
         () -> {
@@ -87,8 +88,9 @@ public final class Installs {
     voters = inputs;
   }
 
-  public TakenSeats takenSeats() {
-    return seats.taken();
+  /** From now on, keeps the log's record of the ports that are up. */
+  public void recordSeatsIn(UpLog upLog) {
+    loop.execute(() -> loop.every(TICK_NANOS, seats.recordIn(upLog)));
   }
 
   /**
@@ -185,7 +187,6 @@ public final class Installs {
 
   private void tick() {
     tiers.tick();
-    seats.follow(log.get().cluster());
     raiseFrontier();
     long now = loop.nanoTime();
     for (int open = Math.min(old.size(), OLD_WAITS_PER_TICK); open > 0 && !old.isEmpty(); ) {

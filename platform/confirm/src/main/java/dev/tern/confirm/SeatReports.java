@@ -1,26 +1,66 @@
 package dev.tern.confirm;
 
+import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the replicas' words on each switch's seats into {@link TakenSeats}. The replica that drives
- * a switch knows best. Of two that say they do, the one that spoke last has taken over.
+ * Brings what chassis replicas say of seats into the {@link UpLog}. It looks only at a switch whose
+ * word or record has changed, and leaves alone one for which it hears no replica.
+ *
+ * <p>The leader records a driving replica's news at once. Any member records a difference that has
+ * lasted, so one that hears is enough. Only a driver's word is upheld against the log: any other is
+ * recorded once, and members that hear different replicas do not fight. A word is recorded only
+ * after its replica has answered an echo, so that a late one never undoes a newer record.
  */
 final class SeatReports {
-  private final TakenSeats taken = new TakenSeats();
+  /** How long a difference may last before every member that sees it steps in. */
+  static final int PATIENCE_TICKS = 50;
 
-  /** For each switch, by the link that they came on, the newest first. */
-  private final Map<Integer, SequencedMap<Object, SeatReport>> reports = new HashMap<>();
+  /** Bounds what one command costs the apply thread. */
+  private static final int SEATS_PER_COMMAND = 4096;
+
+  private record Word(Replica from, SeatReport report, long order) {
+    /** Of two replicas that say they drive a switch, the one that spoke last has taken over. */
+    boolean outranks(Word other) {
+      return report.driven() == other.report.driven() ? order > other.order : report.driven();
+    }
+  }
+
+  private final Executor loop;
+  private final List<Replica> replicas = new ArrayList<>();
+
+  /** The switches whose word differs from their record, with the tick since when; oldest first. */
+  private final Int2LongLinkedOpenHashMap differing = new Int2LongLinkedOpenHashMap();
+
+  /** The switches to record, each with the {@link #order} after which an echo must be asked for. */
+  private final Int2LongLinkedOpenHashMap due = new Int2LongLinkedOpenHashMap();
+
+  @SuppressWarnings("NullAway.Init") // No replica counts until it is set.
+  private UpLog log;
+
+  /** Counts up, to tell which of two things happened first. */
+  private long order;
 
   private long cluster;
+  private long ticks;
+  private long recordedAt = -1;
+  private boolean recording;
+
+  SeatReports(Executor loop) {
+    this.loop = loop;
+  }
 
   /** Appends a frame with a replica's word on a switch, or without one to take it back. */
   static void write(ByteBuf out, int switchKey, @Nullable SeatReport report) {
@@ -35,46 +75,173 @@ final class SeatReports {
         });
   }
 
-  TakenSeats taken() {
-    return taken;
+  /** Gives what to run at each tick. At most one command goes to the log between two. */
+  Runnable recordIn(UpLog upLog) {
+    log = upLog;
+    return this::tick;
   }
 
-  /** Only words about this cluster count. */
-  void follow(long ownCluster) {
-    if (cluster != ownCluster) {
-      cluster = ownCluster;
-      List.copyOf(reports.keySet()).forEach(this::publish);
-    }
-  }
-
-  void read(Object link, ByteBuf frame) {
-    int switchKey = Wire.readVarInt(frame);
-    SeatReport report = frame.isReadable() ? SeatReport.read(frame) : null;
-    var words = reports.computeIfAbsent(switchKey, _ -> new LinkedHashMap<>(4));
-    if (report == null) {
-      words.remove(link);
-    } else {
-      words.putFirst(link, report);
-    }
-    publish(switchKey);
-  }
-
-  void closed(Object link) {
-    for (var entry : List.copyOf(reports.entrySet())) {
-      if (entry.getValue().remove(link) != null) {
-        publish(entry.getKey());
+  private void tick() {
+    ticks++;
+    cluster = log.cluster();
+    for (Replica replica : replicas) {
+      long speaksOf = replica.loaded.getAsLong() == cluster ? cluster : 0;
+      if (replica.speaksOf != speaksOf) {
+        replica.speaksOf = speaksOf;
+        replica.reconsider();
       }
     }
+    while (!differing.isEmpty()
+        && ticks - differing.get(differing.firstIntKey()) >= PATIENCE_TICKS) {
+      due.putIfAbsent(differing.firstIntKey(), ++order);
+      differing.removeFirstLong();
+    }
+    record();
   }
 
-  private void publish(int switchKey) {
-    var words = reports.computeIfPresent(switchKey, (_, each) -> each.isEmpty() ? null : each);
-    SeatReport best = null;
-    for (SeatReport report : words == null ? List.<SeatReport>of() : words.values()) {
-      if (report.cluster() == cluster && (best == null || (report.driven() && !best.driven()))) {
-        best = report;
+  /** A replica that has loaded the cluster and says nothing of a switch has lost sight of it. */
+  private @Nullable Word wordOn(int switchKey) {
+    Word best = null;
+    for (Replica replica : replicas) {
+      if (replica.speaksOf != 0 && replica.shard.owns(switchKey)) {
+        Word word = replica.words.get(switchKey);
+        if (word == null || word.report.cluster() != cluster) {
+          word = new Word(replica, new SeatReport(cluster, false, IntSet.of()), 0);
+        }
+        best = best == null || word.outranks(best) ? word : best;
       }
     }
-    taken.set(switchKey, best == null ? IntSet.of() : best.taken());
+    return best;
+  }
+
+  /** The word on a switch, if there is one and the record differs. */
+  private @Nullable Word difference(int switchKey) {
+    Word word = wordOn(switchKey);
+    if (word != null && !word.report.taken().equals(log.seatsOn(switchKey))) {
+      return word;
+    }
+    differing.remove(switchKey);
+    return null;
+  }
+
+  private void wordChanged(int switchKey) {
+    Word word = difference(switchKey);
+    if (word != null && word.report.driven() && log.leads()) {
+      due.putIfAbsent(switchKey, ++order);
+    } else if (word != null) {
+      differing.putIfAbsent(switchKey, ticks);
+    }
+  }
+
+  private void recordChanged(int switchKey) {
+    due.replace(switchKey, ++order);
+    Word word = difference(switchKey);
+    if (word != null && word.report.driven()) {
+      differing.putAndMoveToLast(switchKey, ticks);
+    }
+  }
+
+  private void record() {
+    if (!log.changes(this::recordChanged)) {
+      replicas.forEach(Replica::reconsider);
+      due.replaceAll((_, _) -> ++order);
+    }
+    if (recording || recordedAt == ticks) {
+      return;
+    }
+    Map<Integer, IntSet> news = new HashMap<>();
+    int seats = 0;
+    for (var each = due.keySet().iterator(); each.hasNext() && seats < SEATS_PER_COMMAND; ) {
+      int switchKey = each.nextInt();
+      Word word = difference(switchKey);
+      if (word == null) {
+        each.remove();
+      } else if (word.from.heardSince(due.get(switchKey))) {
+        each.remove();
+        news.put(switchKey, word.report.taken());
+        seats += word.report.taken().size() + log.seatsOn(switchKey).size();
+      }
+    }
+    if (!news.isEmpty()) {
+      recording = true;
+      recordedAt = ticks;
+      var _ = log.record(news).whenCompleteAsync((_, cause) -> recorded(news, cause == null), loop);
+    }
+  }
+
+  private void recorded(Map<Integer, IntSet> news, boolean saved) {
+    recording = false;
+    news.forEach(
+        (switchKey, told) -> {
+          Word word = wordOn(switchKey);
+          if (saved && word != null && word.report.taken().equals(told)) {
+            recordChanged(switchKey);
+          } else {
+            wordChanged(switchKey);
+          }
+        });
+    record();
+  }
+
+  /** One link's words. */
+  final class Replica {
+    private final Shard shard;
+    private final LongSupplier loaded;
+    private final Runnable askForEcho;
+    private final Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>();
+    private long speaksOf;
+    private long asked;
+    private long echoed;
+
+    /**
+     * @param loaded gives the cluster that the replica has loaded, or 0
+     */
+    Replica(Shard shard, LongSupplier loaded, Runnable askForEcho) {
+      this.shard = shard;
+      this.loaded = loaded;
+      this.askForEcho = askForEcho;
+      replicas.add(this);
+    }
+
+    void read(ByteBuf frame) {
+      int switchKey = Wire.readVarInt(frame);
+      if (frame.isReadable()) {
+        words.put(switchKey, new Word(this, SeatReport.read(frame), ++order));
+      } else {
+        words.remove(switchKey);
+      }
+      wordChanged(switchKey);
+      if (due.containsKey(switchKey)) {
+        var _ = heardSince(due.get(switchKey));
+      }
+    }
+
+    void echoed() {
+      if (echoed != asked) {
+        echoed = asked;
+        record();
+      }
+    }
+
+    void closed() {
+      replicas.remove(this);
+      if (speaksOf != 0) {
+        reconsider();
+      }
+    }
+
+    /** Whether the replica's words are at least that new. If not, it asks for an echo. */
+    private boolean heardSince(long moment) {
+      if (echoed < moment && echoed == asked) {
+        asked = ++order;
+        askForEcho.run();
+      }
+      return echoed >= moment;
+    }
+
+    private void reconsider() {
+      words.keySet().forEach((int switchKey) -> wordChanged(switchKey));
+      log.switches().stream().filter(shard::owns).forEach(SeatReports.this::wordChanged);
+    }
   }
 }
