@@ -60,6 +60,9 @@ class Rack:
     def log(self, hypervisor):
         return self._hypervisors[hypervisor].log()
 
+    def stop(self, hypervisor):
+        self._hypervisors[hypervisor].stop()
+
     def restart(self, hypervisor):
         host = self._hypervisors[hypervisor]
         host.stop()

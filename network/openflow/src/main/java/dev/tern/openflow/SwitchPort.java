@@ -11,8 +11,9 @@ import io.netty.buffer.ByteBuf;
  * @param shortName the first 15 bytes of its name
  * @param muted whether the switch neither takes packets from it nor sends it any. That lasts until
  *     it gets another number, or the switch restarts
+ * @param down whether its device is set down
  */
-public record SwitchPort(int number, String shortName, long mac, boolean muted) {
+public record SwitchPort(int number, String shortName, long mac, boolean muted, boolean down) {
   static final int COUNTERS = 1 << 2;
   static final int STATUS = 12;
   static final int DESCRIPTIONS = 13;
@@ -23,6 +24,7 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted) 
   private static final int PORT_STATUS_REASONS = 3;
   private static final int ADDED_DELETED_OR_MODIFIED = 7;
   private static final int DELETED = 1;
+  private static final int DOWN = 1;
   private static final int NO_RECEIVE_AND_NO_FORWARD = 1 << 2 | 1 << 5;
   private static final int NAME_BYTES = 16;
   private static final int FIXED_BYTES = 40;
@@ -38,8 +40,17 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted) 
 
   /** Mutes this port. The switch refuses if an interface with another MAC has its number now. */
   public ByteBuf mute(ByteBuf out, int xid) {
+    return modify(out, xid, NO_RECEIVE_AND_NO_FORWARD, NO_RECEIVE_AND_NO_FORWARD);
+  }
+
+  /** Sets its device up, on the same condition. */
+  public ByteBuf setUp(ByteBuf out, int xid) {
+    return modify(out, xid, 0, DOWN);
+  }
+
+  private ByteBuf modify(ByteBuf out, int xid, int config, int mask) {
     Messages.header(out, PORT_MOD, 32, xid).writeInt(number).writeZero(4).writeLong(mac << 16);
-    return out.writeInt(NO_RECEIVE_AND_NO_FORWARD).writeInt(NO_RECEIVE_AND_NO_FORWARD);
+    return out.writeInt(config).writeInt(mask);
   }
 
   public boolean isNamed(String name) {
@@ -59,8 +70,9 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted) 
     OpenFlowException.unless(length >= FIXED_BYTES, "a port's description is too short");
     long mac = in.skipBytes(2).readLong() >>> 16;
     String name = in.readCharSequence(NAME_BYTES, ISO_8859_1).toString().split("\0", 2)[0];
-    boolean muted = (in.readInt() & NO_RECEIVE_AND_NO_FORWARD) == NO_RECEIVE_AND_NO_FORWARD;
+    int config = in.readInt();
+    boolean muted = (config & NO_RECEIVE_AND_NO_FORWARD) == NO_RECEIVE_AND_NO_FORWARD;
     in.skipBytes(4 + length - FIXED_BYTES);
-    return new SwitchPort(number, name, mac, muted);
+    return new SwitchPort(number, name, mac, muted, (config & DOWN) != 0);
   }
 }

@@ -22,7 +22,8 @@ final class Mirror {
               "Port",
               columns("interfaces"),
               "Interface",
-              columns("name type options external_ids ofport ofport_request error")));
+              columns(
+                  "name type options external_ids ofport ofport_request ifindex mac_in_use error")));
 
   private final Map<String, JsonNode> bridges = new TreeMap<>();
   private final Map<String, List<String>> ports = new HashMap<>();

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An interface asks for its seat only until it has it. A request that stayed would outlive the
  * device, and give the seat to the next device of that name, whatever it is then labelled.
+ *
+ * <p>A new number costs a device its qdiscs. So a labelled one stays on a seat that no rule gives,
+ * where it hears nothing, in case its port is only disabled.
  */
 final class Moves {
   private static final String TUNNEL_NAME = "tern-tunnel";
@@ -27,14 +29,14 @@ final class Moves {
       Map.of("remote_ip", "flow", "key", "flow");
 
   private final Bridge bridge;
-  private final IntPredicate muted;
+  private final Occupants occupants;
   private final BridgeTransaction transaction;
   private final Set<Integer> numbersInUse = new HashSet<>();
   private int lastParked = Seat.FIRST - 1;
 
-  private Moves(Bridge bridge, IntPredicate muted) {
+  private Moves(Bridge bridge, Occupants occupants) {
     this.bridge = bridge;
-    this.muted = muted;
+    this.occupants = occupants;
     this.transaction = new BridgeTransaction(bridge);
     for (Interface each : bridge.interfaces()) {
       numbersInUse.add(each.ofport());
@@ -42,9 +44,9 @@ final class Moves {
     }
   }
 
-  /** Seats each interface that has a seat, and moves every other off the reserved numbers. */
-  static BridgeTransaction seating(Bridge bridge, Set<Seat> seats, IntPredicate muted) {
-    var moves = new Moves(bridge, muted);
+  /** Seats each interface that has a seat, and moves every other out of the way. */
+  static BridgeTransaction seating(Bridge bridge, Set<Seat> seats, Occupants occupants) {
+    var moves = new Moves(bridge, occupants);
     moves.seat(seats);
     return moves.transaction;
   }
@@ -82,6 +84,8 @@ final class Moves {
   private void seat(Set<Seat> seats) {
     var free = new HashMap<Long, Integer>();
     seats.forEach(seat -> free.put(seat.mark(), seat.number()));
+    var needed = new HashSet<>(free.values());
+    needed.add(Seat.TUNNEL);
     // Of several interfaces with one id, the one that has the seat keeps it.
     var inOrder =
         bridge.interfaces().stream()
@@ -94,8 +98,8 @@ final class Moves {
       if (!each.equals(tunnel) && each.ofport() <= Seat.TUNNEL) {
         Integer seat = each.present() ? free.remove(each.mark()) : null;
         // Only a new number ends a muting, so a muted interface leaves its seat and comes back.
-        if (seat == null || (each.ofport() == seat && muted.test(seat))) {
-          keepAway(each);
+        if (seat == null || (each.ofport() == seat && occupants.muted(seat))) {
+          keepAway(each, each.present() && each.label() != null && !needed.contains(each.ofport()));
         } else {
           bringTo(each, seat);
         }
@@ -111,12 +115,16 @@ final class Moves {
     if (which.ofport() != seat && which.request() != seat) {
       transaction.move(which, seat);
     } else if (which.ofport() == seat && which.request() != 0) {
-      transaction.withdrawRequest(which);
+      // Renumbering can undo the "up" that libvirt gives a tap at the same moment.
+      occupants.setUp(seat);
+      if (occupants.up(seat)) {
+        transaction.withdrawRequest(which);
+      }
     }
   }
 
-  private void keepAway(Interface which) {
-    if (which.ofport() >= Seat.FIRST && !leaving(which)) {
+  private void keepAway(Interface which, boolean mayStay) {
+    if (which.ofport() >= Seat.FIRST && !mayStay && !leaving(which)) {
       transaction.move(which, parkingNumber());
     } else if (which.request() >= Seat.FIRST) {
       transaction.withdrawRequest(which);

@@ -19,6 +19,7 @@ final class Occupants {
   private final Link link;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
   private final Set<Integer> beingMuted = new HashSet<>();
+  private final Set<Integer> beingSetUp = new HashSet<>();
   private boolean known;
 
   Occupants(Link link) {
@@ -40,6 +41,19 @@ final class Occupants {
     return port != null && port.muted();
   }
 
+  /** Whether a device that is set up has the number. */
+  boolean up(int number) {
+    SwitchPort port = at(number);
+    return port != null && !port.down();
+  }
+
+  void setUp(int number) {
+    SwitchPort port = at(number);
+    if (port != null && port.down() && beingSetUp.add(number)) {
+      link.send(port.setUp(link.buffer(32), XID));
+    }
+  }
+
   void listed(Reply.Ports part) {
     part.ports().forEach(this::put);
     known = !part.more();
@@ -49,6 +63,7 @@ final class Occupants {
   boolean changed(Reply.PortStatus status) {
     int number = status.port().number();
     beingMuted.remove(number);
+    beingSetUp.remove(number);
     boolean vacant = ports.remove(number) == null;
     if (!status.gone()) {
       put(status.port());
@@ -56,7 +71,7 @@ final class Occupants {
     return vacant && !status.gone();
   }
 
-  /** A muting fails only if the port has changed, and then its status follows. */
+  /** A change fails only if the port has changed, and then its status follows. */
   void failed(Reply.Failure failure) {
     if (!known) {
       throw new ProtocolException("it will not list its ports: " + failure.error());

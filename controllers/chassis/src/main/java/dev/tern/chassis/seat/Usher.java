@@ -229,7 +229,9 @@ public final class Usher {
       for (Interface each : bridge.interfaces()) {
         var seat = new Seat(each.ofport(), each.mark());
         SwitchPort port = occupants.at(each.ofport());
-        if (seats.contains(seat) && port != null && port.isNamed(each.name()) && !port.muted()) {
+        boolean hears =
+            each.present() && port != null && port.isNamed(each.name()) && !port.muted();
+        if (hears && seats.contains(seat)) {
           held.add(seat);
         }
       }
@@ -248,7 +250,7 @@ public final class Usher {
         database.write(preparation);
       }
     } else if (chart != null) {
-      BridgeTransaction step = Moves.seating(bridge, chart.seats(), occupants::muted);
+      BridgeTransaction step = Moves.seating(bridge, chart.seats(), occupants);
       step = step.isEmpty() ? Moves.mending(bridge) : step;
       if (step.isEmpty()) {
         database.satisfied();
@@ -288,10 +290,15 @@ public final class Usher {
     }
   }
 
-  /** Seating is not over while a request stands, since that would outlive the device. */
+  /** A seat is not taken while its device is down, or a request stands that would outlive it. */
   private Set<Seat> taken(Bridge bridge, Chart by) {
     Set<Seat> taken = rightlyHeld(by.seats());
-    bridge.interfaces().forEach(each -> taken.remove(new Seat(each.request(), each.mark())));
+    for (Interface each : bridge.interfaces()) {
+      taken.remove(new Seat(each.request(), each.mark()));
+      if (!occupants.up(each.ofport()) && !each.madeBySwitch()) {
+        taken.remove(new Seat(each.ofport(), each.mark()));
+      }
+    }
     return taken;
   }
 

@@ -14,6 +14,7 @@ import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.universal.Seat;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -23,7 +24,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * An interface gets a port's traffic only if its hypervisor named that port on it. The bank's app
@@ -229,19 +232,111 @@ class PluggingTest {
   }
 
   /** Hypervisors reuse the names of taps, and Open vSwitch remembers numbers by name. */
-  @Test
-  void whileControllersAreDownATapsNextUserGetsNothingOfItsLast() {
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aTapsNextUserGetsNothingOfItsLast(boolean controllersDown, boolean rowReplaced) {
     Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
-    Vm last = site.boot(database.bind("hv-1"));
-    site.killControllers();
-
-    last.replaceByNamesake();
-    last.plugWith(labelled(twin.label()));
-    assertApart(last, app);
+    Vm vm = guarded();
+    if (controllersDown) {
+      site.killControllers();
+    }
+    vm.crash();
+    awaitForgotten(vm);
+    vm.startNamesake();
+    assertGetsNothing(vm);
+    if (rowReplaced) {
+      vm.plugWith(labelled(twin.label()));
+    } else {
+      vm.relabel(twin.label());
+    }
+    assertApart(vm, app);
 
     site.startControllers();
     twin.awaitUp();
-    assertApart(last, app);
+    assertApart(vm, app);
+    database.awaitDown();
+  }
+
+  /** The switch never sees the device missing, so its database keeps the number. */
+  @Test
+  void aTapThatWasReplacedWhileTheSwitchWasDownGetsNothing() {
+    Vm vm = guarded();
+    site.rack().call("stop", "hv-1");
+    vm.crash();
+    vm.startNamesake();
+    site.rack().restart("hv-1");
+    awaitForgotten(vm);
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    assertGetsNothing(vm);
+    database.awaitDown();
+  }
+
+  /** After a crash of the host, another machine's tap can have both the name and the index. */
+  @Test
+  void aLabelOfAnEarlierBootCountsForNothing() {
+    Vm vm = guarded();
+    String stamp = vm.onHypervisor("ovs-vsctl get interface %s external_ids:tern-device").strip();
+    String earlier = stamp.replaceFirst("[-0-9a-f]+/", "earlier/");
+    vm.onHypervisor("ovs-vsctl set interface %s external_ids:tern-device=" + earlier);
+    awaitForgotten(vm);
+    assertGetsNothing(vm);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whileControllersAreDownARelabelledInterfaceLosesItsSeat(boolean rowReplaced) {
+    Vm vm = guarded();
+    site.killControllers();
+    if (rowReplaced) {
+      vm.plugWith(labelled("another"));
+    } else {
+      vm.relabel("another");
+    }
+    Site.await("it has left its seat", () -> vm.ofport() < Seat.FIRST);
+    assertGetsNothing(vm);
+  }
+
+  @Test
+  void aCrashedMachinesPortIsDownUntilItStartsAgainUnderAnyName() {
+    Vm first = guarded();
+    first.crash();
+    database.awaitDown();
+    awaitForgotten(first);
+    first.startNamesake();
+    first.relabel(database.label());
+    database.awaitUp();
+    assertTogether(first, app);
+
+    first.crash();
+    database.awaitDown();
+    assertTogether(site.boot(database), app);
+    first.startNamesake();
+  }
+
+  @Test
+  void seatingSetsADeviceUpAndAPortIsDownWhileItsDeviceIs() {
+    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
+    vm.onHypervisor("ip link set %s down");
+    vm.plug();
+    assertTogether(vm, app);
+
+    vm.onHypervisor("ip link set %s down");
+    database.awaitDown();
+    vm.onHypervisor("ip link set %s up");
+    database.awaitUp();
+    assertTogether(vm, app);
+  }
+
+  private Vm guarded() {
+    Vm vm = site.boot(database.bind("hv-1"));
+    Site.await("the guard has seen it", vm::stamped);
+    return vm;
+  }
+
+  private static void awaitForgotten(Vm vm) {
+    Site.await(
+        "it has lost its label and its seat",
+        () -> !vm.externalIds().contains("iface-id") && vm.ofport() < Seat.FIRST);
   }
 
   @Test

@@ -85,16 +85,29 @@ final class Vm {
     plug();
   }
 
-  /** Crashes. A new VM starts, whose interface has the same name. */
-  void replaceByNamesake() {
+  /** Its device vanishes, and nobody unplugs it. */
+  void crash() {
     rack.call("remove_machine", device);
-    if (Rack.KERNEL) {
-      Site.await("the switch misses the device", () -> ofport() < 0);
-    } else {
-      unplug(); // The user-space datapath never misses a device, so it has to be told.
-    }
+  }
+
+  /** After a crash, a new VM starts whose device has the same name. */
+  void startNamesake() {
     rack.call("add_machine", device, switchName, device, MTU);
     poseAs(port);
+  }
+
+  /** Runs a command on its hypervisor, with its device's name for the {@code %s}. */
+  String onHypervisor(String command) {
+    return rack.run(switchName, List.of(command.formatted(device).split(" ")));
+  }
+
+  /** Whether the hypervisor's guard has noted this device. */
+  boolean stamped() {
+    return externalIds().contains("tern-device");
+  }
+
+  String externalIds() {
+    return onHypervisor("ovs-vsctl get interface %s external_ids");
   }
 
   void destroy() {

@@ -106,6 +106,46 @@ class SeatingTest {
   }
 
   @Test
+  void aDisabledPortsInterfaceKeepsItsNumberAndItsPort() {
+    int seat = bind("resting");
+    plugIn("resting");
+    plug("a-rival", "external_ids:iface-id=resting");
+    patch("resting", "'enabled':false");
+    letControllersAct("after-resting");
+    assertThat(number("resting")).isEqualTo(seat);
+    assertThat(answersArp("resting")).isFalse();
+    await("it is down", () -> !up("resting"));
+
+    patch("resting", "'enabled':true");
+    awaitUp("resting");
+    assertThat(number("resting")).isEqualTo(seat);
+    assertThat(answersArp("resting")).isTrue();
+  }
+
+  @Test
+  void anInterfaceThatWasLeftOnAnEmptySeatMakesWayForItsNextOwner() {
+    int next = bind("before-idle") + 1;
+    plug("idle", "external_ids:iface-id=nobody", "ofport_request=" + next);
+    await("it has stopped asking", () -> vsctl("get interface idle ofport_request").equals("[]"));
+    assertThat(number("idle")).isEqualTo(next);
+
+    assertThat(bind("heir")).isEqualTo(next);
+    assertThat(answersArp("heir") && number("idle") == next).isFalse();
+    await("it has left", () -> number("idle") < Seat.FIRST);
+    plugIn("heir");
+  }
+
+  @Test
+  void theGuardOfALocalSwitchUnseatsARelabelledInterface() {
+    bind("renamed");
+    plugIn("renamed");
+    cluster.chaos().inflict(Fault.PAUSE, cluster.local().controllers());
+    vsctl("set interface renamed external_ids:iface-id=another");
+    assertThat(Waiting.until(Duration.ofSeconds(30), () -> number("renamed") < Seat.FIRST))
+        .isTrue();
+  }
+
+  @Test
   void anInterfaceThatLosesItsIdLeavesEvenIfItAsksForANumberThatIsTaken() {
     bind("leaver");
     plugIn("leaver");
@@ -192,23 +232,23 @@ class SeatingTest {
   @ValueSource(ints = {0, 1})
   void eitherReplicaSeatsWhileTheOtherIsPausedAndIsNotUndoneByIt(int paused)
       throws InterruptedException {
-    String gone = "gone-" + paused;
-    String come = "come-" + paused;
-    bind(gone);
+    String port = "rebound-" + paused;
+    int former = bind(port);
     List<Node> sleeper = cluster.select("chassis-" + paused);
     cluster.chaos().inflict(Fault.PAUSE, sleeper);
-    plugIn(gone);
+    plugIn(port);
     Thread.sleep(UNTIL_LINKS_CLOSE);
-    install("{'op':'delete','kind':'port','tenant':'t','name':'%s'}".formatted(gone));
-    int seat = bind(come);
-    plugIn(come);
-    await("the deleted port's interface has left", () -> number(gone) < Seat.FIRST);
+    install("{'op':'delete','kind':'port','tenant':'t','name':'%s'}".formatted(port));
+    int seat = bind(port);
+    assertThat(seat).isNotEqualTo(former);
+    await("it is on its new seat", () -> number(port) == seat);
+    awaitUp(port);
 
     // With the logical layer stopped, the sleeper wakes to seats that are out of date.
     List<Node> others = cluster.select("logical-0", "chassis-" + (1 - paused));
     cluster.chaos().inflict(Fault.PAUSE, others);
     cluster.chaos().mend(sleeper);
-    BooleanSupplier undone = () -> number(come) != seat || number(gone) >= Seat.FIRST;
+    BooleanSupplier undone = () -> number(port) != seat;
     assertThat(Waiting.until(Duration.ofSeconds(1), undone)).isFalse();
   }
 
