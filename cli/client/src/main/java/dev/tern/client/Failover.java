@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class Failover {
   private static final long ASK_ANOTHER_NANOS = SECONDS.toNanos(1);
   private static final long BETWEEN_ROUNDS_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LONGEST_OUTAGE_NANOS = SECONDS.toNanos(60);
 
   private record Ended(
       int controller, @Nullable HttpResponse<byte[]> response, @Nullable Throwable failure) {}
@@ -44,6 +46,11 @@ final class Failover {
   private final BlockingQueue<Ended> ended;
   private final Map<Integer, Future<?>> open = new HashMap<>();
   private final Map<Integer, String> reasons = new TreeMap<>();
+  private final Patience patience;
+  private final long startNanos = System.nanoTime();
+  private long servedNanos = startNanos;
+  private long deadline;
+  private String lastReason = "no answer yet";
   private int tries;
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
@@ -53,20 +60,26 @@ final class Failover {
       HttpClient http,
       List<HttpRequest> copies,
       AtomicInteger lastAnswered,
-      @Nullable String writeKey) {
+      @Nullable String writeKey,
+      Patience patience) {
     this.http = http;
     this.copies = copies;
     this.lastAnswered = lastAnswered;
     this.writeKey = writeKey;
+    this.patience = patience;
+    this.deadline = startNanos + patience.time().toNanos();
     this.ended = new ArrayBlockingQueue<>(copies.size());
   }
 
-  Answer run(Duration patience) {
-    long deadline = System.nanoTime() + patience.toNanos();
+  /** {@code savedEarlier} counts the client's writes so far, for the message on giving up. */
+  Answer run(AtomicInteger savedEarlier) {
     int first = lastAnswered.get();
     try {
       for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
         if (now - nextTryNanos >= 0) {
+          if (tries > 0) {
+            tell(0);
+          }
           ask((first + tries++) % copies.size());
         }
         Ended next = ended.poll(Math.min(nextTryNanos - now, deadline - now), NANOSECONDS);
@@ -80,7 +93,7 @@ final class Failover {
     } finally {
       open.values().forEach(attempt -> attempt.cancel(true));
     }
-    throw unavailable();
+    throw unavailable(savedEarlier.get());
   }
 
   private void ask(int controller) {
@@ -101,7 +114,7 @@ final class Failover {
     open.remove(attempt.controller);
     long pauseNanos = tries % copies.size() == 0 ? BETWEEN_ROUNDS_NANOS : 0;
     if (attempt.response == null) {
-      reasons.put(attempt.controller, noteFailure(attempt.failure));
+      lastReason = noteFailure(attempt.failure);
     } else {
       var answer = new Answer(attempt.response.statusCode(), attempt.response.body());
       if (answer.status() != 429 && answer.status() < 502) {
@@ -109,14 +122,43 @@ final class Failover {
         return answer;
       }
       mayHaveArrived |= answer.status() != 429 && answer.status() != 503;
-      reasons.put(attempt.controller, answer.detail());
+      lastReason = answer.detail();
+      OptionalLong retryAfter = retryAfterNanos(attempt.response);
       if (answer.status() == 429) {
-        pauseNanos =
-            SECONDS.toNanos(attempt.response.headers().firstValueAsLong("Retry-After").orElse(1));
+        pauseNanos = retryAfter.orElse(ASK_ANOTHER_NANOS);
       }
+      if (patience.obedient()) {
+        retryAfter.ifPresent(nanos -> obey(answer.status(), nanos));
+      }
+      tell(answer.status());
     }
+    reasons.put(attempt.controller, lastReason);
     nextTryNanos = System.nanoTime() + pauseNanos;
     return null;
+  }
+
+  /** A proxy may give a date, which counts as no advice. */
+  private static OptionalLong retryAfterNanos(HttpResponse<?> response) {
+    return response.headers().firstValue("Retry-After").stream()
+        .filter(seconds -> seconds.matches("\\d{1,6}"))
+        .mapToLong(seconds -> SECONDS.toNanos(Long.parseLong(seconds)))
+        .findFirst();
+  }
+
+  private void obey(int status, long retryAfterNanos) {
+    long now = System.nanoTime();
+    long renewed = now + retryAfterNanos + patience.time().toNanos();
+    if (status == 429) {
+      servedNanos = now;
+      deadline = Math.max(deadline, renewed);
+    } else if (status == 503) {
+      deadline = Math.max(deadline, Math.min(renewed, servedNanos + LONGEST_OUTAGE_NANOS));
+    }
+  }
+
+  private void tell(int status) {
+    var soFar = Duration.ofNanos(System.nanoTime() - startNanos);
+    patience.watcher().accept(new Patience.Wait(status, lastReason, soFar));
   }
 
   private String noteFailure(@Nullable Throwable failure) {
@@ -134,17 +176,20 @@ final class Failover {
     return "the connection broke";
   }
 
-  private UnavailableException unavailable() {
+  private UnavailableException unavailable(int savedEarlier) {
     boolean unknown = writeKey != null && (mayHaveArrived || !open.isEmpty());
     var message = new StringBuilder("no input controller could serve the request");
     if (unknown) {
       message.append("; it may have been applied, under idempotency key ").append(writeKey);
     } else if (writeKey != null) {
-      message.append("; nothing was applied");
+      message.append("; this change was not applied");
+    }
+    if (savedEarlier > 0) {
+      message.append("; earlier changes that were saved: ").append(savedEarlier);
     }
     reasons.forEach(
         (controller, reason) ->
             message.append("\n  " + copies.get(controller).uri().getAuthority() + ": " + reason));
-    return new UnavailableException(message.toString(), unknown);
+    return new UnavailableException(message.toString(), unknown, savedEarlier > 0);
   }
 }

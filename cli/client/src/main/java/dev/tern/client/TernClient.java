@@ -30,9 +30,10 @@ public final class TernClient implements AutoCloseable {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
 
   private final ApiAccess access;
-  private final Duration patience;
+  private final Patience patience;
   private final HttpClient http;
   private final AtomicInteger lastAnswered = new AtomicInteger();
+  private final AtomicInteger saved = new AtomicInteger();
 
   public TernClient(ApiAccess access) {
     this(access, DEFAULT_PATIENCE);
@@ -40,6 +41,10 @@ public final class TernClient implements AutoCloseable {
 
   /** A client whose every call ends within {@code patience}, waits at the server included. */
   public TernClient(ApiAccess access, Duration patience) {
+    this(access, Patience.atMost(patience));
+  }
+
+  public TernClient(ApiAccess access, Patience patience) {
     this.access = access;
     this.patience = patience;
     this.http =
@@ -94,17 +99,24 @@ public final class TernClient implements AutoCloseable {
     }
     List<HttpRequest> copies =
         access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
-    return new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null).run(patience);
+    Answer answer =
+        new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null, patience)
+            .run(saved);
+    if (writes && answer.ok() && !path.contains("dry_run=true")) {
+      saved.incrementAndGet();
+    }
+    return answer;
   }
 
   /** One GET at the first controller, with no second try, as a health check needs. */
   public Answer once(String path) {
-    var request = authorized().uri(access.api().getFirst().resolve(path)).timeout(patience).build();
+    var request =
+        authorized().uri(access.api().getFirst().resolve(path)).timeout(patience.time()).build();
     try {
       var response = http.sendAsync(request, BodyHandlers.ofByteArray()).join();
       return new Answer(response.statusCode(), response.body());
     } catch (CompletionException e) {
-      throw new UnavailableException(request.uri() + ": " + e.getCause(), false);
+      throw new UnavailableException(request.uri() + ": " + e.getCause(), false, false);
     }
   }
 

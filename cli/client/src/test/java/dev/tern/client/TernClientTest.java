@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TernClientTest {
   private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
@@ -77,6 +79,64 @@ class TernClientTest {
           .isInstanceOfSatisfying(
               UnavailableException.class, e -> assertThat(e.outcomeUnknown()).isTrue());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void anObedientClientOutwaitsItsPatienceUnderOneKey(int status) throws IOException {
+    long openAt = System.nanoTime() + Duration.ofSeconds(3).toNanos();
+    URI busy =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add("Retry-After", "1");
+              exchange.sendResponseHeaders(System.nanoTime() - openAt < 0 ? status : 200, -1);
+              exchange.close();
+            });
+    assertThatThrownBy(() -> client(BRIEF, busy).change(List.of()))
+        .isInstanceOf(UnavailableException.class);
+    keys.clear();
+
+    var told = new ArrayList<Integer>();
+    var patience = new Patience(Duration.ofSeconds(1), true, wait -> told.add(wait.status()));
+    try (var client = new TernClient(new ApiAccess(List.of(busy), "t", null), patience)) {
+      assertThat(client.send("POST", "/v1/changes", "{}", "key").status()).isEqualTo(200);
+    }
+    assertThat(keys).hasSizeGreaterThan(1).containsOnly("key");
+    assertThat(told).contains(status);
+  }
+
+  @Test
+  void aRetryAfterThatIsADateIsNoAdvice() throws IOException {
+    URI proxy =
+        serve(
+            exchange -> {
+              exchange.getResponseHeaders().add("Retry-After", "Fri, 31 Dec 1999 23:59:59 GMT");
+              exchange.sendResponseHeaders(429, -1);
+              exchange.close();
+            });
+    var patience = new Patience(Duration.ofSeconds(1), true, _ -> {});
+    try (var client = new TernClient(new ApiAccess(List.of(proxy), "t", null), patience)) {
+      assertThatThrownBy(() -> client.change(List.of())).isInstanceOf(UnavailableException.class);
+    }
+  }
+
+  @Test
+  void givingUpCountsTheChangesThatWereSaved() throws IOException {
+    URI failing =
+        serve(
+            exchange -> {
+              exchange.sendResponseHeaders(keys.stream().distinct().count() <= 3 ? 200 : 503, -1);
+              exchange.close();
+            });
+    var client = client(Duration.ofSeconds(2), failing);
+    client.call("POST", "/v1/changes?dry_run=true", "{}");
+    client.change(List.of());
+    client.change(List.of());
+
+    assertThatThrownBy(() -> client.change(List.of()))
+        .hasMessageContaining("earlier changes that were saved: 2")
+        .isInstanceOfSatisfying(
+            UnavailableException.class, e -> assertThat(e.savedEarlier()).isTrue());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.client.ApiAccess;
+import dev.tern.client.Patience;
 import dev.tern.client.TernClient;
 import dev.tern.daemon.Converters;
 import java.net.URI;
@@ -10,13 +11,18 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /**
  * How a command finds the API: options, then the environment, then the folder's cluster.json. The
  * folder's token is sent only to the folder's own addresses.
  */
 final class ClientOptions {
+  private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
+  private static final Duration NOTICE_EVERY = Duration.ofSeconds(5);
+
   @Mixin DirOption dir = new DirOption();
 
   @Option(
@@ -45,8 +51,14 @@ final class ClientOptions {
   @Option(
       names = "--patience",
       paramLabel = "TIME",
-      description = "How long to keep trying the input controllers (default: 15s).")
-  Duration patience = TernClient.DEFAULT_PATIENCE;
+      description =
+          "Give a request up after this time (default: 15s, or longer while the cluster says to come back).")
+  @Nullable Duration patience;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  private long nextNoticeNanos = System.nanoTime();
 
   ApiAccess access() {
     if (api != null && api.stream().anyMatch(address -> address.toString().isEmpty())) {
@@ -76,9 +88,27 @@ final class ClientOptions {
 
   /** A client for calls that ask the server to wait this long. */
   TernClient connect(Duration serverWait) {
-    if (patience.isZero()) {
+    if (patience != null && patience.isZero()) {
       throw new IllegalArgumentException("--patience must be more than 0");
     }
-    return new TernClient(access(), patience.plus(serverWait));
+    return connect(access(), serverWait);
+  }
+
+  TernClient connect(ApiAccess access, Duration serverWait) {
+    Duration time = patience == null ? TernClient.DEFAULT_PATIENCE : patience;
+    return new TernClient(
+        access, new Patience(time.plus(serverWait), patience == null, this::show));
+  }
+
+  /** Says now and then that the command is waiting, however many of its calls are. */
+  private synchronized void show(Patience.Wait wait) {
+    if (wait.soFar().compareTo(NOTICE_AFTER) >= 0 && System.nanoTime() - nextNoticeNanos >= 0) {
+      nextNoticeNanos = System.nanoTime() + NOTICE_EVERY.toNanos();
+      command
+          .commandLine()
+          .getErr()
+          .printf("tern: waiting for %d s: %s%n", wait.soFar().toSeconds(), wait.reason())
+          .flush();
+    }
   }
 }

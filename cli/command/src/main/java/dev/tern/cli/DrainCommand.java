@@ -2,16 +2,21 @@ package dev.tern.cli;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.config.Limits;
 import dev.tern.config.ResourceName;
 import dev.tern.daemon.Converters;
+import dev.tern.launcher.Cleanup;
 import dev.tern.model.Kind;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +37,7 @@ final class DrainCommand implements Callable<Integer> {
   /** How often a switch is listed again because its ports changed meanwhile. */
   private static final int ROUNDS = 10;
 
-  /** The answers to the changes that emptied one switch. */
+  /** The answers to the changes that were saved for one switch. */
   record Drained(String name, List<JsonNode> changes) {}
 
   @Parameters(
@@ -59,6 +64,8 @@ final class DrainCommand implements Callable<Integer> {
   @Mixin OutputOptions output = new OutputOptions();
 
   private final AtomicInteger turn = new AtomicInteger();
+  private final Set<String> emptied = ConcurrentHashMap.newKeySet();
+  private final List<RuntimeException> failures = new CopyOnWriteArrayList<>();
 
   @Override
   public Integer call() {
@@ -66,41 +73,83 @@ final class DrainCommand implements Callable<Integer> {
       ResourceFinder catalog = new ResourceFinder(client);
       List<String> sources = names.stream().distinct().toList();
       List<String> targets = targets(catalog);
-      List<Drained> drained = Parallel.map(sources, name -> drain(catalog, name, targets));
-      output.print(
-          Map.of("switches", drained),
-          out -> {
-            TextTable table = new TextTable("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
-            for (Drained each : drained) {
-              each.changes.forEach(
-                  answer ->
-                      answer
-                          .path("resources")
-                          .forEach(
-                              port ->
-                                  table.row(
-                                      port.path("tenant").asString()
-                                          + "/"
-                                          + port.path("name").asString(),
-                                      each.name,
-                                      port.path("switch").asString("-"),
-                                      port.path("ofport").asString("-"),
-                                      port.path("iface_id").asString("-"))));
-            }
-            table.print(out);
-            for (Drained each : drained) {
-              if (each.changes.isEmpty()) {
-                out.println(each.name + ": It has no ports.");
-              }
-              each.changes.forEach(
-                  answer -> out.println(each.name + ": " + change.outcome(answer)));
-            }
-          });
-      return drained.stream()
-          .flatMap(each -> each.changes.stream())
-          .mapToInt(change::exitCode)
-          .max()
-          .orElse(0);
+      List<Drained> all =
+          sources.stream().map(name -> new Drained(name, new CopyOnWriteArrayList<>())).toList();
+      // The report is printed at Ctrl-C too.
+      try (var _ = new Cleanup(() -> report(all))) {
+        Parallel.map(all, each -> attempt(catalog, each, targets));
+      }
+      List<JsonNode> saved = all.stream().flatMap(each -> each.changes.stream()).toList();
+      if (failures.isEmpty()) {
+        return saved.stream().mapToInt(change::exitCode).max().orElse(0);
+      }
+      for (RuntimeException failure : failures) {
+        if (failure instanceof UnavailableException e && e.outcomeUnknown()) {
+          throw failure;
+        }
+      }
+      RuntimeException first = failures.getFirst();
+      throw saved.isEmpty() || change.dryRun
+          ? first
+          : new IllegalStateException(first.getMessage(), first);
+    }
+  }
+
+  /** After a failure no other switch is begun, but those under way are heard to the end. */
+  private Drained attempt(ResourceFinder catalog, Drained drained, List<String> targets) {
+    try {
+      if (failures.isEmpty()) {
+        drain(catalog, drained, targets);
+        emptied.add(drained.name);
+      }
+    } catch (RefusedException | UnavailableException | IllegalStateException e) {
+      failures.add(e);
+    }
+    return drained;
+  }
+
+  private void report(List<Drained> all) {
+    List<String> unfinished =
+        all.stream().map(Drained::name).filter(name -> !emptied.contains(name)).toList();
+    List<Drained> drained =
+        all.stream()
+            .filter(each -> emptied.contains(each.name) || !each.changes.isEmpty())
+            .toList();
+    output.print(
+        Map.of("switches", drained, "unfinished", unfinished), out -> describe(out, drained));
+    if (!unfinished.isEmpty()) {
+      output
+          .err()
+          .printf(
+              "tern: %s %d of %d switches; these may still have ports: %s%n",
+              change.dryRun ? "checked" : "drained",
+              all.size() - unfinished.size(),
+              all.size(),
+              String.join(" ", unfinished))
+          .flush();
+    }
+  }
+
+  private void describe(PrintWriter out, List<Drained> drained) {
+    TextTable table = new TextTable("PORT", "FROM", "TO", "OFPORT", "IFACE_ID");
+    for (Drained each : drained) {
+      for (JsonNode answer : each.changes) {
+        for (JsonNode port : answer.path("resources")) {
+          table.row(
+              port.path("tenant").asString() + "/" + port.path("name").asString(),
+              each.name,
+              port.path("switch").asString("-"),
+              port.path("ofport").asString("-"),
+              port.path("iface_id").asString("-"));
+        }
+      }
+    }
+    table.print(out);
+    for (Drained each : drained) {
+      if (each.changes.isEmpty()) {
+        out.println(each.name + ": It has no ports.");
+      }
+      each.changes.forEach(answer -> out.println(each.name + ": " + change.outcome(answer)));
     }
   }
 
@@ -131,8 +180,8 @@ final class DrainCommand implements Callable<Integer> {
     return List.copyOf(others);
   }
 
-  private Drained drain(ResourceFinder catalog, String name, List<String> targets) {
-    Drained drained = new Drained(name, new ArrayList<>());
+  private void drain(ResourceFinder catalog, Drained drained, List<String> targets) {
+    String name = drained.name;
     for (int round = 0; round < ROUNDS; round++) {
       List<ObjectNode> ops =
           catalog.portsOn(name).stream()
@@ -140,12 +189,12 @@ final class DrainCommand implements Callable<Integer> {
               .map(port -> move(port, targets))
               .toList();
       if (ops.isEmpty()) {
-        return drained;
+        return;
       }
       try {
         drained.changes.add(change.submit(catalog.client(), ops));
         if (change.dryRun) {
-          return drained;
+          return;
         }
       } catch (RefusedException refused) {
         boolean overtaken =

@@ -2,10 +2,12 @@ package dev.tern.cli;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.config.ResourceName;
 import dev.tern.daemon.ClusterOption;
 import dev.tern.daemon.Converters;
 import dev.tern.daemon.ExitCode;
+import dev.tern.launcher.Cleanup;
 import dev.tern.model.Kind;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
@@ -14,9 +16,11 @@ import dev.tern.node.NettyHost;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -94,6 +98,9 @@ final class LabelCommand implements Callable<Integer> {
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
+  private final List<Outcome> outcomes = new CopyOnWriteArrayList<>();
+  private volatile @Nullable UnavailableException unavailable;
+
   @Override
   public Integer call() {
     if (all != names.isEmpty()) {
@@ -115,21 +122,31 @@ final class LabelCommand implements Callable<Integer> {
                   ? catalog.list(Kind.SWITCH, "")
                   : Parallel.map(names, name -> catalog.get(ResourceName.ofSwitch(name))))
               .stream().filter(node -> !node.hasNonNull("ovsdb")).toList();
-      List<Outcome> outcomes = labelInTurn(catalog, host.newLoop("label"), switches);
-      int untouched = switches.size() - outcomes.size();
-      output.print(
-          Map.of("switches", outcomes, "not_tried", untouched),
-          out -> describe(out, outcomes, untouched));
+      // The report is printed after a failure and at Ctrl-C too.
+      try (var _ = new Cleanup(() -> report(switches))) {
+        labelInTurn(catalog, host.newLoop("label"), switches);
+      }
+      if (unavailable != null) {
+        throw unavailable;
+      }
       return outcomes.stream().allMatch(each -> each.failure == null) ? 0 : ExitCode.FAILED;
     }
+  }
+
+  private void report(List<JsonNode> switches) {
+    List<String> order = switches.stream().map(node -> node.path("name").asString()).toList();
+    outcomes.sort(Comparator.comparingInt(each -> order.indexOf(each.name)));
+    int untouched = switches.size() - outcomes.size();
+    output.print(
+        Map.of("switches", outcomes, "not_tried", untouched), out -> describe(out, untouched));
   }
 
   /**
    * One at a time until one has shown that the controllers can seat, and none after one has not.
    */
-  private List<Outcome> labelInTurn(ResourceFinder catalog, Loop loop, List<JsonNode> switches) {
-    var outcomes = new ArrayList<Outcome>();
+  private void labelInTurn(ResourceFinder catalog, Loop loop, List<JsonNode> switches) {
     while (outcomes.size() < switches.size()
+        && unavailable == null
         && outcomes.stream().noneMatch(Outcome::cutsMachinesOff)) {
       boolean proven =
           dryRun
@@ -138,10 +155,26 @@ final class LabelCommand implements Callable<Integer> {
                   .flatMap(each -> each.ports.stream())
                   .anyMatch(port -> port.iface != null);
       int end = Math.min(switches.size(), outcomes.size() + (proven ? AT_ONCE : 1));
-      outcomes.addAll(
-          Parallel.map(switches.subList(outcomes.size(), end), node -> label(catalog, loop, node)));
+      Parallel.map(
+          switches.subList(outcomes.size(), end),
+          node -> outcomes.add(attempt(catalog, loop, node)));
     }
-    return outcomes;
+  }
+
+  private Outcome attempt(ResourceFinder catalog, Loop loop, JsonNode node) {
+    try {
+      return label(catalog, loop, node);
+    } catch (UnavailableException e) {
+      return new Outcome(node.path("name").asString(), List.of(), false, stopAt(e));
+    }
+  }
+
+  /** Keeps the failure that decides the exit code, and returns its first line. */
+  private synchronized String stopAt(UnavailableException failure) {
+    if (unavailable == null || !unavailable.outcomeUnknown()) {
+      unavailable = failure;
+    }
+    return String.valueOf(failure.getMessage()).lines().findFirst().orElseThrow();
   }
 
   private Outcome label(ResourceFinder catalog, Loop loop, JsonNode node) {
@@ -170,8 +203,12 @@ final class LabelCommand implements Callable<Integer> {
     } catch (RefusedException e) {
       return new Outcome(name, labelled, false, e.getMessage());
     }
-    return new Outcome(
-        name, labelled, !dryRun, dryRun || restored ? null : awaitUp(catalog.client(), matches));
+    try {
+      return new Outcome(
+          name, labelled, !dryRun, dryRun || restored ? null : awaitUp(catalog.client(), matches));
+    } catch (UnavailableException e) {
+      return new Outcome(name, labelled, true, "its ovsdb is set, but " + stopAt(e));
+    }
   }
 
   private static Labelled labelled(JsonNode port, List<Labelling.Match> matches) {
@@ -213,7 +250,7 @@ final class LabelCommand implements Callable<Integer> {
     return null;
   }
 
-  private void describe(PrintWriter out, List<Outcome> outcomes, int untouched) {
+  private void describe(PrintWriter out, int untouched) {
     var ports = new TextTable("SWITCH", "PORT", "OFPORT", "INTERFACE", "IFACE_ID");
     var failures = new TextTable("SWITCH", "FAILURE");
     int failed = 0;

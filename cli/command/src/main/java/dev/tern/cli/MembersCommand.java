@@ -147,7 +147,7 @@ final class MembersCommand {
       if (index < 0) {
         throw new IllegalStateException("no input controller answers to the name " + name);
       }
-      try (var api = new TernClient(access.only(index), client.patience)) {
+      try (var api = client.connect(access.only(index), Duration.ZERO)) {
         JsonNode done =
             api.call("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
         output.print(done, out -> out.println(name + " now votes with the disk that it has."));

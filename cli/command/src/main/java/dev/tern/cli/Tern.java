@@ -109,7 +109,10 @@ public final class Tern {
     }
     if (failure instanceof UnavailableException unavailable) {
       Failures.tell(failure, command);
-      return unavailable.outcomeUnknown() ? ExitCode.OUTCOME_UNKNOWN : ExitCode.UNAVAILABLE;
+      if (unavailable.outcomeUnknown()) {
+        return ExitCode.OUTCOME_UNKNOWN;
+      }
+      return unavailable.savedEarlier() ? ExitCode.FAILED : ExitCode.UNAVAILABLE;
     }
     if (failure instanceof RefusedException) {
       Failures.tell(failure, command);
