@@ -80,14 +80,14 @@ final class ChangeAudit {
   }
 
   /** Call after the logs are read. {@code reads} is how many reads were judged. */
-  CheckReport.Clients finish(CheckOptions options, int reads) {
+  CheckReport.Clients finish(CheckOptions options, int reads, boolean allLogs) {
     long notSaved = 0;
     long installedAnswers = 0;
     for (SentChange sent : history.changes()) {
       Committed change = committed.get(sent.key());
       installedAnswers += sent.installedUs() == SentChange.NEVER ? 0 : 1;
       if (change != null) {
-        judgeTimes(sent, change, options.maxDelay.toMillis() * 1000);
+        judgeTimes(sent, change, options.maxDelay.toMillis() * 1000, allLogs);
       } else if (sent.acknowledged()) {
         findings.add(
             Promise.SAVED, sent.key() + " was acknowledged in group " + sent.group() + " and lost");
@@ -98,7 +98,7 @@ final class ChangeAudit {
     return new CheckReport.Clients(history.changes().size(), notSaved, installedAnswers, reads);
   }
 
-  private void judgeTimes(SentChange sent, Committed change, long maxDelayUs) {
+  private void judgeTimes(SentChange sent, Committed change, long maxDelayUs, boolean allLogs) {
     Effect effect = change.effect();
     if (sent.installedUs() != SentChange.NEVER
         && (!effect.delivered() || sent.installedUs() < effect.lastInstallUs())) {
@@ -112,14 +112,24 @@ final class ChangeAudit {
           sent.key() + " in group " + effect.group + " was called installed " + when);
     }
     long doneUs = Math.max(effect.lastInstallUs(), sent.acknowledged() ? sent.answeredUs() : 0);
-    if (change.id().kind() != ChangeKind.POPULATE && doneUs - sent.waitingSinceUs() > maxDelayUs) {
+    ChangeKind kind = change.id().kind();
+    if (kind == ChangeKind.POPULATE) {
+      return;
+    }
+    String what = sent.key() + " in group " + effect.group;
+    // Bullies cut their waits short on purpose.
+    boolean ranOut = sent.waitRanOutUs() >= 0 && kind != ChangeKind.BULLY;
+    // Only every switch's log, or another answer, can show that it was in time all the same.
+    boolean unproven = !allLogs && sent.installedUs() == SentChange.NEVER;
+    if (doneUs - sent.waitingSinceUs() > maxDelayUs) {
+      findings.add(
+          Promise.BOUNDED_DELAY, what + " took " + (doneUs - sent.waitingSinceUs()) / 1000 + " ms");
+    } else if (ranOut && (unproven || sent.waitRanOutUs() >= maxDelayUs)) {
       findings.add(
           Promise.BOUNDED_DELAY,
-          sent.key()
-              + " in group "
-              + effect.group
-              + " took "
-              + (doneUs - sent.waitingSinceUs()) / 1000
+          what
+              + " was not installed when its wait ran out, after "
+              + sent.waitRanOutUs() / 1000
               + " ms");
     }
   }
@@ -184,9 +194,15 @@ final class ChangeAudit {
     return timings;
   }
 
-  /** An answer that did not wait says "installed" only when it is late, so it is no fair sample. */
+  /**
+   * An answer that did not wait says "installed" only when it is late, so it is no fair sample. A
+   * wait that ran out counts with its own length: leaving it out would hide the slowest changes.
+   */
   private static long installedByWait(SentChange sent) {
-    return sent.waited() ? sent.installedUs() : SentChange.NEVER;
+    if (!sent.waited()) {
+      return SentChange.NEVER;
+    }
+    return sent.installedUs() != SentChange.NEVER ? sent.installedUs() : sent.answeredUs();
   }
 
   private static long installedByLogs(SentChange sent, Effect effect) {

@@ -61,7 +61,8 @@ public final class Check {
         switches.parallelStream()
             .map(audit -> audit.finish(replay.lastGroup()))
             .reduce(CheckReport.Totals.NONE, CheckReport.Totals::plus);
-    CheckReport.Clients clients = changes.finish(options, replay.finishReads());
+    boolean allLogs = audits.keySet().containsAll(expectations.registered());
+    CheckReport.Clients clients = changes.finish(options, replay.finishReads(), allLogs);
     return CheckReport.of(
         findings.all(),
         replay.lastGroup(),
@@ -69,6 +70,6 @@ public final class Check {
         totals,
         clients,
         changes.sizes(),
-        changes.timings(audits.keySet().containsAll(expectations.registered())));
+        changes.timings(allLogs));
   }
 }

@@ -14,6 +14,7 @@ import tools.jackson.databind.JsonNode;
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
  * @param installedUs when an answer first said "installed", or {@link #NEVER}
+ * @param waitRanOutUs the longest that an attempt waited, only to be told "not installed"; or -1
  * @param mayBeApplied false if every attempt was definitely refused
  */
 record SentChange(
@@ -27,6 +28,7 @@ record SentChange(
     long group,
     int resources,
     long installedUs,
+    long waitRanOutUs,
     boolean mayBeApplied) {
   static final long NEVER = Long.MAX_VALUE;
 
@@ -35,6 +37,8 @@ record SentChange(
     long firstSentUs = NEVER;
     long answeredUs = NEVER;
     long installedUs = NEVER;
+    long waitRanOutUs = -1;
+    boolean waited = exchange.path().contains("wait=installed");
     long group = 0;
     int resources = 0;
     boolean mayBeApplied = false;
@@ -58,6 +62,8 @@ record SentChange(
       answeredUs = Math.min(answeredUs, attempt.answeredUs());
       if (answer.path("installed").asBoolean(false)) {
         installedUs = Math.min(installedUs, attempt.answeredUs());
+      } else if (waited) {
+        waitRanOutUs = Math.max(waitRanOutUs, attempt.answeredUs() - attempt.sentUs());
       }
     }
     long waitingSinceUs = firstSentUs;
@@ -71,7 +77,7 @@ record SentChange(
     return new SentChange(
         key,
         Json.MAPPER.readTree(String.valueOf(exchange.body())).path("ops").hashCode(),
-        exchange.path().contains("wait=installed"),
+        waited,
         exchange.scheduledUs(),
         firstSentUs,
         nextInCluster(exchange, waitingSinceUs),
@@ -79,6 +85,7 @@ record SentChange(
         group,
         resources,
         installedUs,
+        waitRanOutUs,
         mayBeApplied);
   }
 

@@ -281,6 +281,32 @@ class CheckTest {
     assertThat(run.check(dir, Set.of(), true).install().count()).isZero();
   }
 
+  @Test
+  void withoutLogsAWaitThatRanOutIsLateAndTimed() throws IOException {
+    waitRunsOutAfter(9_900_000);
+    CheckReport report = run.check(dir, Set.of(), true);
+    assertThat(report.violations()).containsOnlyKeys(Promise.BOUNDED_DELAY);
+    assertThat(report.install().worstMs()).isCloseTo(9900, within(10.0));
+  }
+
+  @Test
+  void aWaitThatRanOutIsLateThoughACopyWasRefusedMeanwhile() throws IOException {
+    waitRunsOutAfter(10_001_000);
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long laterUs = attempts.getFirst().sentUs() + 1_000_000;
+    attempts.addFirst(new Attempt(1, laterUs, laterUs + 1000, 429, "{}"));
+    assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+  }
+
+  private void waitRunsOutAfter(long afterUs) {
+    answer(a -> withAnswer(a, afterUs, "", ""));
+    Exchange last = run.exchanges.removeLast();
+    String path = last.path() + "?wait=installed";
+    run.exchanges.add(
+        new Exchange(
+            path, last.key(), last.body(), last.tenant(), last.scheduledUs(), last.attempts()));
+  }
+
   private CheckReport check() throws IOException {
     return run.check(dir, Set.of(0, 1, 2), true);
   }
