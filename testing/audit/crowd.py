@@ -62,7 +62,7 @@ class Crowd:
         some = lambda count: self.rng.sample(self.untouched, count)
         # Three tenants, so that a change crosses logical shards. The wide one makes large bundles.
         self.busy = [Register(f"busy{i}", 3, 3, some(8) if i < 9 else self.edited[2:]) for i in range(10)]
-        self.wide = Register("wide", 12, 12, some(12), patient=True)
+        self.wide = Register("wide", 12, 12, some(12))
         # Its parts come in the bulk lane, to switches that small changes are written to meanwhile.
         self.bulky = Register("bulky", 2, 3, self.busy[2].switches[:3] + self.busy[3].switches[:3],
                               patient=True, ballasts=(0, 400, 400, 400, 1000))
