@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +39,9 @@ import picocli.CommandLine.Option;
       "  kill, wipe, pause, slow, cut, cut-out, cut-in, cut-switches",
       "                  that fault of 'tern chaos', on the leader, a logical and a chassis",
       "                  controller at once, and their return; cuts need root",
+      "  delay           one chassis controller is 25 ms away for the whole run; needs root",
+      "  lose            every controller's link loses 0.1%% for the whole run; needs root",
+      "  stutter         a logical and a chassis controller stutter for the whole run",
       "  lower           kill, sparing the input layer",
       "  cold            a logical and a chassis controller restart and load under traffic",
       "  roll            every controller restarts in turn",
@@ -46,6 +50,8 @@ import picocli.CommandLine.Option;
       "  wide            the widest tenant adds and drops 500 ports every few seconds",
       "  bully           other tenants do their worst within the limits; with --targets, those",
       "                  nodes are also killed halfway",
+      "  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
+      "                  3,000 tenants, with revocations beside them",
       "  restart-all     after the load, all controllers restart: time, and rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
       "  rate            calm runs at each of --rates, until p99 passes 100 ms"
@@ -79,6 +85,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "For rate (default: 2, 5, 10, 15, 20, 25 and 30 thousand, times scale).")
   List<Double> rates = new ArrayList<>();
 
+  @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin LoadOptions load = new LoadOptions();
   @Mixin ShapeOptions shape = new ShapeOptions();
   @Mixin CheckOptions check = new CheckOptions();
@@ -130,13 +137,11 @@ final class BenchCommand implements Callable<Integer> {
 
   private BenchReport run() throws IOException {
     load.validate();
-    ClusterSpec spec = shape.over(ShapeOptions.defaults(load.switches(), 0, scenario.cuts()));
+    ClusterSpec spec = shape.over(ShapeOptions.defaults(load.switches(), 0, scenario.partitions()));
     Duration fifth = load.duration.dividedBy(5);
-    Duration held =
-        hold != null
-            ? hold
-            : fifth.compareTo(LONGEST_DEFAULT_HOLD) < 0 ? fifth : LONGEST_DEFAULT_HOLD;
-    var disturbance = new Disturbance(scenario, targets, held, load.seed);
+    Duration brief = fifth.compareTo(LONGEST_DEFAULT_HOLD) < 0 ? fifth : LONGEST_DEFAULT_HOLD;
+    Duration held = Objects.requireNonNullElse(hold, scenario.lasts() ? load.duration : brief);
+    var disturbance = new Disturbance(scenario, targets, held, load.seed, severity.get());
     Path logs = shape.switchLogs == null ? Scratch.MEMORY : shape.switchLogs.toAbsolutePath();
     try (var scratch = new Scratch(dir.path(), logs)) {
       output.err().println(scratch.describe());

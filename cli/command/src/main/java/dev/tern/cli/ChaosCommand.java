@@ -30,9 +30,11 @@ import picocli.CommandLine.Parameters;
       "  kill, pause     SIGKILL, SIGSTOP",
       "  wipe            kill, and empty the node's folder",
       "  slow            let it run for a tenth of the time (needs --for)",
+      "  stutter         stop it for 40 ms in every 80 (needs --for)",
       "  cut             drop all its packets (needs 'tern up --partitionable')",
       "  cut-out, cut-in, cut-switches",
       "                  drop those it sends, is sent, or trades with switches",
+      "  delay, lose     make what it sends late; drop a share of its packets (as for cut)",
       "  mend            undo any of those (default target: all)",
       "  restart         kill, start, and wait until ready",
       "  roll            restart each in turn (default target: controllers)",
@@ -67,7 +69,8 @@ final class ChaosCommand implements Runnable {
       paramLabel = "ACTION",
       split = Converters.COMMA,
       splitSynopsisLabel = ",",
-      description = "For random: those to draw from (default: all that the cluster allows).")
+      description =
+          "For random: those to draw from (default: all that the cluster allows, except delay, lose and stutter).")
   List<String> faults = new ArrayList<>();
 
   @Option(
@@ -76,13 +79,14 @@ final class ChaosCommand implements Runnable {
       description = "For random: the mean length of a fault, and of a calm (default: 3s).")
   Duration gap = Duration.ofSeconds(3);
 
+  @Mixin SeverityOptions severity = new SeverityOptions();
   @Mixin DirOption dir = new DirOption();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public void run() {
     var cluster = LocalCluster.open(dir.path());
-    var chaos = new Chaos(cluster, output.err()::println);
+    var chaos = new Chaos(cluster, severity.get(), output.err()::println);
     var chooser = new Targets(cluster, new Random(seed));
     int earlier = chaos.events().size();
     if (!from.isEmpty() && !action.equals("cut")) {

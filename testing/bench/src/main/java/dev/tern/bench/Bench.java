@@ -14,6 +14,9 @@ import dev.tern.launcher.Startup;
 import dev.tern.launcher.UsageMeter;
 import dev.tern.launcher.UsageMeter.Usage;
 import dev.tern.load.Bullies;
+import dev.tern.load.HeavyWork;
+import dev.tern.load.HonestTenants;
+import dev.tern.load.HonestTimes;
 import dev.tern.load.Load;
 import dev.tern.load.LoadOptions;
 import dev.tern.load.LoadSummary;
@@ -41,7 +44,8 @@ public record Bench(
       LoadSummary load,
       Map<Role, Usage> usage,
       @Nullable TierRecovery recovery,
-      @Nullable Bullying bullying) {}
+      @Nullable Bullying bullying,
+      @Nullable HonestTimes honest) {}
 
   /** Runs in the scratch folders, which are kept if the run fails, or if asked. */
   public BenchReport run(Scratch scratch, boolean keep) throws IOException {
@@ -83,13 +87,23 @@ public record Bench(
         played.usage,
         played.recovery,
         played.bullying,
+        played.honest,
+        check.maxDelay.toMillis(),
         verdict);
   }
 
   private Played play(LocalCluster cluster, Path record) throws IOException {
-    var chaos = new Chaos(cluster, progress);
+    var chaos = new Chaos(cluster, disturbance.severity(), progress);
     try (var generator = new Load(cluster.access(), load, record, progress);
-        var bullies = bullies(cluster, record)) {
+        var bullies = bullies(cluster, record);
+        var bystanders =
+            bullies == null
+                ? null
+                : new HonestTenants(cluster.access(), switches(cluster), bullies.crowded());
+        var heavy =
+            disturbance.scenario() == Scenario.HEAVY
+                ? new HeavyWork(cluster.access(), load, generator.switches())
+                : null) {
       progress.accept("Loading tenants");
       generator.populate();
       var meter = new CompletableFuture<UsageMeter>();
@@ -99,15 +113,21 @@ public record Bench(
               Thread.ofPlatform().daemon()::start);
       var bullied =
           meter.thenApplyAsync(
-              _ -> bullies == null ? null : bully(bullies), Thread.ofPlatform().daemon()::start);
+              _ -> bullies == null || bystanders == null ? null : bully(bullies, bystanders),
+              Thread.ofPlatform().daemon()::start);
+      var worked =
+          meter.thenApplyAsync(
+              _ -> heavy == null ? null : heavy.play(progress),
+              Thread.ofPlatform().daemon()::start);
       progress.accept("Sending %,.0f changes a second".formatted(load.rate()));
       LoadSummary summary = generator.run(() -> meter.complete(new UsageMeter(cluster)));
       Map<Role, Usage> usage = meter.join().stop();
-      if (!disturbed.isDone()) {
+      if (!disturbed.isDone() || !worked.isDone()) {
         progress.accept("The load has ended; the rest of the scenario runs without it");
       }
       await(disturbed);
       var answers = await(bullied);
+      HonestTimes honest = bystanders == null ? await(worked) : bystanders.times(Map.of());
       Bullying bullying = answers == null ? null : aftermath(cluster, answers);
       cluster.awaitReady(cluster.nodes()); // A node that died by itself fails the run.
       TierRecovery recovery =
@@ -120,7 +140,7 @@ public record Bench(
         progress.accept("Some changes were still not installed a minute after the load");
       }
       cluster.saveMetrics();
-      return new Played(summary, usage, recovery, bullying);
+      return new Played(summary, usage, recovery, bullying, honest);
     }
   }
 
@@ -129,16 +149,19 @@ public record Bench(
       return null;
     }
     progress.accept("Loading bullies");
-    List<String> switches = cluster.nodes(Role.SWITCH).stream().map(Node::name).toList();
-    return new Bullies(cluster.access(), load, switches, record);
+    return new Bullies(cluster.access(), load, switches(cluster), record);
+  }
+
+  private static List<String> switches(LocalCluster cluster) {
+    return cluster.nodes(Role.SWITCH).stream().map(Node::name).toList();
   }
 
   /** The first quarter stays calm, for comparison. */
-  private Map<String, Map<Integer, Long>> bully(Bullies bullies) {
+  private Map<String, Map<Integer, Long>> bully(Bullies bullies, HonestTenants bystanders) {
     Duration calm = load.duration.dividedBy(4);
     Pause.sleep(calm);
     progress.accept("The bullies begin");
-    return bullies.play(load.duration.minus(calm));
+    return bystanders.beside(() -> bullies.play(load.duration.minus(calm)));
   }
 
   /** Controllers that died are started again, so that the run can still be checked. */
@@ -149,7 +172,8 @@ public record Bench(
     return new Bullying(answers, reloads, died.stream().map(Node::name).toList());
   }
 
-  private static <T extends @Nullable Object> T await(CompletableFuture<T> step) {
+  /** The result of a step, or its failure as it was thrown. */
+  public static <T extends @Nullable Object> T await(CompletableFuture<T> step) {
     try {
       return step.join();
     } catch (CompletionException e) {

@@ -5,6 +5,7 @@ import dev.tern.launcher.Chaos;
 import dev.tern.launcher.ClusterSpec;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.UsageMeter.Usage;
+import dev.tern.load.HonestTimes;
 import dev.tern.load.Latency;
 import dev.tern.load.LoadSummary;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rate the changes a second that were asked for
  * @param cores how many the machine has
+ * @param boundMs the longest that an accepted change may take, refusals included
  */
 public record BenchReport(
     Scenario scenario,
@@ -29,11 +31,22 @@ public record BenchReport(
     Map<Role, Usage> usage,
     @Nullable TierRecovery recovery,
     @Nullable Bullying bullying,
+    @Nullable HonestTimes honest,
+    long boundMs,
     CheckReport check) {
 
-  /** Whether no promise was broken, and no controller died. */
+  /** Whether no promise was broken, no change was late, and no controller died. */
   public boolean passed() {
-    return check.passed() && (bullying == null || bullying.died().isEmpty());
+    return check.passed() && !late() && (bullying == null || bullying.died().isEmpty());
+  }
+
+  /** Unlike the checker, this does not forgive the time that a change spent being refused. */
+  private boolean late() {
+    return worstMs() > boundMs;
+  }
+
+  private double worstMs() {
+    return Math.max(check.install().worstMs(), honest == null ? 0 : honest.worstMs());
   }
 
   /** Whether every change was saved, and the p99 of their install times is under a limit. */
@@ -45,6 +58,15 @@ public record BenchReport(
     var text = new StringBuilder(load.text()).append('\n').append(check.text());
     if (bullying != null) {
       text.append('\n').append(bullying.text(check));
+    }
+    if (honest != null) {
+      text.append('\n').append(honest.text());
+    }
+    if (late()) {
+      text.append(
+          format(
+              "%nFAILED: a change took %,.0f ms from its first sending, and the bound is %,d ms.%n",
+              worstMs(), boundMs));
     }
     text.append(format("%n%-10s %10s %10s %12s%n", "layer", "processes", "cores", "memory MB"));
     usage.forEach(
@@ -81,6 +103,12 @@ public record BenchReport(
             ? format("other tenants p99 %.2f ms; ", check.otherTenants().p99Ms())
             : "")
         + (bullying == null ? "" : bullying.summary(check, load))
+        + (honest == null ? "" : honest.summary())
+        + (scenario == Scenario.HEAVY
+            ? load.statuses().getOrDefault("429", 0L) + " 429s to others; "
+            : "")
+        + (scenario == Scenario.STUTTER ? format("p90 %.2f ms; ", install.p90Ms()) : "")
+        + (late() ? "BOUND BROKEN; " : "")
         + (recovery == null
             ? ""
             : format(

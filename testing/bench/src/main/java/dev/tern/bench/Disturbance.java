@@ -6,6 +6,7 @@ import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.RandomFaults;
 import dev.tern.launcher.Resize;
+import dev.tern.launcher.Severity;
 import dev.tern.launcher.Targets;
 import dev.tern.node.Pause;
 import java.time.Duration;
@@ -14,15 +15,16 @@ import java.util.Random;
 
 /**
  * A scenario's part while the load is measured. A fault begins a quarter of the way in, so that the
- * run also covers its nodes' return.
+ * run also covers its nodes' return, unless it is a mild one that lasts the whole run.
  *
  * @param targets as {@link Targets} reads them, or none for the scenario's own
  * @param hold how long a fault lasts
  */
-public record Disturbance(Scenario scenario, List<String> targets, Duration hold, long seed) {
+public record Disturbance(
+    Scenario scenario, List<String> targets, Duration hold, long seed, Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
-      case CALM, WIDE, RATE, RESTART_ALL, REFILL -> {}
+      case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL -> {}
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
@@ -39,7 +41,8 @@ public record Disturbance(Scenario scenario, List<String> targets, Duration hold
         Resize.run(cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1);
       }
       default -> {
-        Pause.sleep(measured.dividedBy(4));
+        Pause.sleep(
+            hold.equals(measured) && scenario.lasts() ? Duration.ZERO : measured.dividedBy(4));
         List<Node> nodes = choose(cluster);
         Fault fault = scenario.fault;
         if (fault == null) {

@@ -17,6 +17,9 @@ public enum Scenario {
   CUT_OUT(Fault.CUT_OUT),
   CUT_IN(Fault.CUT_IN),
   CUT_SWITCHES(Fault.CUT_SWITCHES),
+  DELAY(Fault.DELAY),
+  LOSE(Fault.LOSE),
+  STUTTER(Fault.STUTTER),
   /** As {@link #KILL}, sparing the input layer. */
   LOWER(Fault.KILL),
   /** A logical and a chassis controller restart at once, and load under traffic. */
@@ -30,6 +33,8 @@ public enum Scenario {
   WIDE(null),
   /** Other tenants do their worst. Nodes are killed only if some are named. */
   BULLY(null),
+  /** Honest heavy work: subnet moves, a drain and an import. */
+  HEAVY(null),
   /** After the load, all controllers restart at once. */
   RESTART_ALL(null),
   /** After the load, all switches restart empty. */
@@ -43,15 +48,20 @@ public enum Scenario {
     this.fault = fault;
   }
 
-  public boolean cuts() {
-    return fault != null && fault.cuts();
+  public boolean partitions() {
+    return fault != null && fault.onLink();
+  }
+
+  /** Whether its fault usually lasts the whole run, so that the figures are those of the fault. */
+  public boolean lasts() {
+    return fault != null && fault.mild();
   }
 
   List<String> defaultTargets() {
     return switch (this) {
-      case LOWER, COLD -> List.of("logical", "chassis");
-      case CUT_SWITCHES -> List.of("chassis");
-      case ROLL -> List.of("controllers");
+      case LOWER, COLD, STUTTER -> List.of("logical", "chassis");
+      case CUT_SWITCHES, DELAY -> List.of("chassis");
+      case ROLL, LOSE -> List.of("controllers");
       default -> List.of("leader", "logical", "chassis");
     };
   }

@@ -46,7 +46,8 @@ final class ReportText {
       out.format("%s%n", report.otherTenants().row("  other tenants"));
     }
     out.format("%s%n", report.acknowledge().row("acknowledge"));
-    out.format("%s%n%n", report.confirm().row("confirm after install"));
+    out.format("%s%n", report.confirm().row("confirm after install"));
+    out.format("Install p90: %.2f ms.%n%n", report.install().p90Ms());
   }
 
   private static void sizes(CheckReport report, Formatter out) {

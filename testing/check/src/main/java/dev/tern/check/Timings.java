@@ -94,6 +94,7 @@ final class Timings {
     return new Latency(
         a.count() + b.count(),
         Math.max(a.p50Ms(), b.p50Ms()),
+        Math.max(a.p90Ms(), b.p90Ms()),
         Math.max(a.p99Ms(), b.p99Ms()),
         Math.max(a.p999Ms(), b.p999Ms()),
         Math.max(a.worstMs(), b.worstMs()));

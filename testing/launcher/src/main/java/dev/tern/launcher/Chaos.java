@@ -25,20 +25,26 @@ public final class Chaos {
   private static final String EVERYONE = "all";
 
   private final LocalCluster cluster;
+  private final Severity severity;
   private final Consumer<String> progress;
 
   public Chaos(LocalCluster cluster, Consumer<String> progress) {
+    this(cluster, Severity.USUAL, progress);
+  }
+
+  public Chaos(LocalCluster cluster, Severity severity, Consumer<String> progress) {
+    this.severity = severity;
     this.cluster = cluster;
     this.progress = progress;
   }
 
   /** Inflicts a fault that stays until {@link #mend}. */
   public void inflict(Fault fault, List<Node> nodes) {
-    if (fault.cuts()) {
+    if (fault.onLink()) {
       requireCuttable(nodes);
     }
-    if (fault == Fault.SLOW) {
-      throw new IllegalArgumentException("slow needs a time: give --for");
+    if (fault == Fault.SLOW || fault == Fault.STUTTER) {
+      throw new IllegalArgumentException(fault + " needs a time: give --for");
     }
     List<Node> running = Processes.running(nodes);
     note(fault.toString(), nodes);
@@ -53,19 +59,21 @@ public final class Chaos {
       case CUT_OUT -> nodes.forEach(node -> network().drop(node.host(), EVERYONE));
       case CUT_IN -> nodes.forEach(node -> network().drop(EVERYONE, node.host()));
       case CUT_SWITCHES -> cut(nodes, network().switchAddress());
-      case SLOW -> throw new AssertionError();
+      case DELAY -> nodes.forEach(node -> network().link(node).delay(severity.delay()));
+      case LOSE -> nodes.forEach(node -> network().link(node).lose(severity.lossPercent()));
+      case SLOW, STUTTER -> throw new AssertionError();
     }
   }
 
   /** Inflicts a fault for a time and then mends it, also at Ctrl-C. */
   public void inflict(Fault fault, List<Node> nodes, Duration time) {
-    if (fault.cuts()) {
+    if (fault.onLink()) {
       requireCuttable(nodes);
     }
-    if (fault == Fault.SLOW) {
-      hold(() -> slow(nodes, time), nodes, Duration.ZERO);
-    } else {
-      hold(() -> inflict(fault, nodes), nodes, time);
+    switch (fault) {
+      case SLOW -> hold(() -> interrupt(fault, nodes, 90, 10, time), nodes, Duration.ZERO);
+      case STUTTER -> hold(() -> interrupt(fault, nodes, 40, 40, time), nodes, Duration.ZERO);
+      default -> hold(() -> inflict(fault, nodes), nodes, time);
     }
   }
 
@@ -95,14 +103,16 @@ public final class Chaos {
     }
   }
 
-  /** Ends the nodes' cuts, wakes those that are paused, and starts those that are stopped. */
+  /** Mends the nodes' links, wakes those that are paused, and starts those that are stopped. */
   public void mend(List<Node> nodes) {
     if (cluster.isDown()) {
       return;
     }
     note("mend", nodes);
     if (cluster.spec().partitionable()) {
-      nodes.stream().filter(Node::isController).forEach(node -> network().heal(node.host()));
+      List<Node> controllers = nodes.stream().filter(Node::isController).toList();
+      controllers.forEach(node -> network().heal(node.host()));
+      controllers.forEach(node -> network().link(node).mend());
     }
     Processes.signal("CONT", nodes);
     cluster.start(nodes);
@@ -131,15 +141,16 @@ public final class Chaos {
     }
   }
 
-  private void slow(List<Node> nodes, Duration time) {
+  private void interrupt(Fault fault, List<Node> nodes, int stoppedMs, int awakeMs, Duration time) {
     String pids = Processes.running(nodes).stream().map(n -> " " + n.pid()).collect(joining());
-    note(Fault.SLOW.toString(), nodes);
+    note(fault.toString(), nodes);
     // Each round ends awake, so nothing stays paused if this process dies.
     String round =
-        "kill -s STOP%1$s 2>&1 || :\nsleep 0.09\nkill -s CONT%1$s 2>&1 || :".formatted(pids);
+        "kill -s STOP%1$s 2>&1 || :\nsleep %2$s\nkill -s CONT%1$s 2>&1 || :"
+            .formatted(pids, stoppedMs / 1e3);
     for (long end = System.nanoTime() + time.toNanos(); System.nanoTime() - end < 0; ) {
       Shell.run(round);
-      Pause.sleep(Duration.ofMillis(8));
+      Pause.sleep(Duration.ofMillis(awakeMs - 2)); // Starting the next shell takes the rest.
     }
   }
 
@@ -152,10 +163,12 @@ public final class Chaos {
 
   private void requireCuttable(List<Node> nodes) {
     if (!cluster.spec().partitionable()) {
-      throw new IllegalArgumentException("cuts need a cluster made by 'tern up --partitionable'");
+      throw new IllegalArgumentException(
+          "cuts, delay and loss need a cluster made by 'tern up --partitionable'");
     }
     if (!nodes.stream().allMatch(Node::isController)) {
-      throw new IllegalArgumentException("only controllers can be cut off; pause a switch instead");
+      throw new IllegalArgumentException(
+          "only a controller's link can be cut, delayed or made lossy; pause a switch instead");
     }
   }
 

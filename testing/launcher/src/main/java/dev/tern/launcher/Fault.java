@@ -19,10 +19,26 @@ public enum Fault {
   /** Only what is sent to it. */
   CUT_IN,
   /** Only packets between it and the switches. */
-  CUT_SWITCHES;
+  CUT_SWITCHES,
+  /** The node is stopped for 40 ms in every 80. */
+  STUTTER,
+  /** What a controller sends arrives late. */
+  DELAY,
+  /** A share of the packets to and from a controller is dropped. */
+  LOSE;
 
   public boolean cuts() {
     return name().startsWith("CUT");
+  }
+
+  /** Whether it acts on a controller's link, and so needs a partitionable cluster. */
+  public boolean onLink() {
+    return cuts() || this == DELAY || this == LOSE;
+  }
+
+  /** Whether the node only gets worse at its work, so that the fault can last a whole run. */
+  public boolean mild() {
+    return this == STUTTER || this == DELAY || this == LOSE;
   }
 
   @Override

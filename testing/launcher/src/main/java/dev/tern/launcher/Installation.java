@@ -17,7 +17,12 @@ final class Installation {
   }
 
   static String switchProgram() {
-    return System.getProperty("tern.switch", home() + "/libexec/tern-switch");
+    String built = System.getProperty("tern.switch");
+    return built != null ? built : home() + "/libexec/tern-switch";
+  }
+
+  static String delayProgram() {
+    return Path.of(switchProgram()).resolveSibling("tern-delay").toString();
   }
 
   static String ovsProgram() {

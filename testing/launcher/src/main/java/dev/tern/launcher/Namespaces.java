@@ -65,6 +65,7 @@ public record Namespaces(int basePort) {
     return """
         ip netns add ROUTER
         ip netns exec ROUTER sh -ec '%s; echo 1 >/proc/sys/net/ipv4/ip_forward'
+        ip netns exec ROUTER sh -ec 'cd /proc/sys/net/ipv4/conf; echo 0 >all/rp_filter; echo 0 >default/rp_filter'
         ip link add ROUTER type veth peer name machine netns ROUTER
         %s
         ip addr add CLIENTS/32 dev ROUTER scope link
@@ -101,10 +102,14 @@ public record Namespaces(int basePort) {
         .formatted(ROUTE_LOOPBACK.formatted("all"))
         .replace("INSIDE", router() + "-" + node.name())
         .replace("ROUTER", router())
-        .replace("LINK", "to" + node.port())
+        .replace("LINK", link(node).device())
         .replace("HOST", node.host())
         .replace("GATEWAY", address(ROUTER))
         .replace("SUBNET", address(0) + "/24");
+  }
+
+  Link link(Node controller) {
+    return new Link(router(), controller.port());
   }
 
   /** Silently drops every packet from one address to another; either may be "all". */
@@ -155,7 +160,7 @@ public record Namespaces(int basePort) {
     return "tern" + basePort;
   }
 
-  private static boolean exists(String namespace) {
+  static boolean exists(String namespace) {
     return Files.exists(Path.of("/run/netns", namespace));
   }
 }

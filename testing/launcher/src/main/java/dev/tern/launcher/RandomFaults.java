@@ -16,8 +16,11 @@ import java.util.stream.Stream;
  * @param gap the mean length of a fault, and of the calm after it
  */
 public record RandomFaults(long seed, List<Fault> faults, Duration gap) {
+  /** The usual faults to draw from. The mild ones are drawn only on request. */
   public static List<Fault> allowedIn(ClusterSpec spec) {
-    return Stream.of(Fault.values()).filter(f -> spec.partitionable() || !f.cuts()).toList();
+    return Stream.of(Fault.values())
+        .filter(f -> !f.mild() && (spec.partitionable() || !f.cuts()))
+        .toList();
   }
 
   public void run(LocalCluster cluster, Chaos chaos, Duration total) {
@@ -36,7 +39,7 @@ public record RandomFaults(long seed, List<Fault> faults, Duration gap) {
       if ((layers & 4) != 0) {
         chosen.add("chassis");
       }
-      if (!fault.cuts() && random.nextInt(3) == 0) {
+      if (!fault.onLink() && random.nextInt(3) == 0) {
         chosen.add("switch:" + Math.min(3, cluster.nodes(Role.SWITCH).size()));
       }
       chaos.inflict(fault, targets.select(chosen), aboutOneGap(random));

@@ -50,13 +50,14 @@ public final class Bullies implements AutoCloseable {
   private final Map<String, Map<Integer, Long>> statuses = new ConcurrentSkipListMap<>();
   private final Recorder recorder;
   private final HttpClient http;
+  private final int crowded;
 
   /** Creates the bullies. From scale 0.25 up they have their full size, on ten switches. */
   public Bullies(ApiAccess access, LoadOptions options, List<String> switches, Path record)
       throws IOException {
     this.access = access;
     int ports = Math.clamp(Math.round(80_000 * options.scale), 100, 19_900);
-    int crowded = Math.min(switches.size(), Math.ceilDiv(ports, PORTS_PER_SWITCH));
+    crowded = Math.min(switches.size(), Math.ceilDiv(ports, PORTS_PER_SWITCH));
     scripts = BullyScripts.all(switches.subList(0, crowded), ports);
     try (var operator = new TernClient(access, PATIENCE)) {
       for (Script script : scripts) {
@@ -75,6 +76,11 @@ public final class Bullies implements AutoCloseable {
             .proxy(HttpClient.Builder.NO_PROXY)
             .sslContext(access.sslContext())
             .build();
+  }
+
+  /** How many of the first switches they keep to. */
+  public int crowded() {
+    return crowded;
   }
 
   /** Plays for so long. Returns, for each kind of bully, how many answers had each status. */

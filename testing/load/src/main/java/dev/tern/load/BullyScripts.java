@@ -3,7 +3,6 @@ package dev.tern.load;
 import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,20 +36,17 @@ final class BullyScripts {
   private static final int LISTED_GROUPS = 30;
 
   private final String tenant;
+  private final Ops ops;
   private final List<String> switches;
   private final List<ObjectNode> owns = new ArrayList<>();
 
   private BullyScripts(String name, List<String> switches, int ports) {
     this.tenant = Bullies.PREFIX + name;
     this.switches = switches;
-    owns.add(object().put("op", "put").put("kind", "tenant").put("name", tenant));
-    IntStream.range(0, NETWORKS).forEach(i -> owns.add(op("put", "network", "net-" + i)));
-    owns.add(op("put", "subnet", "all").put("network", "net-0").put("cidr", "10.0.0.0/16"));
+    this.ops = new Ops(tenant);
+    owns.addAll(ops.founding(NETWORKS));
     for (int i = 0; i < ports; i++) {
-      owns.add(
-          op("put", "port", "vm-" + i)
-              .put("subnet", "all")
-              .put("switch", switches.get(i % switches.size())));
+      owns.add(ops.port(i, switches.get(i % switches.size())));
     }
   }
 
@@ -92,12 +88,12 @@ final class BullyScripts {
   }
 
   private Script failsLongChanges() {
-    List<ObjectNode> ops =
+    List<ObjectNode> ports =
         IntStream.range(0, 19_000)
             .mapToObj(i -> op("put", "port", "new-" + i).put("subnet", "all"))
             .toList();
-    ops.getLast().put("subnet", "missing");
-    return script(1, 2, _ -> Act.change(ops));
+    ports.getLast().put("subnet", "missing");
+    return script(1, 2, _ -> Act.change(ports));
   }
 
   /** It reads every other answer. */
@@ -139,8 +135,7 @@ final class BullyScripts {
 
   /** Most turns are refused, so only many networks make it likely that this is another. */
   private List<ObjectNode> move(int turn) {
-    String network = "net-" + (turn + 1) % NETWORKS;
-    return List.of(op("patch", "subnet", "all").put("network", network));
+    return List.of(ops.moveSubnet((turn + 1) % NETWORKS));
   }
 
   /** Puts a port in one group, or in none if the name is empty. */
@@ -152,30 +147,10 @@ final class BullyScripts {
   }
 
   private ObjectNode group(String name, int portMin, int portMax) {
-    var rules =
-        IntStream.range(0, MOST_ENTRIES)
-            .mapToObj(
-                i ->
-                    Map.of(
-                        "direction",
-                        "ingress",
-                        "protocol",
-                        "tcp",
-                        "port_min",
-                        portMin,
-                        "port_max",
-                        portMax,
-                        "remote_cidr",
-                        "10.1." + i / 250 + "." + i % 250 + "/32"))
-            .toList();
-    return op("put", "security_group", name).set("rules", Json.MAPPER.valueToTree(rules));
+    return ops.group(name, MOST_ENTRIES, portMin, portMax);
   }
 
   private ObjectNode op(String verb, String kind, String name) {
-    return object().put("op", verb).put("kind", kind).put("tenant", tenant).put("name", name);
-  }
-
-  private static ObjectNode object() {
-    return Json.MAPPER.createObjectNode();
+    return ops.op(verb, kind, name);
   }
 }

@@ -4,7 +4,8 @@ import java.util.Locale;
 import org.HdrHistogram.Histogram;
 
 /** A distribution of times. */
-public record Latency(long count, double p50Ms, double p99Ms, double p999Ms, double worstMs) {
+public record Latency(
+    long count, double p50Ms, double p90Ms, double p99Ms, double p999Ms, double worstMs) {
   /** Heads the columns of {@link #row}. */
   public static final String HEADING =
       String.format("%-24s %9s %9s %9s %9s %9s", "ms", "count", "p50", "p99", "p99.9", "worst");
@@ -13,6 +14,7 @@ public record Latency(long count, double p50Ms, double p99Ms, double p999Ms, dou
     return new Latency(
         micros.getTotalCount(),
         micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(90) / 1e3,
         micros.getValueAtPercentile(99) / 1e3,
         micros.getValueAtPercentile(99.9) / 1e3,
         micros.getMaxValue() / 1e3);

@@ -41,6 +41,7 @@ public final class Load implements AutoCloseable {
   private final List<WorkloadPlayer> lanes = new ArrayList<>();
   private final CompletableFuture<Void> following = new CompletableFuture<>();
   private final Thread follower;
+  private final List<String> switches;
 
   public Load(ApiAccess access, LoadOptions options, Path record, Consumer<String> progress)
       throws IOException {
@@ -48,7 +49,7 @@ public final class Load implements AutoCloseable {
     this.options = options;
     this.progress = progress;
     client = new TernClient(access);
-    List<String> switches = names("/v1/switches");
+    switches = names("/v1/switches");
     if (switches.isEmpty()) {
       throw new IllegalStateException("the cluster has no switches");
     }
@@ -77,6 +78,11 @@ public final class Load implements AutoCloseable {
           new WorkloadPlayer(loop, options, workload, run + "-" + share, courier, recorder::add));
     }
     follower = Thread.ofPlatform().daemon().name("committed-order").start(this::follow);
+  }
+
+  /** The names of the cluster's switches, sorted. */
+  public List<String> switches() {
+    return switches;
   }
 
   /** Creates this generator's tenants, in place of an earlier load's, and awaits their rules. */

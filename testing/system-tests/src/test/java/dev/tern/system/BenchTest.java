@@ -39,6 +39,32 @@ class BenchTest {
     assertThat(report.at("/bullying/answers").findValues("429")).isNotEmpty();
     assertThat(report.at("/bullying/reloads").asLong(-1)).isZero();
     assertThat(report.at("/bullying/died")).isEmpty();
+    assertThat(report.at("/honest/changes/revoke, same switches/count").asLong()).isPositive();
+    assertThat(report.at("/honest/changes/revoke, other switches/count").asLong()).isPositive();
+  }
+
+  @Test
+  void heavyWorkIsTimedWithItsBystanders() {
+    JsonNode report = bench("--scenario=heavy", "--duration=4s", "--logical=1", "--chassis=1");
+
+    assertThat(report.at("/honest/job_seconds").propertyNames())
+        .containsExactly("moves", "drain", "import");
+    assertThat(report.at("/honest/changes/moves, each change/count").asLong()).isEqualTo(10);
+    assertThat(report.at("/honest/changes/import, each change/count").asLong()).isEqualTo(4);
+    assertThat(report.at("/honest/changes/revoke, other switches/count").asLong()).isPositive();
+  }
+
+  @Test
+  void aStutterLastsTheWholeRun() {
+    JsonNode report = bench("--scenario=stutter", "--duration=3s", "--logical=1", "--chassis=1");
+
+    JsonNode events = report.path("events");
+    assertThat(events.findValuesAsString("action")).containsExactly("stutter", "mend", "ready");
+    assertThat(events.at("/1/time_us").asLong() - events.at("/0/time_us").asLong())
+        .isGreaterThan(3_000_000);
+    assertThat(report.at("/check/install/p90_ms").asDouble())
+        .as("it has no twin")
+        .isGreaterThan(10);
   }
 
   private JsonNode bench(String... options) {
