@@ -312,9 +312,11 @@ add            <expected>, cookie all ones    # keeps that cookie only if the ru
 assert absent  table=250, cookie all ones
 delete_strict  <expected>
                ...the rules...
-assert absent  table=250                      # a first fill has only these last two
+assert absent  table=250
 add            <new>
 ```
+
+A first fill expects no version. In place of the first three it adds and deletes one rule, by which its twin knows it.
 
 An assertion is a modify that names a group which cannot exist, so it fails if any rule matches. A foreign rule
 in table 250 therefore stops bundles until it is removed, and never lets a stale one through. The commit is sent

@@ -1,0 +1,56 @@
+# An answer is true, or says that it does not know
+
+Tests from outside found answers that were false although every table was right. Most had one cause: a node took what it had at
+hand for the state of the cluster.
+
+## The status of a restarted input controller
+
+In an outage a restarted member has applied only its snapshot, and it measured everything from there. It said "saved 7,494" of
+7,793, "0 groups behind" of a switch 299 behind, and "installed 0" beside a peer's 7,082.
+
+| Option | For | Against |
+| --- | --- | --- |
+| Leave out every figure unless a serving input controller is heard | never false | `committed` is a required field, promised also without a majority, and an outage is when operators read it |
+| Keep the figures, and call them lower bounds | breaks no program | 7,494 is a true bound, and useless |
+| **Take the best that anyone heard knows, mark it `at_least`, and leave it out if only the own disk speaks** | right in the usual outage, since chassis controllers have every published group | two cases for a program to handle |
+
+Chassis controllers count through their reports, which name the cluster, and not through their `/status`, which does not: after a
+restore they still stand at the old cluster's groups. `installed` is remembered only in memory, and a restarted chassis replica
+cannot tell what a dead switch holds. So input controllers now take it from each other.
+
+## `pending_switches`
+
+When a chassis shard has not spoken, the input controller names the switches itself. It named those that carry the tenant now, and so
+missed the one that a port leaves, and any deleted one. Noting the switches in each change's answer would have changed a stored format,
+and still missed a port that leaves in a later change. The log already keeps each released port number until its switch confirms, which
+is exactly the missing set. The apply thread hands out a copy-on-write view of that, and a worker searches it.
+
+## `/rules`
+
+A replica answers at the switch's [frontier](frontier.md), which may stand before the replica's head. Waiting until the whole shard
+has finished the group would be one word of code, but makes a read wait for large changes on other switches. So the input controller
+looks at the group in the answer, and asks again after 100 ms. That works with older chassis controllers too. In an upgrade it asks only the
+newest release that it hears.
+
+## "Something else has written"
+
+Starting 600 switches logged this 100 times. A replica knows its twin's bundle by the first two events, an add and a delete in the
+version's table. A first fill had neither. It is watched whenever a replica that has seen the empty table yields to its twin.
+
+Judging a commit by its last event, the new version, needs no extra message. But a restore by hand in one bundle ends in just that way.
+So a fill now begins by adding and deleting a rule, and the watcher is unchanged.
+
+## The event feed in a rolling restart
+
+A cursor names a held change by its place, and a restarted controller's history starts at its snapshot. After three restarts within
+the feed's 60 s of patience, nobody had the change, and a reader that had never paused got 410 everywhere. None of the rejected options was built.
+
+| Option | Against |
+| --- | --- |
+| Give an event without operations | A program that mirrors the state would silently miss a change, where 410 at least tells it |
+| Save the history when stopping | A new file format, up to 128 MiB to write, and no help after a crash |
+| Stop waiting for a change once a snapshot has passed it | Under load that is every few seconds, so it shortens everyone's patience all the time |
+| **Stop waiting, after 2 s, for changes from before a peer came back** | One restart ends the wait for those changes early |
+
+The first restart warns the other two, which still have the change and tell it whole, with `installed: false`. A cluster with one
+input controller, or all three restarted at once, still answers 410.
