@@ -87,7 +87,7 @@ final class OpenGroup implements Transaction.Effects {
 
   /** Since the backup, another tenant's machine may have been plugged in at a port's number. */
   private void distrustNumbers() {
-    var seating = new Seating(state.store, state.numbers.seats, state.identities());
+    var seating = new Seating(state);
     rewritePorts(
         port -> port.binding() != null && port.binding().byNumber() ? seating.afresh(port) : port);
     seating.commit(state.position.group() + 1, state.revision);

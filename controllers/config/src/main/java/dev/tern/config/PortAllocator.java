@@ -30,6 +30,7 @@ final class PortAllocator {
 
   private final Store store;
   private final Numbers numbers;
+  private final Courtesy courtesy;
   private final Set<Claim> claimed = new HashSet<>(4);
 
   /** The ofports that the change's ports had before it, with their tenants. */
@@ -38,9 +39,10 @@ final class PortAllocator {
   private final Int2IntOpenHashMap lastOffsets = new Int2IntOpenHashMap(0);
   private final Int2IntOpenHashMap lastOfports = new Int2IntOpenHashMap(0);
 
-  PortAllocator(Store store, Numbers numbers) {
-    this.store = store;
-    this.numbers = numbers;
+  PortAllocator(State state) {
+    this.store = state.store;
+    this.numbers = state.numbers;
+    this.courtesy = new Courtesy(state.levels);
   }
 
   /** Notes the ports' ofports, while the store is still as it was before the change. */
@@ -227,7 +229,7 @@ final class PortAllocator {
   private boolean takeOfport(Placed port, int ofport) {
     long slot = slot(port.switchKey, ofport);
     if (vacatedByAnother(slot, port)
-        || numbers.ofports.resting(slot, port.tenant)
+        || courtesy.passesOver(numbers.ofports, slot, port.tenant)
         || !take(PortSchema.OFPORTS.claim(port.switchKey, ofport))) {
       return false;
     }

@@ -20,6 +20,7 @@ final class Seating {
   private final Store store;
   private final Seats seats;
   private final Identities identities;
+  private final Courtesy courtesy;
 
   /** The numbers that the change's ports had before it, with their tenants. */
   private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(1);
@@ -27,10 +28,11 @@ final class Seating {
   private final LongOpenHashSet kept = new LongOpenHashSet(1);
   private final Int2IntOpenHashMap last = new Int2IntOpenHashMap(0);
 
-  Seating(Store store, Seats seats, Identities identities) {
-    this.store = store;
-    this.seats = seats;
-    this.identities = identities;
+  Seating(State state) {
+    this.store = state.store;
+    this.seats = state.numbers.seats;
+    this.identities = state.identities();
+    this.courtesy = new Courtesy(state.levels);
   }
 
   /** Notes the ports' numbers, while the store is still as it was before the change. */
@@ -100,7 +102,7 @@ final class Seating {
       long slot = slot(node, seat);
       if (seat != wanted.ofport()
           && !vacated.containsKey(slot)
-          && !seats.released.resting(slot, port.tenant())
+          && !courtesy.passesOver(seats.released, slot, port.tenant())
           && !store.isTaken(PortSchema.SEATS.claim(key, seat))) {
         if (seats.released.unsettled(slot, port.tenant())) {
           throw new Refusal(

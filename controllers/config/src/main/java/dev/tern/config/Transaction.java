@@ -58,11 +58,8 @@ final class Transaction {
             revision,
             levels.current() < FeatureLevel.IDENTITY,
             draft -> SubnetMove.plan(state, draft));
-    this.ports = new PortAllocator(store, numbers);
-    this.seating =
-        levels.current() < FeatureLevel.IDENTITY
-            ? null
-            : new Seating(store, numbers.seats, state.identities());
+    this.ports = new PortAllocator(state);
+    this.seating = levels.current() < FeatureLevel.IDENTITY ? null : new Seating(state);
   }
 
   /**
