@@ -26,7 +26,7 @@ Only the last was built. The others fail on paper.
 | A rule of its own | 60,000 more rules, and one more write for each port change, also on simulated switches |
 | **A hash of the id, as the cookie of the port's ARP rule** | No byte more: every rule has a cookie. The digest covers it, and a dump shows whose each seat is |
 
-The price is that a disabled port, having no rules, loses its seat's occupant and takes a moment to be up again.
+A disabled port has no rules, and so no seat. See "A disabled port" below.
 
 ## A seat that is still occupied
 
@@ -45,6 +45,43 @@ seat at once, and libvirt's `del-port` and `add-port` in one transaction keeps t
 withdrawn, a lost device sets `ofport` to -1, and its namesake gets a low number. The `ofport` column alone carries a seat over a
 restart. The price: an interface that asks for an occupied seat now pushes its owner out, until Tern puts both right. That takes a
 deliberate command, and reusing a tap's name takes none.
+
+## A row outlives its device
+
+Withdrawing the request was not enough. It rested on a lost device setting `ofport` to -1, but the user-space datapath never notices
+the loss, and on the kernel's the row can keep its number too. libvirt plugs with `--may-exist add-port`, which only relabels the
+leftover row. So the next guest heard 9 to 25 of the last one's packets, and all of them while the controllers were down.
+
+| option | verdict |
+| --- | --- |
+| Controllers alone watch the device | Built, for `up`. It does nothing while they are dead |
+| A guard that mutes with a port-mod | Not built. The kernel's vanished port cannot be muted before its successor is there, and a restart of the switch forgets a muting |
+| A guard that only unseats | Not built. The row keeps its old label, so controllers seat the next device before libvirt relabels it. The same follows a host's crash |
+| A guard that deletes the row | Not built. The hypervisor's own `del-port` would then fail, and the row's other settings are lost |
+| **A guard that takes the label and the seat** | libvirt and Nova write the label at each start. Whoever labelled a tap once by hand must now do so each time |
+
+The stamp holds the boot's id, because indexes repeat after a crash. The guard writes it rather than the controllers, so it works
+with those of any release. Controllers read it, and do not seat a device that differs from its stamp, in case the guard is behind.
+They never remove a label: a paused one could do so to a rightful successor.
+
+Two versions failed:
+
+- The first handled each line of the monitor. A plugging makes five, and under emulation it fell seconds behind: 34 and 31 datagrams
+  leaked in the first two of nine cases. It now takes all the news at once and looks at the present rows, and none leak.
+- It read `ip link`'s errors together with its output, and now and then took the label from a living device: in 2 of 6 runs, beside
+  other namespaces that came and went. The likely cause is a warning that was read as the index. The two are now read apart.
+
+## Setting the device up
+
+In user space, Open vSwitch writes all of a device's flags when it adds it, from a copy. Renumbering does so just as libvirt sets the
+tap up, and left 8 of 40 down. A controller now sets the device up with a port-mod, and withdraws the request only once it is. The
+standing request marks seating as unfinished for either replica, so a device that root sets down later stays down. None of 40 is down.
+
+## A disabled port
+
+Moving its interface away wiped the qdiscs, so a tenant could shed its bandwidth limit. A rule that drops and bears the cookie would
+keep the seat, but changes the rules and what `up` is read from. Instead a labelled interface stays on a seat that no rule gives. It
+hears nothing there, and the handover already mutes it if the seat goes to another. A deleted port's interface stays too.
 
 ## The client
 
