@@ -71,7 +71,7 @@ public final class WorkloadLog {
         .put("op", "put")
         .put("kind", "switch")
         .put("name", "hv-" + index)
-        .put("address", "tcp:127.0.0.1:" + (1000 + index))
+        .put("address", "tcp:127.0.0.1:" + (1000 + index % 60_000))
         .put("datapath_id", "%016x".formatted(index + 1))
         .put("tunnel_ip", Addresses.ip(0xac100001 + index));
   }

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
@@ -24,11 +25,11 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,15 +123,18 @@ public final class Image {
 
   /** Every resource and tombstone, by kind and then key. */
   public List<Resource> resources() {
-    return sorted(Stream.concat(live(), deletedSwitches.stream()));
+    Stream<Resource> switches =
+        Stream.concat(live.all(Kind.SWITCH).stream(), deletedSwitches.stream())
+            .sorted(Comparator.comparingInt(Resource::key));
+    return Operation.KINDS.stream()
+        .flatMap(kind -> kind == Kind.SWITCH ? switches : live.all(kind).stream())
+        .toList();
   }
 
   /** The records that take a logical shard from nothing to this state. */
   public List<byte[]> records(Shard shard) {
-    return sorted(
-            Stream.concat(live(), deletedSwitches.stream())
-                .filter(resource -> shard.owns(resource.tenant())))
-        .stream()
+    return resources().stream()
+        .filter(resource -> shard.owns(resource.tenant()))
         .map(resource -> new ConfigRecord.Put(resource).encode())
         .toList();
   }
@@ -208,7 +212,8 @@ public final class Image {
                 numbers.writeLaterKeys(block, levels.current());
               }));
     }
-    List<Resource> sorted = sorted(live());
+    List<Resource> sorted =
+        Operation.KINDS.stream().flatMap(kind -> live.all(kind).stream()).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
     for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
       List<Resource> some =
@@ -292,25 +297,15 @@ public final class Image {
       Store store, Stream<byte[]> blocks, Function<ByteBuf, Resource> resource) {
     Stream<Resource> decoded =
         blocks.flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
-    store.fill(sorted(decoded, Resource::tenant));
-  }
-
-  /** By kind and then key. */
-  private static List<Resource> sorted(Stream<Resource> some) {
-    return sorted(some, Store::id);
+    store.fill(byTenant(decoded.toList()));
   }
 
   /** A stable sort, of numbers: a comparator would miss the cache at each step. */
-  private static List<Resource> sorted(Stream<Resource> some, ToLongFunction<Resource> rank) {
-    List<Resource> resources = some.toList();
-    long[] ranks = resources.stream().mapToLong(rank).toArray();
+  private static List<Resource> byTenant(List<Resource> resources) {
+    long[] ranks = resources.stream().mapToLong(Resource::tenant).toArray();
     int[] places = IntStream.range(0, ranks.length).toArray();
     LongArrays.radixSortIndirect(places, ranks, true);
     return Arrays.stream(places).mapToObj(resources::get).toList();
-  }
-
-  private Stream<Resource> live() {
-    return Operation.KINDS.stream().flatMap(kind -> live.all(kind).stream());
   }
 
   private static void writeBlock(DataOutputStream out, byte[] block) throws IOException {

@@ -9,8 +9,8 @@ import java.util.List;
 /** Folds changes into one record for each resource. One that came and went leaves none. */
 final class NetEffect implements Transaction.Effects {
   private final Long2ObjectLinkedOpenHashMap<ConfigRecord> records =
-      new Long2ObjectLinkedOpenHashMap<>();
-  private final LongOpenHashSet created = new LongOpenHashSet();
+      new Long2ObjectLinkedOpenHashMap<>(2);
+  private final LongOpenHashSet created = new LongOpenHashSet(2);
 
   @Override
   public void saved(Resource resource, boolean isNew) {

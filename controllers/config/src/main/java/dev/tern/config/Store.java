@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * Thus even look-ups write: only a {@link Catalog} may share a store between threads.
  */
 final class Store implements Resources {
+  private static final int FILLED_AT_ONCE = 50_000;
   static final Holdings NOTHING = new Holdings();
 
   private final List<Table<Resource>> byKey;
@@ -220,22 +220,28 @@ final class Store implements Resources {
    * another's, so that its tables are in the cache meanwhile.
    */
   void fill(List<Resource> resources) {
-    Resources others = (kind, key) -> requireNonNull(keyed(kind).get(key));
     resources.forEach(each -> key(each, each));
-    List<Consumer<Resource>> indexes = new ArrayList<>();
-    indexes.add(each -> toWrite(holder(each)).add(each));
-    indexes.add(each -> refer(each, true));
-    for (Unique unique : Unique.all()) {
-      indexes.add(
-          each -> {
-            for (Claim claim : Schema.of(each.kind()).claimsOf(each, others)) {
-              if (claim.unique() == unique) {
-                hold(claim, each, true);
-              }
-            }
-          });
+    Resources others = (kind, key) -> requireNonNull(keyed(kind).get(key));
+    for (int from = 0; from < resources.size(); from += FILLED_AT_ONCE) {
+      var some = resources.subList(from, Math.min(resources.size(), from + FILLED_AT_ONCE));
+      List<List<Claim>> claimed =
+          some.parallelStream().map(each -> Schema.of(each.kind()).claimsOf(each, others)).toList();
+      List<Runnable> indexes = new ArrayList<>();
+      indexes.add(() -> some.forEach(each -> toWrite(holder(each)).add(each)));
+      indexes.add(() -> some.forEach(each -> refer(each, true)));
+      Unique.all().forEach(unique -> indexes.add(() -> holdAll(unique, some, claimed)));
+      indexes.parallelStream().forEach(Runnable::run);
     }
-    indexes.parallelStream().forEach(resources::forEach);
+  }
+
+  private void holdAll(Unique unique, List<Resource> owners, List<List<Claim>> claimed) {
+    for (int i = 0; i < owners.size(); i++) {
+      for (Claim claim : claimed.get(i)) {
+        if (claim.unique() == unique) {
+          hold(claim, owners.get(i), true);
+        }
+      }
+    }
   }
 
   /** Takes out the very object that was added. */
@@ -271,11 +277,9 @@ final class Store implements Resources {
     claims(claim).set(edition, claim.scope(), claim.value(), held ? id(owner) : Resource.NO_KEY);
   }
 
-  /** In no order. */
+  /** In the order of keys. */
   List<Resource> all(Kind kind) {
-    List<Resource> all = new ArrayList<>(count(kind));
-    keyed(kind).forEach(all::add);
-    return all;
+    return keyed(kind).inOrder();
   }
 
   Table<Resource> keyed(Kind kind) {

@@ -1,11 +1,16 @@
 package dev.tern.config;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +30,7 @@ final class Table<V> {
   private static final int PARTS = 1 << PART_BITS;
 
   /** A table with more entries is split into parts. This bounds what a write may have to copy. */
-  private static final int MOST_UNSPLIT = 96;
+  private static final int MOST_UNSPLIT = 384;
 
   private static final AtomicLong EDITIONS = new AtomicLong();
   private static final Table<Void> NUMBERS = new Table<>(0, new long[2], null, null);
@@ -102,6 +107,17 @@ final class Table<V> {
             action.accept(object);
           }
         });
+  }
+
+  /** The objects in the order of their keys. It reads none of them, which would miss the cache. */
+  List<V> inOrder() {
+    var keys = new LongArrayList(size);
+    List<V> found = new ArrayList<>(size);
+    visit((leaf, slot) -> keys.add(leaf.keyAt(slot)));
+    forEach(found::add);
+    int[] places = IntStream.range(0, size).toArray();
+    LongArrays.radixSortIndirect(places, keys.toLongArray(), false);
+    return Arrays.stream(places).mapToObj(found::get).toList();
   }
 
   /** Passes on each key and its number. */

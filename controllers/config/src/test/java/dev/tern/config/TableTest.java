@@ -48,7 +48,7 @@ class TableTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 100, 5_000})
+  @ValueSource(ints = {3, 400, 15_000})
   void agreesWithAMapWhileItGrowsAndShrinksAndNoCopySeesAnothersWrites(int keys) {
     var random = new SplittableRandom(keys);
     var live = new Copy();
