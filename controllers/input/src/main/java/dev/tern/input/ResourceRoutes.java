@@ -11,6 +11,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -127,7 +128,13 @@ record ResourceRoutes(
         call,
         workers.bulk(call),
         catalog -> {
-          var bound = catalog.portsOn(catalog.resource(call.access(), name).key()).iterator();
+          var bound =
+              catalog
+                  .portsOn(catalog.resource(call.access(), name).key())
+                  .sorted(
+                      Comparator.comparing(Resource::name)
+                          .thenComparing(port -> catalog.get(Kind.TENANT, port.tenant()).name()))
+                  .iterator();
           return page(call, catalog, bound, Integer.MAX_VALUE, Integer.MAX_VALUE, Resource::name);
         });
   }

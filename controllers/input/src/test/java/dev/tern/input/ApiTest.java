@@ -230,6 +230,31 @@ class ApiTest {
     assertThat(strings(group.at("/changes/0/ops"), "/name")).containsExactly("hv-w", "p");
   }
 
+  private static String node(String name, int number) {
+    return put(
+        "switch",
+        name,
+        "'address': 'tcp:127.0.0.1:%d', 'datapath_id': '%016x', 'tunnel_ip': '192.168.1.%d'"
+            .formatted(number, number, number));
+  }
+
+  private static String port(String name, String node) {
+    return put("port", name, "'subnet': 'web', 'switch': '" + node + "'");
+  }
+
+  @Test
+  void aSwitchsPortsAreListedByName() {
+    api.addTenant("order-b");
+    api.addTenant("order-a");
+    api.change("", node("ordered", 14)).ok();
+    for (String name : List.of("order-a/z", "order-b/x", "order-b/y", "order-a/y")) {
+      api.change("", port(name, "ordered")).ok();
+    }
+    assertThat(api.get("/v1/switches/ordered/ports").ok().get("items"))
+        .map(port -> port.get("tenant").asString() + "/" + port.get("name").asString())
+        .containsExactly("order-b/x", "order-a/y", "order-b/y", "order-a/z");
+  }
+
   @Test
   void aFollowerIsHeldUntilTheNextGroup() {
     long next = api.addTenant("follow").get("group").asLong() + 1;
