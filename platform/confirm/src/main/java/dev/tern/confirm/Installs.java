@@ -37,6 +37,7 @@ public final class Installs {
 
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
+  private static final long STALE_RULES_RETRY_NANOS = MILLISECONDS.toNanos(100);
 
   private record Wait(
       AwaitedChange change,
@@ -152,7 +153,7 @@ public final class Installs {
 
   /**
    * Asks a chassis controller what a switch should hold, at the group or a later one. The answer is
-   * empty if there is no such switch then, or if no replica of its shard answers in 5 s.
+   * empty if no replica of its shard has such a table within 5 s.
    */
   public void rules(int switchKey, long group, Consumer<Optional<SwitchRules>> answer) {
     loop.execute(
@@ -231,7 +232,7 @@ public final class Installs {
     private final long group;
     private final Consumer<Optional<SwitchRules>> answer;
     private final long since = loop.nanoTime();
-    private long askedAt = since - RULES_RETRY_NANOS;
+    private long askAt = since;
     private boolean answered;
 
     RulesQuestion(int switchKey, long group, Consumer<Optional<SwitchRules>> answer) {
@@ -246,14 +247,23 @@ public final class Installs {
       if (now - since >= RULES_TIMEOUT_NANOS) {
         finish(Optional.empty());
       }
-      if (!answered && now - askedAt >= RULES_RETRY_NANOS) {
+      if (!answered && now - askAt >= 0) {
         ChassisLink link = tiers.toAsk(switchKey, group);
         if (link != null) {
-          askedAt = now;
-          link.askRules(switchKey, this::finish);
+          askAt = now + RULES_RETRY_NANOS;
+          link.askRules(switchKey, this::heard);
         }
       }
       return answered;
+    }
+
+    /** A switch that waits for a large change stands before its replica's head. */
+    private void heard(Optional<SwitchRules> rules) {
+      if (rules.isPresent() && rules.get().group() >= group) {
+        finish(rules);
+      } else {
+        askAt = loop.nanoTime() + STALE_RULES_RETRY_NANOS;
+      }
     }
 
     private void finish(Optional<SwitchRules> rules) {

@@ -41,9 +41,16 @@ class InstallsTest {
     final InputLinks links;
     private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
     private Progress progress = Progress.COLD;
+    private final int rulesVersion;
     long forgotAt;
+    Optional<SwitchRules> table = Optional.empty();
 
     Replica(int index, int count) {
+      this(index, count, 1);
+    }
+
+    Replica(int index, int count, int rulesVersion) {
+      this.rulesVersion = rulesVersion;
       Loop loop = host.newLoop("shard");
       links = new InputLinks(loop, "chassis", new Shard(index, count), this);
       loop.execute(() -> links.start(List.of(INPUT)));
@@ -80,7 +87,7 @@ class InstallsTest {
 
     @Override
     public int rulesVersion() {
-      return 1;
+      return rulesVersion;
     }
 
     @Override
@@ -98,7 +105,7 @@ class InstallsTest {
 
     @Override
     public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
-      answer.accept(Optional.empty());
+      answer.accept(table);
     }
   }
 
@@ -114,6 +121,36 @@ class InstallsTest {
     installs.settled(answer::complete);
     world.runUntil(answer::isDone, ofSeconds(1));
     return answer.resultNow();
+  }
+
+  private CompletableFuture<Optional<SwitchRules>> askRules(long group) {
+    var answer = new CompletableFuture<Optional<SwitchRules>>();
+    installs.rules(3, group, answer::complete);
+    world.run(ofMillis(300));
+    return answer;
+  }
+
+  @Test
+  void rulesFromBeforeTheGroupAreNoAnswer() {
+    Replica replica = new Replica(0, 1).at(9, Map.of(7, 8L));
+    var answer = askRules(9);
+    replica.table = Optional.of(new SwitchRules(7, List.of("stale")));
+    world.run(ofMillis(300));
+    assertThat(answer).isNotDone();
+    replica.table = Optional.of(new SwitchRules(9, List.of("fresh")));
+    world.run(ofMillis(300));
+    assertThat(answer).isCompletedWithValue(replica.table);
+  }
+
+  @Test
+  void rulesComeFromTheNewestReleaseEvenIfItIsBehind() {
+    new Replica(0, 1, 1).at(10, Map.of()).table = Optional.of(new SwitchRules(10, List.of("old")));
+    Replica newer = new Replica(0, 1, 2).at(8, Map.of());
+    var answer = askRules(9);
+    assertThat(answer).isNotDone();
+    newer.table = Optional.of(new SwitchRules(9, List.of("new")));
+    newer.at(9, Map.of());
+    assertThat(answer).isCompletedWithValue(newer.table);
   }
 
   @Test
