@@ -77,12 +77,13 @@ final class Failover {
     try {
       for (long now = System.nanoTime(); now - deadline < 0; now = System.nanoTime()) {
         if (now - nextTryNanos >= 0) {
-          if (tries > 0) {
-            tell(0);
-          }
           ask((first + tries++) % copies.size());
         }
-        Ended next = ended.poll(Math.min(nextTryNanos - now, deadline - now), NANOSECONDS);
+        long nanos = Math.min(nextTryNanos - now, deadline - now);
+        Ended next = ended.poll(Math.min(nanos, ASK_ANOTHER_NANOS), NANOSECONDS);
+        if (next == null) {
+          tell(0);
+        }
         Answer answer = next == null ? null : finalAnswer(next);
         if (answer != null) {
           return answer;

@@ -127,7 +127,10 @@ final class LabelCommand implements Callable<Integer> {
         labelInTurn(catalog, host.newLoop("label"), switches);
       }
       if (unavailable != null) {
-        throw unavailable;
+        boolean partial = outcomes.stream().anyMatch(Outcome::changed);
+        throw partial && !unavailable.outcomeUnknown()
+            ? new IllegalStateException(unavailable.getMessage(), unavailable)
+            : unavailable;
       }
       return outcomes.stream().allMatch(each -> each.failure == null) ? 0 : ExitCode.FAILED;
     }
@@ -166,6 +169,8 @@ final class LabelCommand implements Callable<Integer> {
       return label(catalog, loop, node);
     } catch (UnavailableException e) {
       return new Outcome(node.path("name").asString(), List.of(), false, stopAt(e));
+    } catch (RefusedException e) {
+      return new Outcome(node.path("name").asString(), List.of(), false, e.getMessage());
     }
   }
 
@@ -208,6 +213,8 @@ final class LabelCommand implements Callable<Integer> {
           name, labelled, !dryRun, dryRun || restored ? null : awaitUp(catalog.client(), matches));
     } catch (UnavailableException e) {
       return new Outcome(name, labelled, true, "its ovsdb is set, but " + stopAt(e));
+    } catch (RefusedException e) {
+      return new Outcome(name, labelled, true, "its ovsdb is set, but " + e.getMessage());
     }
   }
 

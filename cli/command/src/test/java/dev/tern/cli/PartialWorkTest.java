@@ -27,6 +27,7 @@ class PartialWorkTest {
   private final Set<String> moved = ConcurrentHashMap.newKeySet();
   private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
+  private String retryAfter = "1";
 
   @ParameterizedTest
   @CsvSource({"409, 1", "429, 1", "503, 1", "504, 4"})
@@ -45,11 +46,12 @@ class PartialWorkTest {
 
   @Test
   void aDrainWaitsWhileItIsToldToAndSaysSo() throws IOException {
-    var refusals = new ArrayList<>(List.of(429, 429, 429));
+    retryAfter = "5";
+    var refusals = new ArrayList<>(List.of(429));
 
     assertThat(drain(() -> refusals.isEmpty() ? 200 : refusals.removeLast())).isZero();
     assertThat(moved).hasSize(3);
-    assertThat(err.toString()).containsPattern("tern: waiting for \\d+ s: it balks");
+    assertThat(err.toString()).containsPattern("tern: waiting for [2-4] s: it balks");
   }
 
   @Test
@@ -90,7 +92,7 @@ class PartialWorkTest {
         moved.add(port);
       } else {
         body = "{\"detail\":\"it balks\"}";
-        exchange.getResponseHeaders().add("Retry-After", "1");
+        exchange.getResponseHeaders().add("Retry-After", retryAfter);
       }
     }
     exchange.sendResponseHeaders(status, body.length());

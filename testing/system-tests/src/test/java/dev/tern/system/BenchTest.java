@@ -2,12 +2,15 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.bench.BenchReport;
+import dev.tern.node.Json;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Operating procedures under a light load, judged by the checker. */
 class BenchTest {
@@ -52,6 +55,13 @@ class BenchTest {
     assertThat(report.at("/honest/changes/moves, each change/count").asLong()).isEqualTo(10);
     assertThat(report.at("/honest/changes/import, each change/count").asLong()).isEqualTo(4);
     assertThat(report.at("/honest/changes/revoke, other switches/count").asLong()).isPositive();
+
+    assertThat(Json.MAPPER.treeToValue(report, BenchReport.class).passed()).isTrue();
+    for (String late : List.of("/honest/changes/drain, each change", "/check/install")) {
+      JsonNode copy = report.deepCopy();
+      ((ObjectNode) copy.at(late)).put("worst_ms", 10_001);
+      assertThat(Json.MAPPER.treeToValue(copy, BenchReport.class).passed()).as(late).isFalse();
+    }
   }
 
   @Test
