@@ -71,6 +71,27 @@ public final class ConfigMachine {
     return closed;
   }
 
+  /**
+   * Skips every number that a lost continuation of this state may have given out. Groups and
+   * revisions go on from the clock, at ten for each millisecond, which no cluster keeps up with.
+   *
+   * @param begun whether {@link #begin} has just skipped the keys and seats
+   * @return false if it did nothing, since an older member would not
+   */
+  public boolean startHistory(long timeMillis, boolean begun) {
+    if (state.levels.current() < FeatureLevel.HISTORY) {
+      return false;
+    }
+    long first = Math.max(10 * timeMillis, Math.max(position().group(), state.revision) + 1);
+    state.position = new Position(position().cluster(), first, position().chain());
+    state.revision = first;
+    if (!begun) {
+      state.numbers.startApart(new Identities(position().cluster() * (first | 1)), true);
+    }
+    showApplied();
+    return true;
+  }
+
   private void raise(OpenGroup group, int level, boolean fresh) {
     group.raise(level, fresh);
     if (state.rulesPerChange == null) {

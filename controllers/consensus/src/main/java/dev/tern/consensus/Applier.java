@@ -14,6 +14,7 @@ import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.disk.SnapshotPart;
+import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.node.Fatal;
@@ -83,12 +84,15 @@ final class Applier<R> extends StateMachineAdapter {
   /** The cluster was founded or restored, and its first entry is yet to be applied. */
   private boolean fresh;
 
+  /** That of the last batch. A snapshot holds it in its last term. */
+  private long era;
+
   private long timeMillis;
   private long term;
   private volatile CompletableFuture<Void> firstLoad = CompletableFuture.completedFuture(null);
   private volatile @Nullable SnapshotFile newestSnapshot;
   private volatile LogEnd snapshotEnd = LogEnd.EMPTY;
-  private volatile long appliedIndex;
+  private volatile LogEnd applied = LogEnd.EMPTY;
 
   Applier(
       String self,
@@ -137,7 +141,18 @@ final class Applier<R> extends StateMachineAdapter {
   }
 
   long appliedIndex() {
-    return appliedIndex;
+    return applied.index();
+  }
+
+  /** Takes an entry of the leader's log. Raft cannot take back what this member has applied. */
+  void stopIfForked(long index, long inTerm) {
+    LogEnd own = applied;
+    if (index <= own.index() && inTerm > own.term()) {
+      Fatal.stop(
+          new IllegalStateException(
+              folder.path()
+                  + " holds changes that a forced recovery gave up; move it away, and start again"));
+    }
   }
 
   /** Runs a task between entries, on the caller's thread. */
@@ -157,19 +172,21 @@ final class Applier<R> extends StateMachineAdapter {
       if (entries.done() != null) {
         events.committed(entries.getTerm(), entries.getIndex());
       }
-      inTurn(() -> applyAndCount(entries.getData()));
-      appliedIndex = entries.getIndex();
+      inTurn(() -> applyAndCount(entries.getData(), Eras.of(entries.getTerm())));
+      applied = new LogEnd(entries.getTerm(), entries.getIndex());
       reach(entries.getTerm());
     }
   }
 
-  private void applyAndCount(ByteBuffer entry) {
+  private void applyAndCount(ByteBuffer entry, long inEra) {
     long start = System.nanoTime();
-    apply(Batch.decode(entry));
+    apply(Batch.decode(entry), inEra);
     schedule.applied(entry.remaining(), System.nanoTime() - start);
   }
 
-  private void apply(Batch batch) {
+  private void apply(Batch batch, long inEra) {
+    boolean broken = fresh || inEra > era;
+    era = inEra;
     timeMillis = Math.max(timeMillis, batch.timeMillis());
     if (cluster == 0) {
       joinCluster(batch.offeredId());
@@ -178,6 +195,9 @@ final class Applier<R> extends StateMachineAdapter {
     }
     if (fresh && batch.offeredLevel() != 0) {
       machine.begin(batch.offeredLevel());
+    }
+    if (broken) {
+      machine.startHistory(batch.timeMillis(), fresh);
     }
     fresh = false;
     List<ProposedCommand> commands = batch.commands();
@@ -220,6 +240,10 @@ final class Applier<R> extends StateMachineAdapter {
   public void onSnapshotSave(SnapshotWriter writer, Closure done) {
     inTurn(
         () -> {
+          if (fresh || Eras.of(writer.getCurrentMeta().getLastIncludedTerm()) > era) {
+            done.run(new Status(RaftError.EAGAIN, "the new history has yet to start"));
+            return;
+          }
           Capture capture = capture();
           Thread.ofPlatform().name("snapshot").daemon().start(() -> save(capture, writer, done));
         });
@@ -272,7 +296,8 @@ final class Applier<R> extends StateMachineAdapter {
       return false;
     }
     snapshotEnd = DataFolder.endOf(meta);
-    appliedIndex = meta.getLastIncludedIndex();
+    applied = snapshotEnd;
+    era = Eras.of(applied.term());
     events.skippedEntries();
     reach(meta.getLastIncludedTerm());
     return true;

@@ -149,7 +149,13 @@ final class RaftCalls {
   void receive(PeerLink from, Message request, RpcRequestClosure done) {
     gate.saved(folder.promises().log());
     if (!admits(request)) {
-      done.run(new Status(RaftError.EBUSY, "the restart gate is not open"));
+      if (request instanceof RequestVoteRequest && gate.mayFollow()) {
+        // A candidate whose term is behind can learn that from nobody else.
+        long term = folder.promises().term();
+        done.sendResponse(RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build());
+      } else {
+        done.run(new Status(RaftError.EBUSY, "the restart gate is not open"));
+      }
       return;
     }
     switch (request) {

@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.core.State;
 import com.alipay.sofa.jraft.rpc.CliRequests.ChangePeersRequest;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
@@ -27,6 +28,7 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -312,8 +314,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> trustDisk() {
-    LOG.warn("an operator vouches for the data folder");
-    return CompletableFuture.runAsync(doorkeeper.gate::trust, loop);
+    return CompletableFuture.runAsync(
+        () -> {
+          // A member that follows a leader gets all that was saved.
+          if (leader == null) {
+            LOG.warn("an operator vouches for the data folder");
+            doorkeeper.gate.trust(Instant.now().getEpochSecond());
+          }
+        },
+        loop);
   }
 
   /** A leader hands over first, so that a planned stop costs no election timeout. */
@@ -373,6 +382,16 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void called(PeerLink from, Message request, Consumer<Message> reply) {
       if (closed) {
         return;
+      }
+      if (request instanceof AppendEntriesRequest append) {
+        long index = append.getPrevLogIndex();
+        applier.stopIfForked(index, append.getPrevLogTerm());
+        for (var entry : append.getEntriesList()) {
+          applier.stopIfForked(++index, entry.getTerm());
+        }
+      } else if (request instanceof InstallSnapshotRequest install) {
+        var meta = install.getMeta();
+        applier.stopIfForked(meta.getLastIncludedIndex(), meta.getLastIncludedTerm());
       }
       if (request instanceof ChangePeersRequest change) {
         membership.step(change, Replies.closure(reply));

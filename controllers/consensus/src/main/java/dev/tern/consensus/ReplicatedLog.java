@@ -79,7 +79,7 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Captures every command acknowledged before the call. The image writes a whole backup file. */
   CompletableFuture<StateMachine.Image> backUp();
 
-  /** The operator vouches that this member's disk is good, so it may vote without proof. */
+  /** The operator lets this member vote without proof, which starts a new history. */
   CompletableFuture<Void> trustDisk();
 
   @Override

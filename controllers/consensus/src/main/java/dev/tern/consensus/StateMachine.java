@@ -43,6 +43,15 @@ public interface StateMachine<R> {
   default void begin(int level) {}
 
   /**
+   * Entries that once followed the last one may have been saved and lost: the state was restored,
+   * or a recovery was forced. It comes before any further command, and after {@link #begin}.
+   *
+   * @param timeMillis the leader's wall clock
+   * @param begun whether {@link #begin} came just before
+   */
+  default void startHistory(long timeMillis, boolean begun) {}
+
+  /**
    * Applies one log entry.
    *
    * @param timeMillis the leader's wall clock, never less than that of the entry before

@@ -15,6 +15,8 @@ import java.util.concurrent.locks.LockSupport;
 final class ListMachine implements StateMachine<Integer> {
   static final int COMMANDS_PER_PART = 40;
 
+  static final String BREAK = "a new history";
+
   /** While set, a command takes long enough to apply to make a snapshot due. */
   volatile boolean slow;
 
@@ -37,6 +39,11 @@ final class ListMachine implements StateMachine<Integer> {
   @Override
   public synchronized void found(long clusterId) {
     cluster = clusterId;
+  }
+
+  @Override
+  public synchronized void startHistory(long timeMillis, boolean begun) {
+    commands.add(BREAK);
   }
 
   @Override

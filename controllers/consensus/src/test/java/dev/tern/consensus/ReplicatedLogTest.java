@@ -82,7 +82,66 @@ class ReplicatedLogTest {
     members.awaitWaiting("a", "no leader");
     members.log("b").trustDisk().join();
     members.save("a", "after");
+    assertThat(members.read("b")).containsExactly("before", ListMachine.BREAK, "after");
+  }
+
+  @Test
+  void trustingAMemberThatHasALeaderChangesNothing() {
+    found("a", "b", "c");
+    members.save("a", "before");
+    members.log("b").trustDisk().join();
+    members.save("a", "after");
     assertThat(members.read("b")).containsExactly("before", "after");
+  }
+
+  @Test
+  void trustedMembersElectTheBestDiskAndNotTheirOwn() throws IOException {
+    found("a", "b", "c");
+    members.save("a", "first");
+    members.read("b");
+    members.stop("b");
+    Path old = root.resolve("old");
+    PathUtils.copyDirectory(members.data("b"), old);
+    members.start("b");
+    members.save("a", "kept");
+    members.read("a");
+    members.stop("a");
+    members.save("b", "lost");
+    members.stop("b", "c");
+    members.wipe("b");
+    members.wipe("c");
+    PathUtils.copyDirectory(old, members.data("b"));
+    members.start("a", "b", "c");
+    for (String name : List.of("b", "c")) {
+      members.awaitWaiting(name, "which no disk has now");
+    }
+    members.log("b").trustDisk().join();
+    members.log("c").trustDisk().join();
+    members.save("c", "after");
+    assertThat(members.read("b"))
+        .startsWith("first", "kept", ListMachine.BREAK)
+        .endsWith("after")
+        .doesNotContain("lost");
+  }
+
+  @Test
+  void lostMachinesStartOneNewHistoryWhichSnapshotsKeep() throws IOException {
+    found("a", "b", "c");
+    members.save("a", "before");
+    members.stop("a", "b", "c");
+    for (String name : List.of("b", "c")) {
+      members.wipe(name);
+      members.loseNote(name);
+    }
+    members.start("a", "b", "c");
+    for (int i = 0; i < 100; i++) {
+      members.save("b", i + "x".repeat(200));
+    }
+    List<String> saved = members.read("c");
+    assertThat(saved).startsWith("before", ListMachine.BREAK).containsOnlyOnce(ListMachine.BREAK);
+    members.stop("a", "b", "c");
+    members.start("a", "b", "c");
+    assertThat(members.read("a")).isEqualTo(saved);
   }
 
   @Test
@@ -147,6 +206,9 @@ class ReplicatedLogTest {
     members.loseNote("a");
     members.describe("a", "b", "c");
     assertThatThrownBy(() -> members.start("a")).hasMessageContaining("as the only member");
+    members.describe("a");
+    members.start("a");
+    assertThat(members.read("a")).containsExactly(ListMachine.BREAK);
   }
 
   @Test
@@ -298,7 +360,7 @@ class ReplicatedLogTest {
     long newId = Backups.restore(backup, members.cluster, "b", members.data("b"));
     members.start("a", "b", "c");
     members.save("a", "new");
-    assertThat(members.read("c")).containsExactly("kept", "new");
+    assertThat(members.read("c")).containsExactly("kept", ListMachine.BREAK, "new");
     assertThat(members.running.get("c").machine().cluster()).isEqualTo(newId).isNotEqualTo(oldId);
 
     members.stop("c");
@@ -307,6 +369,6 @@ class ReplicatedLogTest {
     members.start("c");
     members.awaitWaiting("c", "another cluster");
     members.save("a", "newer");
-    assertThat(members.read("b")).containsExactly("kept", "new", "newer");
+    assertThat(members.read("b")).containsExactly("kept", ListMachine.BREAK, "new", "newer");
   }
 }

@@ -14,12 +14,16 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies the log to the configuration. Each group is sent downstream first, since that is what
  * install time waits for, and then recorded. The accessors may be called from any thread.
  */
 final class AppliedState implements StateMachine<Result> {
+  private static final Logger LOG = LoggerFactory.getLogger(AppliedState.class);
+
   private final ConfigMachine machine;
   private final GroupPublisher publisher;
   private final GroupHistory history;
@@ -58,6 +62,18 @@ final class AppliedState implements StateMachine<Result> {
   public void begin(int level) {
     pass(machine.begin(level));
     dryRuns.restart();
+  }
+
+  @Override
+  public void startHistory(long timeMillis, boolean begun) {
+    long kept = machine.position().group();
+    if (machine.startHistory(timeMillis, begun)) {
+      LOG.warn(
+          "a new history starts at group {}; any change after group {} is lost",
+          machine.position().group(),
+          kept);
+      restart();
+    }
   }
 
   @Override

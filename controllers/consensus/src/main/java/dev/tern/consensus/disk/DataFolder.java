@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.JRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
+import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Note;
 import dev.tern.consensus.gate.Promises;
@@ -121,6 +122,8 @@ public final class DataFolder implements Closeable {
         && !vouched
         && (vote.cluster() == 0 || noteAtStart.promises().cluster() == vote.cluster())) {
       problem = "is older than the one last used; to use it anyway, delete " + noteFile.path;
+      // Once the note is deleted, only this says that the history is broken.
+      saveVote(Eras.termAfter(Eras.of(Math.max(vote.term(), noteAtStart.promises().term()))), "");
     }
     if (problem != null) {
       close();

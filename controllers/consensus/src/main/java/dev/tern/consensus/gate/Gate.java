@@ -17,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * SHUT --a report completes a proof--&gt; CATCHING_UP --own log reaches the floor--&gt; OPEN
  * </pre>
  *
- * <p>A note that vouches for the disk starts it open, and an operator can open it. While it is shut
- * the member takes no part in Raft. A proof bounds what the former self can have promised: a term,
- * which the member enters with its vote spent, and a floor for the log. While catching up it votes
- * as if its log ended at the floor, so a cluster whose members all restarted can still elect the
- * holder of the best log. It also goes on asking, since a later proof may give a lower floor: the
- * first can include an entry that was never committed and is now gone from every member.
+ * <p>A note that vouches for the disk starts it open. While it is shut the member takes no part in
+ * Raft. A proof bounds what the former self can have promised: a term, which the member enters with
+ * its vote spent, and a floor for the log. While catching up it votes as if its log ended at the
+ * floor, so a cluster whose members all restarted can still elect the holder of the best log. It
+ * also goes on asking, since a later proof may give a lower floor: the first can include an entry
+ * that was never committed and is now gone from every member.
+ *
+ * <p>A recovery is forced if an operator's word stands in for the proof, or most disks are empty.
+ * Saved entries may then be lost, so the member enters a new one of the {@link Eras}.
  */
 public final class Gate {
   /** See the class comment. */
@@ -43,14 +46,15 @@ public final class Gate {
 
   private final String self;
   private final boolean mayFound;
-  private final Promises noted;
   private final Report own;
   private final Effects effects;
   private final Map<String, Report> reports = new TreeMap<>();
 
+  private Promises noted;
   private State state = State.SHUT;
   private long round = 1;
   private Set<String> heardInLastRound = Set.of();
+  private LogEnd bestInLastRound = LogEnd.EMPTY;
   private long spentTerm;
   private LogEnd floor = LogEnd.EMPTY;
   private LogEnd ownLog;
@@ -130,6 +134,7 @@ public final class Gate {
 
   private void nextRound() {
     heardInLastRound = Set.copyOf(reports.keySet());
+    bestInLastRound = best().log();
     reports.clear();
     round++;
   }
@@ -142,12 +147,26 @@ public final class Gate {
       state = State.CATCHING_UP;
       floor = bound;
       spentTerm = Math.max(highestTerm(), noteApplies ? noted.term() : 0);
+      spentTerm = majorityLost() ? Eras.termAfter(Eras.of(spentTerm)) : spentTerm;
       effects.spendVote(spentTerm);
     } else if (floor.reaches(bound)) {
       floor = bound;
     }
     nextRound();
     saved(ownLog);
+  }
+
+  /** A cluster that is being founded or restored has a leader, or no more than its first entry. */
+  private boolean majorityLost() {
+    Report best = best();
+    long empty =
+        best.members().stream()
+            .map(name -> name.equals(self) ? own : reports.get(name))
+            .filter(each -> each != null && each.log().equals(LogEnd.EMPTY))
+            .count();
+    return empty > best.members().size() / 2
+        && best.log().index() > 1
+        && all().noneMatch(each -> each.standing() == Standing.LEADER);
   }
 
   /** This member's log, on disk, now ends here. */
@@ -158,14 +177,22 @@ public final class Gate {
     }
   }
 
-  /** The operator's override: take the disk as it is. */
-  public void trust() {
-    if (state == State.SHUT) {
-      spentTerm = Math.max(highestTerm(), noted.term());
-      effects.spendVote(spentTerm);
-    }
+  /**
+   * The operator's override: go on from the best disk that was heard of since the last override.
+   *
+   * @param nowSeconds stands in for the eras of the members that were not heard
+   */
+  public void trust(long nowSeconds) {
     if (state != State.OPEN) {
-      open();
+      long known = Math.max(Math.max(highestTerm(), spentTerm), noted.term());
+      spentTerm = Eras.termAfter(Math.max(Eras.of(known), nowSeconds));
+      effects.spendVote(spentTerm);
+      state = State.CATCHING_UP;
+      noted = Promises.NONE;
+      floor = best().log().max(bestInLastRound);
+      nextRound();
+      bestInLastRound = LogEnd.EMPTY;
+      saved(ownLog);
     }
   }
 
@@ -194,7 +221,9 @@ public final class Gate {
     return switch (state) {
       case OPEN -> null;
       case CATCHING_UP ->
-          "%s is catching up to log entry %d of term %d"
+          (floor.equals(noted.log()) && !bestInLastRound.reaches(floor)
+                  ? "%s once had log entry %d of term %d, which no disk has now; see trust-disk"
+                  : "%s is catching up to log entry %d of term %d")
               .formatted(self, floor.index(), floor.term());
       case SHUT ->
           clusterIds() > 1

@@ -78,7 +78,7 @@ class GateStoriesTest {
           world.pass("ac", "ca");
           world.reboot("a", false);
           world.ask("b", "a");
-          world.member("a").gate.trust();
+          world.member("a").gate.trust(0);
           world.member("a").campaign();
           world.pass("ab", "ba");
         });

@@ -18,6 +18,8 @@ import java.util.TreeSet;
 final class ModelMember implements Gate.Effects {
   record Entry(long term, long value) {}
 
+  private record Reply(boolean granted, long term) {}
+
   record Disk(long term, String vote, List<Entry> log) {
     static final Disk EMPTY = new Disk(0, "", List.of());
 
@@ -135,8 +137,11 @@ final class ModelMember implements Gate.Effects {
       world.call(
           this,
           peer,
-          voter -> voter.vote(name, term, end),
-          (voter, granted) -> {
+          voter ->
+              new Reply(voter.vote(name, term, end), voter.gate.mayFollow() ? voter.term() : 0),
+          (voter, reply) -> {
+            meet(reply.term);
+            boolean granted = reply.granted;
             if (granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
               count(peer, term);
             } else if (granted) {

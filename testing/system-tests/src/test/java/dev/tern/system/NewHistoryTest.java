@@ -1,0 +1,219 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.client.Answer;
+import dev.tern.client.TernClient;
+import dev.tern.launcher.Deployment;
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Folders;
+import dev.tern.launcher.Node;
+import dev.tern.launcher.Processes;
+import dev.tern.launcher.Role;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** Once saved changes are lost, nothing that a client was told of them may fit a later change. */
+class NewHistoryTest {
+  private static final Duration LIMIT = Duration.ofSeconds(90);
+  private static final String PORT = "/v1/tenants/shop/ports/late";
+
+  /** What a client holds of a change. */
+  private record Told(long group, JsonNode port, String cursor) {}
+
+  @TempDir Path dir;
+  private TestCluster cluster;
+  private TernClient client;
+  private JsonNode keptRules;
+
+  @BeforeEach
+  void start() {
+    cluster = TestCluster.start(dir, 1);
+    client = cluster.client();
+    installed(
+        """
+        {'op':'put','kind':'tenant','name':'shop'},
+        {'op':'put','kind':'network','tenant':'shop','name':'net'},
+        {'op':'put','kind':'subnet','tenant':'shop','name':'web','network':'net',
+         'cidr':'10.0.0.0/24'},
+        """
+            + port("kept", ""),
+        "kept");
+    keptRules = rules();
+    for (int i = 0; i < 3; i++) {
+      try (var one = new TernClient(cluster.local().access().only(i), LIMIT)) {
+        one.get("/v1/tenants/shop");
+      }
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  private static String port(String name, String more) {
+    return "{'op':'put','kind':'port','tenant':'shop','subnet':'web','switch':'hv-0','name':'%s'%s}"
+        .formatted(name, more);
+  }
+
+  private Answer send(String ops, String key) {
+    String body = ("{'ops':[" + ops + "]}").replace('\'', '"');
+    return client.send("POST", "/v1/changes?wait=installed&timeout=40s", body, key);
+  }
+
+  private JsonNode installed(String ops, String key) {
+    JsonNode answer = send(ops, key).orThrow().json();
+    assertThat(answer.path("installed").asBoolean()).as("%s", answer).isTrue();
+    return answer;
+  }
+
+  private JsonNode rules() {
+    return client.get("/v1/switches/hv-0/rules").path("rules");
+  }
+
+  /** The matches of the switch's rules, by its own log, and without its version. */
+  private Set<String> table() throws IOException {
+    Set<String> matches = new TreeSet<>();
+    for (String line : Files.readAllLines(cluster.local().switchLogs().get("hv-0"))) {
+      JsonNode bundle = Json.MAPPER.readTree(line);
+      bundle.path("del").forEach(match -> matches.remove(match.asString()));
+      bundle.path("add").forEach(rule -> matches.add(rule.asString().split(" actions=", 2)[0]));
+    }
+    matches.removeIf(match -> match.startsWith("table=250"));
+    return matches;
+  }
+
+  private Told saveLatePort() {
+    JsonNode answer = installed(port("late", ""), "late");
+    return new Told(
+        answer.path("group").asLong(),
+        answer.path("resources").get(0),
+        client.get("/v1/events").path("cursor").asString());
+  }
+
+  /** Saves the lost change again, under its idempotency key. */
+  private Told assertNothingCarriesOver(Told lost) {
+    assertThat(client.send("GET", PORT, null, "").status()).isEqualTo(404);
+    Told again = saveLatePort();
+    assertThat(again.group).isGreaterThan(lost.group);
+    for (String field : List.of("revision", "mac", "iface_id")) {
+      assertThat(again.port.get(field)).isNotNull().isNotEqualTo(lost.port.get(field));
+    }
+    String stale = port("late", ",'if_revision':" + lost.port.get("revision"));
+    assertThat(send(stale, "stale-" + lost.group).status()).isEqualTo(412);
+    for (String path :
+        List.of(
+            "/v1/groups/" + lost.group,
+            "/v1/groups?from=" + (lost.group + 1),
+            "/v1/events?from=" + (lost.group + 1),
+            "/v1/events?cursor=" + lost.cursor)) {
+      assertThat(client.send("GET", path, null, "").status()).as(path).isEqualTo(410);
+    }
+    return again;
+  }
+
+  private static void reboot(Node node) {
+    TestCluster.forgetNote(new Member(node.name(), node.host(), node.port()));
+  }
+
+  private void awaitProblem(String problem) {
+    assertThat(Waiting.until(LIMIT, () -> cluster.cli("members", "list").out().contains(problem)))
+        .isTrue();
+  }
+
+  /** The disk that is left is a former leader's, so its term is behind too. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mostDisksAreLost(boolean machinesToo) throws IOException {
+    Set<String> keptTable = table();
+    List<Node> survivor = cluster.select("leader");
+    List<Node> others =
+        cluster.local().nodes(Role.INPUT).stream()
+            .filter(node -> !node.name().equals(survivor.getFirst().name()))
+            .toList();
+    cluster.chaos().inflict(Fault.KILL, survivor);
+    Told lost = saveLatePort();
+    assertThat(table()).isNotEqualTo(keptTable);
+    cluster.chaos().inflict(Fault.WIPE, others);
+    if (machinesToo) {
+      others.forEach(NewHistoryTest::reboot);
+    }
+    cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+    if (!machinesToo) {
+      awaitProblem("which no disk has now");
+      others.forEach(node -> cluster.cli("members", "trust-disk", node.name(), "--force").ok());
+    }
+
+    installed(port("kept", ""), "same");
+    assertThat(rules()).containsExactlyInAnyOrderElementsOf(keptRules);
+    assertThat(table()).isEqualTo(keptTable);
+    Told again = assertNothingCarriesOver(lost);
+
+    cluster.chaos().restart(cluster.local().nodes(Role.INPUT));
+    assertThat(client.get(PORT).get("revision")).isEqualTo(again.port.get("revision"));
+  }
+
+  @Test
+  void anOldDiskIsTrustedAndTheMemberWithTheLostChangesComesBack() throws IOException {
+    Node behind = cluster.local().node("input-0");
+    Node old = cluster.local().node("input-1");
+    Node absent = cluster.local().node("input-2");
+    cluster.chaos().inflict(Fault.KILL, List.of(behind, old));
+    Path copy = dir.resolve("copy");
+    PathUtils.copyDirectory(Path.of(old.data()), copy);
+    cluster.chaos().mend(List.of(old));
+    Told lost = saveLatePort();
+    cluster.chaos().inflict(Fault.PAUSE, List.of(absent));
+    cluster.chaos().inflict(Fault.KILL, cluster.select(old.name()));
+    Folders.delete(Path.of(old.data()));
+    Files.move(copy, Path.of(old.data()));
+    reboot(old);
+    cluster.chaos().mend(cluster.select(behind.name(), old.name()));
+    awaitProblem("cannot tell");
+    awaitProblem("no leader");
+    cluster.cli("members", "trust-disk", old.name(), "--force").ok();
+    Told again = assertNothingCarriesOver(lost);
+
+    cluster.chaos().mend(List.of(absent));
+    assertThat(Waiting.until(LIMIT, () -> Processes.running(List.of(absent)).isEmpty())).isTrue();
+    assertThat(Path.of(absent.output())).content().contains("that a forced recovery gave up");
+    assertThat(client.get(PORT).get("revision")).isEqualTo(again.port.get("revision"));
+  }
+
+  @Test
+  void oneBackupIsRestoredTwice() {
+    String backup = dir.resolve("backup").toString();
+    cluster.cli("backup", backup).ok();
+    Told lost = saveLatePort();
+    for (int round = 0; round < 2; round++) {
+      cluster.chaos().inflict(Fault.WIPE, cluster.local().controllers());
+      Cli.run(
+              "restore",
+              backup,
+              "--cluster=" + dir.resolve(Deployment.FILE),
+              "--name=input-0",
+              "--data=" + cluster.local().node("input-0").data())
+          .ok();
+      cluster.cli("up").ok();
+      cluster.cli("adopt", "--all", "--wait").ok();
+      lost = assertNothingCarriesOver(lost);
+    }
+  }
+}
