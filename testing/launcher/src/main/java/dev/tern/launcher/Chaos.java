@@ -133,7 +133,7 @@ public final class Chaos {
   /** Restarts the nodes in turn, as an upgrade does: each is ready before the next one stops. */
   public void roll(List<Node> nodes) {
     for (Node node : nodes) {
-      cluster.awaitReady(cluster.controllers());
+      cluster.awaitReady(Resize.withoutOldTiers(cluster));
       List<Node> one = List.of(node);
       note("stop", one);
       hold(() -> Processes.stop(one), one, Duration.ZERO);

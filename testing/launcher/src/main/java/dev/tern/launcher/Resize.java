@@ -1,5 +1,9 @@
 package dev.tern.launcher;
 
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Member;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,16 +16,37 @@ public final class Resize {
   private Resize() {}
 
   public static void run(LocalCluster cluster, Chaos chaos, int logical, int chassis) {
-    cluster.awaitReady(cluster.controllers());
+    List<Node> listed = withoutOldTiers(cluster);
+    cluster.awaitReady(listed);
     ClusterSpec spec = cluster.spec().resized(logical, chassis);
     List<Node> oldTier = lowerLayers(cluster);
     List<Node> newTier = newTier(cluster, spec);
-    try (var undo = new Cleanup(() -> retire(cluster, newTier))) {
+    Runnable goBack =
+        () -> {
+          cluster.layout().writeClusterFile(cluster.access().token(), listed);
+          retire(cluster, newTier);
+        };
+    try (var undo = new Cleanup(goBack)) {
       startTier(cluster, chaos, spec, newTier);
       undo.cancel();
     }
     cluster.update(manifest -> manifest.withSpec(spec));
     finish(cluster, chaos, oldTier);
+  }
+
+  /**
+   * The controllers that can be started. A tier that an unfinished upgrade or resize has left is
+   * not in the cluster file: it runs on as it is, until the next one retires it.
+   */
+  static List<Node> withoutOldTiers(LocalCluster cluster) {
+    Path file = cluster.layout().clusterFile();
+    if (!Files.exists(file)) {
+      return cluster.controllers();
+    }
+    List<String> listed = ClusterFile.read(file).members().stream().map(Member::name).toList();
+    return cluster.controllers().stream()
+        .filter(node -> node.role() == Role.INPUT || listed.contains(node.name()))
+        .toList();
   }
 
   static List<Node> lowerLayers(LocalCluster cluster) {
@@ -56,11 +81,10 @@ public final class Resize {
     if (cluster.spec().partitionable()) {
       cluster.layout().namespaces().remove(tier);
     }
-    cluster.layout().writeClusterFile(cluster.access().token(), rest);
     cluster.update(manifest -> manifest.withNodes(rest));
   }
 
-  private static List<Node> join(List<Node> first, List<Node> second) {
+  static List<Node> join(List<Node> first, List<Node> second) {
     return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

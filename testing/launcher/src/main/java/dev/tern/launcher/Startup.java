@@ -22,7 +22,8 @@ public final class Startup {
    * @return the switches that wait to be adopted
    */
   public static List<String> run(LocalCluster cluster, Consumer<String> progress) {
-    List<Node> starting = LocalCluster.stopped(cluster.nodes());
+    List<Node> wanted = Resize.join(Resize.withoutOldTiers(cluster), cluster.nodes(Role.SWITCH));
+    List<Node> starting = LocalCluster.stopped(wanted);
     try (var undo = new Cleanup(() -> cluster.abandon(starting));
         var client = new TernClient(cluster.access())) {
       progress.accept(
@@ -30,7 +31,7 @@ public final class Startup {
               ? "Every node is running. New settings wait for a restart, as by 'tern chaos roll'"
               : "Starting " + Words.nodes(starting));
       cluster.start(starting);
-      cluster.awaitReady(cluster.nodes());
+      cluster.awaitReady(wanted);
       cluster.layout().ovs().awaitWired();
       if (!cluster.founded()) {
         cluster.layout().switches().register(client);
@@ -58,7 +59,7 @@ public final class Startup {
     var nodes = new ArrayList<Node>();
     cluster.controllers().forEach(node -> nodes.add(layout.withCurrentCommand(node)));
     nodes.addAll(cluster.nodes(Role.SWITCH));
-    layout.writeClusterFile(cluster.access().token(), nodes);
+    layout.writeClusterFile(cluster.access().token(), Resize.withoutOldTiers(cluster));
     cluster.update(manifest -> manifest.withSpec(spec).withNodes(nodes));
   }
 
