@@ -20,6 +20,9 @@ import tools.jackson.databind.JsonNode;
 final class ChangeAudit {
   private record Committed(ChangeId id, String tenant, Effect effect, @Nullable SentChange sent) {}
 
+  /** How long the load's changes wait. Against a longer bound, a wait that ran out says nothing. */
+  private static final long WAIT_US = 10_000_000;
+
   private final ClientHistory history;
   private final Findings findings;
   private final Map<String, Committed> committed = new HashMap<>();
@@ -120,7 +123,7 @@ final class ChangeAudit {
     // Bullies cut their waits short on purpose.
     boolean ranOut = sent.waitRanOutUs() >= 0 && kind != ChangeKind.BULLY;
     // Only every switch's log, or another answer, can show that it was in time all the same.
-    boolean unproven = !allLogs && sent.installedUs() == SentChange.NEVER;
+    boolean unproven = !allLogs && sent.installedUs() == SentChange.NEVER && maxDelayUs <= WAIT_US;
     if (doneUs - sent.waitingSinceUs() > maxDelayUs) {
       findings.add(
           Promise.BOUNDED_DELAY, what + " took " + (doneUs - sent.waitingSinceUs()) / 1000 + " ms");

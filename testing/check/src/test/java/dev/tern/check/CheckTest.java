@@ -11,6 +11,7 @@ import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -287,6 +288,9 @@ class CheckTest {
     CheckReport report = run.check(dir, Set.of(), true);
     assertThat(report.violations()).containsOnlyKeys(Promise.BOUNDED_DELAY);
     assertThat(report.install().worstMs()).isCloseTo(9900, within(10.0));
+
+    run.options.maxDelay = Duration.ofMinutes(2);
+    assertThat(run.check(dir, Set.of(), true).passed()).isTrue();
   }
 
   @Test
