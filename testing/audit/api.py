@@ -13,13 +13,8 @@ UNKNOWN = (NO_ANSWER, 504)
 TRY_AGAIN = (NOT_SENT, 429, 503, *UNKNOWN)
 
 
-def over_budget(call):
-    return call.status == 429 and "over its budget" in call.detail
-
-
-def must_queue(call):
-    """A 429 that the request itself earned, and not the cluster's load."""
-    return over_budget(call) or call.status == 429 and "wait its turn" in call.detail
+def queue_full(call):
+    return call.status == 429 and "too many unanswered requests" in call.detail
 
 
 class Reply(namedtuple("Reply", "node start end status body tag retry_after")):

@@ -7,7 +7,7 @@ import zlib
 from collections import namedtuple
 
 import registers
-from api import TRY_AGAIN, Api, must_queue
+from api import TRY_AGAIN, Api
 from record import SECOND, now
 
 PATIENCE = 120 * SECOND
@@ -27,7 +27,7 @@ def next_number():
 
 
 class Register(namedtuple("Register", "name tenants ports switches patient ballasts", defaults=(False, ()))):
-    """A patient one's changes are large or over budget, so they obey Retry-After and wait their turn."""
+    """A patient one's changes obey Retry-After. The others' are sent again at once."""
 
     def scatter(self, rng):
         return [rng.choices(self.switches, k=self.ports) for _ in range(self.tenants)]
@@ -48,7 +48,7 @@ class Client:
             ops[-1]["if_revision"] = if_revision
         ops = [*before, *ops, *after]
         self.record.add("change", number=number, register=register.name, places=places, style=style,
-                        if_revision=if_revision, ops=len(ops), ballast=ballast, patient=register.patient)
+                        if_revision=if_revision, ops=len(ops), ballast=ballast)
         return Change(number, register, json.dumps({"ops": ops}))
 
     def send(self, change, node, query="", key_of=None, token=None, timeout=2.5):
@@ -73,7 +73,7 @@ class Client:
             reply = attempt(node)
             if reply.status not in TRY_AGAIN or now() > deadline:
                 return reply
-            time.sleep(int(reply.retry_after) if patient and must_queue(reply) else 0.1)
+            time.sleep(int(reply.retry_after) if patient and reply.status == 429 else 0.1)
 
     def require(self, rng, method, path, body=None):
         """The body of a call that the run cannot do without."""

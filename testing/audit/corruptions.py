@@ -5,7 +5,7 @@ import json
 
 import registers
 import views
-from api import over_budget
+from api import queue_full
 from record import SECOND
 
 OF_RECORD, OF_LOG = [], []
@@ -105,7 +105,9 @@ def answer_from_an_old_disk(history, arrivals):
 
 @breaks("bounded-delay", OF_RECORD)
 def arrive_late(history, arrivals):
-    change = history.order["busy0"][0]
+    excuses = history.windows("outage") + history.windows("stalled")
+    change = middle(change for change in history.order["busy0"] if change.style == "insistent" and not any(
+        window.start <= change.sends[0].start + 11 * SECOND and change.sends[0].start < window.end for window in excuses))
     arrivals[min(change.affected)][change.group] = change.sends[0].start + 10 * SECOND + 1
 
 
@@ -208,16 +210,15 @@ def use_up_an_address(history, arrivals):
 
 @breaks("refusals", OF_RECORD)
 def omit_retry_after(history, arrivals):
-    middle(send for send in history.lines["send"]
-           if send.status == 429 and not history.changes[send.number].patient).retry_after = None
+    middle(send for send in history.lines["send"] if send.status == 429).retry_after = None
 
 
 @breaks("refusals", OF_RECORD)
 def refuse_again_when_told_to_return(history, arrivals):
-    refused, again = middle(change.sends for change in history.order["obedient"]
-                            if len(change.sends) == 2 and over_budget(change.sends[0]))
-    refused.start = refused.end + SECOND
-    again.status, again.detail, again.retry_after = 429, refused.detail, refused.retry_after
+    returns = [change.sends for change in history.order["limited"] if len(change.sends) == 2]
+    for refused, again in [middle(returns), *returns]:
+        if queue_full(refused):
+            again.status, again.detail, again.retry_after = 429, refused.detail, refused.retry_after
 
 
 @breaks("refusals", OF_RECORD)
@@ -229,8 +230,8 @@ def ask_for_a_wait_past_the_bound(history, arrivals):
 
 @breaks("not-applied", OF_RECORD)
 def apply_a_throttled_change(history, arrivals):
-    send = middle(history.order["limited"]).sends[0]
-    send.status, send.group, send.detail, send.retry_after = 429, None, "", "1"
+    for send in middle(history.order["limited"]).sends:
+        send.status, send.group, send.detail, send.retry_after = 429, None, "", "1"
 
 
 @breaks("installed", OF_RECORD)

@@ -103,9 +103,9 @@ class Crowd:
             self.writers.add([(partial(users.write, choices=busy), 0.15)] * 8
                              + [(partial(users.write, choices=[self.wide]), 2), (users.repeat, 0.05)])
         self.writers.add([(partial(users.write_once, choices=busy, node=node), 0.4) for node in inputs] * 3
-                         + [(partial(users.write_in_vain, choices=busy), 0.1),
-                            (partial(users.write_over_rate, register=self.limited,
-                                     token=self.token_of(self.limited)[0]), 0.03)])
+                         + [(partial(users.write_in_vain, choices=busy), 0.1)])
+        self.writers.add([(partial(users.write_over_limit, register=self.limited,
+                                   token=self.token_of(self.limited)[0]), 2)])
         self.writers.add([(partial(users.read, choices=[*busy, self.wide], node=node), 0.02) for node in inputs] * 2)
         self.writers.add([(partial(users.write, choices=[self.bulky]), 1.5)] * 2
                          + [(partial(users.write_obediently, register=self.obedient,

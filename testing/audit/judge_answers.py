@@ -6,15 +6,13 @@ from collections import Counter, defaultdict
 from itertools import accumulate
 
 import registers
-from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, must_queue, over_budget
+from api import NO_ANSWER, NOT_SENT, TRY_AGAIN, UNKNOWN, queue_full
 from judge_timing import BOUND
 from record import SECOND
 
 # docs/storage.md: a member refuses once it has had no leader for 4 s, and no request waits over 8 s.
 REFUSES_AFTER = 5 * SECOND
 LONGEST_WAIT = 9 * SECOND
-# What a tenant spends at one input controller reaches the others through the log.
-HEARD_WITHIN = SECOND // 4
 
 
 def evidence(history, verdicts):
@@ -97,22 +95,15 @@ def refusals(history, verdicts):
                                    for cause, waits in sorted(causes.items())]
     outages = history.windows("outage")
     for send in history.lines["send"]:
-        if send.status == 429 and not must_queue(send) and not any(
+        if send.status == 429 and not any(
                 outage.start < send.end and send.start < outage.end + BOUND for outage in outages):
-            verdicts.check("refusals", "429s for load, whose wait leaves time to keep the bound",
+            verdicts.check("refusals", "429s whose wait leaves time to keep the bound",
                            int(send.retry_after or 0) * SECOND < BOUND, send, history.during(send.end))
-    sends = [send for send in history.lines["send"] if history.changes[send.number].register == "obedient"]
-    hasty = Counter()
-    for before, refused, again in zip(sends, sends[1:], sends[2:]):
-        if not over_budget(refused) or again.status in (NOT_SENT, 503, *UNKNOWN):
-            continue
-        if refused.start - before.end < HEARD_WITHIN and before.node != refused.node:
-            hasty[over_budget(again)] += 1
-        else:
-            verdicts.check("refusals", "returns to another node, when told, of a tenant over its budget",
-                           not over_budget(again), refused, again, history.during(again.end))
-    verdicts.notes["refusals"].append(f"of {hasty.total()} more that followed spending at another node at once, "
-                                      f"{hasty[True]} were refused again")
+    for change in history.changes.values():
+        if change.register == "limited" and len(change.sends) == 2 and queue_full(change.sends[0]):
+            refused, again = change.sends
+            verdicts.check("refusals", "returns, when told, of a tenant that had too many requests waiting",
+                           not queue_full(again), refused, again, history.during(again.end))
 
 
 def linearizability(history, verdicts):

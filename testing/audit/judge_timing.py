@@ -2,7 +2,6 @@
 
 from bisect import bisect_right
 
-from api import must_queue
 from record import SECOND
 from registers import BALLAST_GROUPS
 
@@ -14,15 +13,12 @@ BULK_LANE = 2048
 def delays(history, arrivals, verdicts):
     """`arrivals[switch][group]` is when the switch logged that group, or a later one."""
     outages, stalls, faults = (history.windows(state) for state in ("outage", "stalled", "fault"))
-    worst, turns = {}, []
+    worst = {}
     for change in history.changes.values():
         if change.style != "insistent" or not change.sends:
             continue
         end = min((send.end for send in change.sends if send.status in (200, 412)), default=NEVER)
-        # A patient change's time runs from when it was last told to return for its turn or its budget.
-        told = [send.end + int(send.retry_after) * SECOND for send in change.sends
-                if change.patient and must_queue(send) and send.end + int(send.retry_after) * SECOND < end]
-        start = max(told, default=change.sends[0].start)
+        start = change.sends[0].start
         if change.group:
             overlaps = lambda window, time: window.start < time and start < window.end
             times = {switch: arrivals[switch].get(change.group, NEVER) for switch in change.affected}
@@ -32,9 +28,6 @@ def delays(history, arrivals, verdicts):
         for outage in outages:
             if outage.start < min(end, start + BOUND) and start < outage.end:
                 start, case = outage.end, "changes during a larger outage, timed from its end"
-        if told:
-            case += ", once it was their turn"
-            turns.append(max(told) - change.sends[0].start)
         refusals = [send.end for send in change.sends if send.status == 429 and start < send.end < end]
         verdicts.check("bounded-delay", case, end - start <= BOUND, "change", change.number, "took",
                        (end - start) / SECOND, "s, or", (end - max(refusals, default=start)) / SECOND,
@@ -43,7 +36,6 @@ def delays(history, arrivals, verdicts):
         worst[case] = max(worst.get(case, (0, 0)), (end - start, start))
     for case, (delay, start) in sorted(worst.items()):
         verdicts.notes["bounded-delay"].append(f"worst of {case}: {delay / SECOND:.2f} s {history.during(start)}")
-    verdicts.notes["bounded-delay"].append(f"the longest wait for a turn: {max(turns, default=0) / SECOND:.1f} s")
 
 
 def words(history):

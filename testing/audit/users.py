@@ -4,12 +4,14 @@ import json
 import threading
 import time
 from collections import deque
+from concurrent.futures import ThreadPoolExecutor
 
 import registers
 from record import SECOND, now
 
 WAIT = "?wait=installed&timeout=1s"
 KEY_LIFE = 590 * SECOND
+TOO_MANY = 520  # A tenant may have 512 unanswered requests at a node.
 TOKENS = "/v1/tenants/audit-tokens/tokens"
 
 saved = deque(maxlen=50_000)
@@ -74,14 +76,22 @@ def write_in_vain(client, rng, choices):
     client.send(change, client.api.pick(rng), "" if wrong else "?dry_run=true")
 
 
-def write_over_rate(client, rng, register, token):
-    """A tenant's own change, padded so that its rate limit refuses some."""
-    change = client.draft(register, [register.switches], "once", bind=False)
-    client.send(change._replace(body=change.body + " " * 80_000), client.api.pick(rng), token=token)
+def write_over_limit(client, rng, register, token):
+    """A tenant that has too many requests waiting at one node sends a change there, and again when they have ended."""
+    node = client.api.pick(rng)
+    with ThreadPoolExecutor(TOO_MANY) as pool:
+        waits = [pool.submit(client.api.call, node, "GET", "/v1/events?wait=3s", token=token, timeout=6)
+                 for _ in range(TOO_MANY)]
+        time.sleep(1)
+        change = client.draft(register, [register.switches], "once", bind=False)
+        reply = client.send(change, node, token=token, timeout=6)
+    if reply.status == 429 and all(wait.result().status > 0 for wait in waits):
+        time.sleep(int(reply.retry_after or 1))
+        client.send(change, node, token=token)
 
 
 def write_obediently(client, rng, register, token):
-    """The only client of its tenant. It spends the budget, and comes back when it is told to."""
+    """The only client of its tenant. Its bodies are long, and it comes back when it is told to."""
     change = client.draft(register, [register.switches], "insistent", bind=False)
     client.save(change._replace(body=change.body + " " * rng.choice([0, 80_000, 80_000, 600_000])), rng, token=token)
 
