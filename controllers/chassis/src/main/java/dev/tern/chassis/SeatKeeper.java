@@ -60,8 +60,14 @@ final class SeatKeeper {
           held != null || known.author == Author.UNKNOWN ? Knowledge.FROM_TWIN : Knowledge.NONE;
     }
     wanted.review(knowledge, fleet.cluster(), known.head(), known.backlog.oldestGroup());
+    // A table that is only unread, or is changing releases, still forwards.
+    boolean dark =
+        known.silent
+            || known.trust.wrong()
+            || known.author == Author.NOBODY
+            || known.author == Author.ANOTHER_CLUSTER;
     boolean overrulesTwin =
-        known.serving && knowledge == Knowledge.NONE && known.record.ovsdb() != null;
+        known.serving && knowledge == Knowledge.NONE && dark && known.record.ovsdb() != null;
     reportSeats(overrulesTwin ? IntSet.of() : wanted.taken());
   }
 

@@ -139,7 +139,7 @@ final class ChassisLink implements LinkHandler {
     lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
     rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
     shard = reported;
-    seats = seatReports.new Replica(reported, view::cluster, this::askForEcho);
+    seats = seatReports.new Replica(reported, rulesVersion, view::cluster, this::askForEcho);
     tiers.add(reported, this);
     adoptions.links.add(this);
   }

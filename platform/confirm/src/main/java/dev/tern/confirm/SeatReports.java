@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,15 +29,19 @@ final class SeatReports {
   /** How long a difference may last before every member that sees it steps in. */
   static final int PATIENCE_TICKS = 50;
 
+  /** How long a replica that is newly heard may take to look at its switches. */
+  static final int START_TICKS = 1000;
+
   /** Bounds what one command costs the apply thread. */
   private static final int SEATS_PER_COMMAND = 4096;
 
-  private record Word(Replica from, SeatReport report, long order) {
-    /** Of two replicas that say they drive a switch, the one that spoke last has taken over. */
-    boolean outranks(Word other) {
-      return report.driven() == other.report.driven() ? order > other.order : report.driven();
-    }
-  }
+  private record Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {}
+
+  /** Of two replicas that say they drive a switch, the one that spoke last has taken over. */
+  private static final Comparator<Word> WEIGHT =
+      Comparator.<Word>comparingInt(word -> word.from.rulesVersion)
+          .thenComparing(Word::driven)
+          .thenComparingLong(Word::order);
 
   private final Executor loop;
   private final List<Replica> replicas = new ArrayList<>();
@@ -88,6 +93,9 @@ final class SeatReports {
       long speaksOf = replica.loaded.getAsLong() == cluster ? cluster : 0;
       if (replica.speaksOf != speaksOf) {
         replica.speaksOf = speaksOf;
+        replica.startedAt = ticks + START_TICKS;
+        replica.reconsider();
+      } else if (replica.startedAt == ticks) {
         replica.reconsider();
       }
     }
@@ -99,25 +107,36 @@ final class SeatReports {
     record();
   }
 
-  /** A replica that has loaded the cluster and says nothing of a switch has lost sight of it. */
+  /**
+   * A replica that has started and says nothing of a switch has lost sight of it. One whose release
+   * is being replaced does not count as a driver.
+   */
   private @Nullable Word wordOn(int switchKey) {
     Word best = null;
+    Word lost = null;
+    int newest = 0;
     for (Replica replica : replicas) {
       if (replica.speaksOf != 0 && replica.shard.owns(switchKey)) {
+        newest = Math.max(newest, replica.rulesVersion);
         Word word = replica.words.get(switchKey);
-        if (word == null || word.report.cluster() != cluster) {
-          word = new Word(replica, new SeatReport(cluster, false, IntSet.of()), 0);
+        if (word != null && word.cluster == cluster) {
+          best = best == null || WEIGHT.compare(word, best) > 0 ? word : best;
+        } else if (ticks >= replica.startedAt) {
+          lost = new Word(replica, cluster, false, IntSet.of(), 0);
         }
-        best = best == null || word.outranks(best) ? word : best;
       }
     }
-    return best;
+    return best == null
+        ? lost
+        : best.from.rulesVersion < newest
+            ? new Word(best.from, cluster, false, best.taken, 0)
+            : best;
   }
 
   /** The word on a switch, if there is one and the record differs. */
   private @Nullable Word difference(int switchKey) {
     Word word = wordOn(switchKey);
-    if (word != null && !word.report.taken().equals(log.seatsOn(switchKey))) {
+    if (word != null && !word.taken.equals(log.seatsOn(switchKey))) {
       return word;
     }
     differing.remove(switchKey);
@@ -126,7 +145,7 @@ final class SeatReports {
 
   private void wordChanged(int switchKey) {
     Word word = difference(switchKey);
-    if (word != null && word.report.driven() && log.leads()) {
+    if (word != null && word.driven && log.leads()) {
       due.putIfAbsent(switchKey, ++order);
     } else if (word != null) {
       differing.putIfAbsent(switchKey, ticks);
@@ -136,7 +155,7 @@ final class SeatReports {
   private void recordChanged(int switchKey) {
     due.replace(switchKey, ++order);
     Word word = difference(switchKey);
-    if (word != null && word.report.driven()) {
+    if (word != null && word.driven) {
       differing.putAndMoveToLast(switchKey, ticks);
     }
   }
@@ -158,8 +177,8 @@ final class SeatReports {
         each.remove();
       } else if (word.from.heardSince(due.get(switchKey))) {
         each.remove();
-        news.put(switchKey, word.report.taken());
-        seats += word.report.taken().size() + log.seatsOn(switchKey).size();
+        news.put(switchKey, word.taken);
+        seats += word.taken.size() + log.seatsOn(switchKey).size();
       }
     }
     if (!news.isEmpty()) {
@@ -174,7 +193,7 @@ final class SeatReports {
     news.forEach(
         (switchKey, told) -> {
           Word word = wordOn(switchKey);
-          if (saved && word != null && word.report.taken().equals(told)) {
+          if (saved && word != null && word.taken.equals(told)) {
             recordChanged(switchKey);
           } else {
             wordChanged(switchKey);
@@ -186,18 +205,21 @@ final class SeatReports {
   /** One link's words. */
   final class Replica {
     private final Shard shard;
+    private final int rulesVersion;
     private final LongSupplier loaded;
     private final Runnable askForEcho;
     private final Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>();
     private long speaksOf;
+    private long startedAt;
     private long asked;
     private long echoed;
 
     /**
      * @param loaded gives the cluster that the replica has loaded, or 0
      */
-    Replica(Shard shard, LongSupplier loaded, Runnable askForEcho) {
+    Replica(Shard shard, int rulesVersion, LongSupplier loaded, Runnable askForEcho) {
       this.shard = shard;
+      this.rulesVersion = rulesVersion;
       this.loaded = loaded;
       this.askForEcho = askForEcho;
       replicas.add(this);
@@ -206,7 +228,8 @@ final class SeatReports {
     void read(ByteBuf frame) {
       int switchKey = Wire.readVarInt(frame);
       if (frame.isReadable()) {
-        words.put(switchKey, new Word(this, SeatReport.read(frame), ++order));
+        SeatReport said = SeatReport.read(frame);
+        words.put(switchKey, new Word(this, said.cluster(), said.driven(), said.taken(), ++order));
       } else {
         words.remove(switchKey);
       }
@@ -225,9 +248,7 @@ final class SeatReports {
 
     void closed() {
       replicas.remove(this);
-      if (speaksOf != 0) {
-        reconsider();
-      }
+      reconsider();
     }
 
     /** Whether the replica's words are at least that new. If not, it asks for an echo. */
@@ -240,8 +261,10 @@ final class SeatReports {
     }
 
     private void reconsider() {
-      words.keySet().forEach((int switchKey) -> wordChanged(switchKey));
-      log.switches().stream().filter(shard::owns).forEach(SeatReports.this::wordChanged);
+      if (cluster != 0) {
+        words.keySet().forEach((int switchKey) -> wordChanged(switchKey));
+        log.switches().stream().filter(shard::owns).forEach(SeatReports.this::wordChanged);
+      }
     }
   }
 }

@@ -126,6 +126,30 @@ class SeatReportsTest {
   }
 
   @Test
+  void aReplicaThatHasJustStartedTakesNoPortDownUntilItHasHadTimeToLook() {
+    logged.putAll(Map.of(SWITCH, A, SWITCH + 1, B));
+    var restarted = new Link(leader);
+    run(SeatReports.START_TICKS / 2);
+    restarted.say(true, A);
+    settle();
+    assertThat(recorded).containsExactly(NONE);
+    assertThat(logged).containsEntry(SWITCH, A);
+  }
+
+  @Test
+  void anOlderReleaseThatLosesItsSwitchTakesNoPortDown() {
+    var older = new Link(leader, 2).say(true, A);
+    var newer = new Link(leader, 3);
+    settle();
+    older.say(true, NONE);
+    run(5);
+    newer.say(true, A);
+    older.say(false, NONE).say(true, NONE);
+    settle();
+    assertThat(recorded).containsExactly(A);
+  }
+
+  @Test
   void aCommandThatFailsIsSentAgain() {
     leader.saving = CompletableFuture.failedFuture(new IllegalStateException());
     new Link(leader).say(false, A);
@@ -149,7 +173,7 @@ class SeatReportsTest {
   }
 
   private void settle() {
-    run(10 * SeatReports.PATIENCE_TICKS);
+    run(2 * SeatReports.START_TICKS);
   }
 
   private void run(int ticks) {
@@ -167,7 +191,12 @@ class SeatReportsTest {
     private boolean asked;
 
     Link(Input to) {
-      replica = to.reports.new Replica(new Shard(0, 1), () -> loaded, () -> asked = true);
+      this(to, 1);
+    }
+
+    Link(Input to, int rulesVersion) {
+      replica =
+          to.reports.new Replica(new Shard(0, 1), rulesVersion, () -> loaded, () -> asked = true);
       links.add(this);
     }
 
