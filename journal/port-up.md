@@ -2,27 +2,63 @@
 
 ## The problem
 
-Whether a port is up is a fact from a switch. It must never read true when Tern does not know it, and its events
-need a cursor that works at any input controller. After an outage 60,000 ports may come up at once.
+Whether a port is up is a fact from a switch. Its events need a cursor that works at any input controller, and after an
+outage every port may come up at once.
+
+The first design took reads and waits from what each input controller heard, and events from the log. Every 100 ms the leader
+compared all switches with the log. Two sources gave three wrong answers:
+
+- A port read down and then up with no event, in 26 of 27 replugs.
+- `wait=up` saw the port up, read it again, and answered false long before its timeout.
+- A leader that could not hear the chassis layer logged every port as down, while the followers read them as up.
 
 ## Options
 
-| option | reads | events |
+| option | why not |
+| --- | --- |
+| memory only | Each input controller would number the events differently, and a deaf one would read differently |
+| the log, written by the leader | A deaf leader keeps the truth from everybody |
+| the same, and a deaf leader hands over | No member need hear every shard |
+| the log, and every member writes what it hears | Three commands for each plug. Members that hear different replicas fight, and a slow link replays the past |
+| chassis replicas number their words, and the log keeps the newest | Twins share no clock, and it needs a new stored format |
+| **the log; the leader writes at once, and any member after 0.5 s** | built |
+
+Only the first design and the last were built. `SeatReports` has the rules:
+
+- **Only a switch with news is looked at:** a new word, a change in the log, or a link that opens or closes.
+- **Hearing no replica of a shard changes nothing.** So while both are dead, ports keep their last value, as switches keep their rules.
+  A replica that is heard and says nothing of a switch has lost sight of it, and the ports go down.
+- **Only the driver's word is upheld against the log.** Any other is recorded once, which ends every fight.
+- **A word is recorded only after an echo** from its replica, asked for after the member last saw the record change.
+- At most one command of about 4,000 seats goes out in 10 ms. It makes no group, so the lower layers never see it.
+
+The state machine also keeps the names of the ports that are up. An answer therefore needs one hash lookup for each port, where it
+needed a worker and the catalog. A port that comes up wakes the waits, and the answer to a wait shows the moment that ended it.
+A restore takes all ports down, and so does disabling for its port.
+
+The events come in a list of their own, `ports`. A program written for 0.2.0 counts on one entry of `events` for each change.
+
+## Figures
+
+One real Open vSwitch with dummy ports, on an otherwise idle machine, asking the three input controllers in turn:
+
+| | two sources | the log |
 | --- | --- | --- |
-| only in the log | still true just after a restart or a restore, however long ago it was heard | numbered alike everywhere |
-| only in memory, from chassis reports | false as soon as the reports stop | each input would number them differently |
-| **both** | from memory | from the log |
+| From starting `ovs-vsctl --no-wait add-port` to the answer of `wait=up`, 200 times: median, p99 | 12.6, 19.0 ms | 14.6, 22.1 ms |
+| Replugs that read down and had no events | 26 of 27 | 0 of 30 |
 
-The last was built. Every 100 ms the leader compares what it hears with what the log holds, and writes the
-switches that differ, about 4,000 seats to a command. A lost or late command is mended by the next comparison. These
-commands make no group, so the lower layers and the checker never see them. `PortsUpTest` follows such a burst
-from three inputs in turn and gets each event once; it also passed with `-Dtern.ports=60000`.
+A dead switch's ports read down after 0.5 s.
 
-The events come in a list of their own, `ports`, beside `events`. A program written for 0.2.0 counts on one entry of
-`events` for each change.
+## What is left
 
-## A wrong guess
+A member that is paused between the echo and its command can still write an old word. The others, or it itself, mend that within
+0.5 s, and both changes have their events. To prevent it, the log would need a version for each switch.
 
-At first only reads showed `up`, so that the answer to a write stayed a function of the log. Two existing tests
-compare a write's answer with the next read, and a client may well do the same. So answers now show it too, added
-when they are printed. Like `installed`, it can differ in a retry's answer.
+## Wrong guesses
+
+- At first only reads showed `up`, so that the answer to a write stayed a function of the log. But a client may well compare a
+  write's answer with the next read. So answers show it too, and like `installed` it can differ in a retry's answer.
+- "False whenever Tern does not know" looked like the safe side. It tells an orchestrator that healthy machines are gone.
+- A chassis replica said "no seat is taken" of a table that it had not read yet, or that held another release's rules. So an upgrade,
+  or a restart of both replicas, took ports down and up again. Now it says so only of a table that is known to be wrong. A newly heard
+  replica gets 10 s to look, and a release that is being replaced does not count as the driver.
