@@ -30,8 +30,13 @@ final class Twin {
   private static final int SERVING = 65;
   private static final int VERDICT = 66;
 
-  /** How far apart two healthy replicas may finish a large part, when short of CPU. */
-  private static final int BULK_TICKS = 300;
+  /**
+   * How far apart two healthy replicas may finish a large part. Short of CPU they drift further, so
+   * the twin also gets twice what the part took here, up to {@link #MOST_BULK_TICKS} in all.
+   */
+  private static final int BULK_TICKS = 100;
+
+  private static final int MOST_BULK_TICKS = 300;
 
   /** A group that this replica had reached, at each of the last ticks. */
   private static final class Past {
@@ -49,6 +54,10 @@ final class Twin {
       oldest = (oldest + 1) % groups.length;
       return before;
     }
+
+    long ago(int ticks) {
+      return groups[Math.floorMod(oldest - ticks, groups.length)];
+    }
   }
 
   private final Shard shard;
@@ -58,11 +67,12 @@ final class Twin {
 
   private final int takeoverTicks;
   private final Past ownHeads;
-  private final Past ownWholes = new Past(BULK_TICKS);
+  private final Past ownWholes = new Past(MOST_BULK_TICKS);
 
   /** The group through which this replica has applied every part. */
   private long whole;
 
+  private int bulkTicks = BULK_TICKS;
   private @Nullable Connection connection;
   private boolean fit;
 
@@ -165,7 +175,13 @@ final class Twin {
   void judge(long cluster, long head, long wholeThrough) {
     whole = wholeThrough;
     long headBefore = ownHeads.shift(head);
-    long wholeBefore = ownWholes.shift(whole);
+    if (whole < head) {
+      bulkTicks = Math.min(bulkTicks + 2, MOST_BULK_TICKS);
+    } else if (connection != null && connection.whole >= headBefore) {
+      bulkTicks = BULK_TICKS;
+    }
+    long wholeBefore = Math.min(whole, ownWholes.ago(bulkTicks));
+    var _ = ownWholes.shift(whole);
     boolean wasFit = fit;
     fit =
         connection != null

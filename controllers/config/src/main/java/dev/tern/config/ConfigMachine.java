@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -123,6 +124,11 @@ public final class ConfigMachine {
 
   /** Applies one log entry of encoded {@link Command}s, stamped with the leader's clock. */
   public Applied apply(long timeMillis, List<byte[]> commands) {
+    return apply(timeMillis, commands, _ -> {});
+  }
+
+  /** The same. {@code meter} is called after each command, with null if it tried no change. */
+  public Applied apply(long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
     state.answers.tick(timeMillis);
     OpenGroup group = new OpenGroup(state);
     for (byte[] command : commands) {
@@ -137,6 +143,7 @@ public final class ConfigMachine {
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
       }
+      meter.accept(group.takeCost());
     }
     var applied = new Applied(results, group.close());
     showApplied();
@@ -274,6 +281,10 @@ public final class ConfigMachine {
 
   private Resource tenant(String name) {
     return resource(Caller.OPERATOR, ResourceName.ofTenant(name));
+  }
+
+  Store store() {
+    return state.store;
   }
 
   Access authenticate(Caller caller) {

@@ -31,6 +31,8 @@ final class OpenGroup implements Transaction.Effects {
   /** Whether this becomes a group even with no change. */
   private boolean kept;
 
+  private @Nullable Cost cost;
+
   OpenGroup(State state) {
     this.state = state;
   }
@@ -38,6 +40,7 @@ final class OpenGroup implements Transaction.Effects {
   /** Takes the command that holds the change, if there is one. */
   Result submit(Access access, Change change, @Nullable Logged logged) {
     Transaction transaction = state.begin(access);
+    String payer = Cost.payer(access, change.ops());
     try {
       if (logged != null && logged.precondition != null) {
         logged.precondition.check(state, access, change.ops().getFirst());
@@ -50,6 +53,7 @@ final class OpenGroup implements Transaction.Effects {
               ? logged.change()
               : Wire.toBytes(out -> Change.encode(out, saved)));
     } catch (Refusal refusal) {
+      cost = Cost.ofRefusal(payer);
       return new Result.Refused(refusal.problem());
     }
     state.revision++;
@@ -59,7 +63,15 @@ final class OpenGroup implements Transaction.Effects {
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
+    cost = transaction.cost(payer, answers.getLast());
     return answers.getLast();
+  }
+
+  /** The cost of the change that was tried since the last call, if one was. */
+  @Nullable Cost takeCost() {
+    Cost taken = cost;
+    cost = null;
+    return taken;
   }
 
   /**

@@ -6,20 +6,25 @@ import static dev.tern.config.RuleEstimate.sharedRules;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
+import dev.tern.node.Wire;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The work of installing one change, over all its tenants, in weighted rules. Like {@link
  * RuleEstimate} it is frozen, since stored logs must replay to the same refusals: the sums may
- * change only with a new {@link Command}.
+ * change only with a new {@link Command}. The {@link Cost} that it gives besides decides nothing.
  */
 final class RewriteEstimate {
   /** A security group's rule travels as a record for each switch. */
@@ -27,6 +32,9 @@ final class RewriteEstimate {
 
   /** Each distinct rule is compiled, and one switch may need them all in a single bundle. */
   private static final int DISTINCT_WEIGHT = 30;
+
+  /** Up to this many rules for one switch are not worth keeping track of. */
+  private static final int FEW = 100;
 
   /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
   private static final class Spread {
@@ -39,6 +47,9 @@ final class RewriteEstimate {
     long gained;
 
     long rewritten;
+
+    /** The part of that which a security group had before and still has. */
+    long unchanged;
 
     Spread(int tenant) {
       this.tenant = tenant;
@@ -66,14 +77,18 @@ final class RewriteEstimate {
   /** By the key of each drafted subnet, the network that it was on. */
   private final Map<Integer, Integer> networksBefore = new HashMap<>(2);
 
+  private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
   private long work;
+
+  /** The part of the work that the switches turn out to be spared. */
+  private long spared;
 
   private RewriteEstimate(Store store) {
     this.store = store;
   }
 
   /** The store must hold the change's end state. */
-  static long of(Store store, Drafts drafts) {
+  static RewriteEstimate of(Store store, Drafts drafts) {
     var estimate = new RewriteEstimate(store);
     for (Draft draft : drafts.of(Kind.SUBNET)) {
       if (draft.before instanceof Subnet subnet) {
@@ -89,7 +104,15 @@ final class RewriteEstimate {
     }
     estimate.tenants.values().forEach(estimate::addTenant);
     estimate.groups.forEach(estimate::addGroup);
-    return estimate.work;
+    return estimate;
+  }
+
+  long work() {
+    return work;
+  }
+
+  Cost cost(String payer, Result.Accepted answer) {
+    return new Cost(payer, work - spared, bySwitch, answer);
   }
 
   private void count(
@@ -101,6 +124,11 @@ final class RewriteEstimate {
       }
       if (continued instanceof Port old && after instanceof Port now) {
         kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
+      } else if (continued instanceof SecurityGroup old && after instanceof SecurityGroup now) {
+        var had = Set.copyOf(old.rules());
+        var both = now.rules().stream().distinct().filter(had::contains).toList();
+        spread(groups, now.key(), now).unchanged =
+            2L * RuleEstimate.filters(new SecurityGroup(0, 0, "", 0, both));
       }
     }
     count(before, -1, kept);
@@ -139,9 +167,13 @@ final class RewriteEstimate {
         int ports = after.portsOn(gain.getIntKey());
         joined += ports == gain.getIntValue() ? 1 : 0;
         left += ports == 0 ? 1 : 0;
+        if (ports == 0 || ports == gain.getIntValue()) {
+          load(gain.getIntKey(), after.shared() - (ports == 0 ? tenant.gained : tenant.rewritten));
+        }
       }
     }
     work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
+    loadAll(tenant, after, RuleEstimate.ANY_GROUP);
   }
 
   /**
@@ -155,22 +187,36 @@ final class RewriteEstimate {
     // New rules count on every switch with a member, so those that join are among them.
     int others = group.rewritten > 0 ? 0 : joined;
     work += group.work(after.filtersOf(key), after.switchesOf(key), others, left, FILTER_WEIGHT);
+    spared += FILTER_WEIGHT * group.unchanged * after.switchesOf(key);
+    loadAll(group, after, key);
+    for (Int2IntMap.Entry gain : group.ports.int2IntEntrySet()) {
+      long rules = after.filtersOf(key) - (gain.getIntValue() < 0 ? group.gained : 0);
+      load(gain.getIntKey(), gain.getIntValue() == 0 ? 0 : rules);
+    }
   }
 
+  private void loadAll(Spread spread, RuleEstimate after, int group) {
+    long rules = spread.rewritten - spread.unchanged;
+    if (rules > FEW) {
+      after.forEachSwitch(group, switchKey -> load(switchKey, rules));
+    }
+  }
+
+  private void load(int switchKey, long rules) {
+    if (rules > FEW) {
+      bySwitch = bySwitch.isEmpty() ? new Int2LongOpenHashMap() : bySwitch;
+      bySwitch.mergeLong(switchKey, rules, Long::sum);
+    }
+  }
+
+  /**
+   * Any stored field of any kind counts, so a new one cannot escape. Ports are judged more closely,
+   * and the pattern stops compiling when they get a field that must be judged too.
+   */
   private boolean sameRules(Resource before, Resource after) {
-    return switch (before) {
-      case Port old when after instanceof Port now ->
-          sameAddress(old, now) && sameLocation(old, now);
-      case Subnet old when after instanceof Subnet now ->
-          old.network() == now.network()
-              && old.cidr().equals(now.cidr())
-              && old.gatewayIp() == now.gatewayIp()
-              && old.router() == now.router();
-      case Router old when after instanceof Router now -> old.routes().equals(now.routes());
-      case SecurityGroup old when after instanceof SecurityGroup now ->
-          old.rules().equals(now.rules());
-      default -> true;
-    };
+    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _)
+        ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
+        : Arrays.equals(Wire.toBytes(before::writeFields), Wire.toBytes(after::writeFields));
   }
 
   /** Of a port's two shared rules, one gives its address and the other its location. */

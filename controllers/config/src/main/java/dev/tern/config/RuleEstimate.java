@@ -9,11 +9,12 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import java.util.Collection;
+import java.util.function.IntConsumer;
 
 /**
  * A running count of one tenant's rules, which {@link Limits} bound. It is frozen: stored logs must
  * replay to the same refusals, so it must not follow the pipeline. It leaves out one rule that a
- * group with ingress UDP ports has. {@link Prices} go by the pipeline itself.
+ * group with ingress UDP ports has.
  */
 public final class RuleEstimate {
   private static final int SHARED_PER_PORT = 2;
@@ -21,7 +22,7 @@ public final class RuleEstimate {
   private static final int SHARED_PER_SUBNET = 5;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
-  private static final int ANY_GROUP = 0;
+  static final int ANY_GROUP = 0;
 
   private static final int SWITCHES = -1;
   private static final int RULES = -2;
@@ -88,6 +89,11 @@ public final class RuleEstimate {
     return shared;
   }
 
+  /** Security groups' rules, each counted once. */
+  long filters() {
+    return filters;
+  }
+
   int switches() {
     return switches;
   }
@@ -98,6 +104,16 @@ public final class RuleEstimate {
 
   int switchesOf(int group) {
     return (int) counts.number(place(group, SWITCHES));
+  }
+
+  /** Names each switch with a member of the group, or with any port for {@link #ANY_GROUP}. */
+  void forEachSwitch(int group, IntConsumer action) {
+    counts.forEachNumber(
+        (place, _) -> {
+          if (place >> Integer.SIZE == group && (int) place > 0) {
+            action.accept((int) place);
+          }
+        });
   }
 
   int filtersOf(int group) {

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -40,6 +41,7 @@ final class Transaction {
   private final List<Resource> removed = new ArrayList<>(2);
   private final List<Resource> added = new ArrayList<>(2);
   private @Nullable SubnetMove carried;
+  private @Nullable RewriteEstimate rewrites;
   private long filtersPlaced;
 
   Transaction(State state, Access access) {
@@ -95,15 +97,21 @@ final class Transaction {
         checkUnreferenced(draft);
       }
       sizes.check(access);
+      rewrites = RewriteEstimate.of(store, drafts);
       // A change to one resource cannot be split, and the tenant's own limits bound it.
       if (mostRules != null && (drafts.all().size() > 1 || carried != null)) {
-        SizeCheck.checkRewritten(RewriteEstimate.of(store, drafts), mostRules, access);
+        SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
       return taken;
     } catch (Refusal refusal) {
       rollBack();
       throw refusal;
     }
+  }
+
+  /** Call once it has run. */
+  Cost cost(String payer, Result.Accepted answer) {
+    return Objects.requireNonNull(rewrites).cost(payer, answer);
   }
 
   void rollBack() {

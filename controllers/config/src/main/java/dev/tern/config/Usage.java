@@ -7,50 +7,49 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one input controller has admitted, for the others to count. It travels in the log, so all
- * see the reports in one order, but the state machine takes no notice of it.
+ * What one input controller tells the others about its queues. It travels in the log, so all see
+ * the reports in one order, but the state machine takes no notice of it.
  *
- * @param unwritten its saved {@link Work} that has yet to reach the switches
+ * @param deaf whether it has stopped hearing of the switches' progress
  * @param written the group through which it knows the switches to be written, or 0
- * @param turn the {@link Work#toApply} of the large change for which it has or asks for the turn,
- *     or 0
- * @param spent what tenants have spent there since its last report
+ * @param baton whether it has, or asks for, the right to save a large change
+ * @param waiting the {@link Cost#payer} whose large change comes next there, if any
  */
-public record Usage(String node, long unwritten, long written, long turn, List<Spent> spent) {
+public record Usage(String node, boolean deaf, long written, boolean baton, List<String> waiting) {
   static final int TYPE = 10;
-
-  /** One tenant's work, in all and in small requests. */
-  public record Spent(String tenant, long total, long small) {}
 
   /** The report in an encoded {@link Command}, or null if it is another command. */
   public static @Nullable Usage in(byte[] command) {
     return command[0] == TYPE ? read(Unpooled.wrappedBuffer(command).skipBytes(1)) : null;
   }
 
+  /** The format has numbers for the flags, and two unused ones after each name. */
   void write(ByteBuf out) {
     Wire.writeString(out, node);
-    Wire.writeVarLong(out, unwritten);
+    Wire.writeVarLong(out, deaf ? 1 : 0);
     Wire.writeVarLong(out, written);
-    Wire.writeVarLong(out, turn);
+    Wire.writeVarLong(out, baton ? 1 : 0);
     Wire.writeList(
         out,
-        spent,
-        (to, each) -> {
-          Wire.writeString(to, each.tenant);
-          Wire.writeVarLong(to, each.total);
-          Wire.writeVarLong(to, each.small);
+        waiting,
+        (to, payer) -> {
+          Wire.writeString(to, payer);
+          to.writeZero(2);
         });
   }
 
   static Usage read(ByteBuf in) {
     return new Usage(
         Wire.readString(in),
+        Wire.readVarLong(in) > 0,
         Wire.readVarLong(in),
-        Wire.readVarLong(in),
-        Wire.readVarLong(in),
+        Wire.readVarLong(in) > 0,
         Wire.readList(
             in,
-            from ->
-                new Spent(Wire.readString(from), Wire.readVarLong(from), Wire.readVarLong(from))));
+            from -> {
+              String payer = Wire.readString(from);
+              var _ = Wire.readVarLong(from) + Wire.readVarLong(from);
+              return payer;
+            }));
   }
 }

@@ -9,7 +9,7 @@
  *   <li>Giving out numbers: {@link Numbers}, {@link PortAllocator}, {@link Seating}.
  *   <li>Keeping the state: {@link State}, {@link Store}, {@link Answers}, {@link Image}.
  *   <li>Serving other threads: {@link Catalog}, {@link Sandbox}.
- *   <li>Limiting and pricing work: {@link SizeCheck}, {@link Prices}.
+ *   <li>Limiting and measuring work: {@link SizeCheck}, {@link Sizes}, {@link Cost}.
  * </ul>
  */
 package dev.tern.config;

@@ -1,354 +1,399 @@
 package dev.tern.input;
 
+import static java.util.Comparator.comparingDouble;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.delayedExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.tern.config.Access;
+import dev.tern.config.Cost;
 import dev.tern.config.Result;
+import dev.tern.config.Sizes.Scope;
 import dev.tern.config.Usage;
-import dev.tern.config.Work;
-import dev.tern.consensus.RejectedException;
-import dev.tern.consensus.Rejection;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Pending;
+import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether there is room for a request's {@link Work}, before the log has it: in its
- * tenant's budget, and in the cluster's. Where there is none, it answers with a 429, or throws what
- * becomes one. One thread calls {@link #update}, and any calls the rest.
+ * Decides when a change goes to the log. Most go at once. The others wait in their payer's queue,
+ * and the payers that have lately caused the least work are served first. A change waits while
+ *
+ * <ul>
+ *   <li>the cluster has too much {@link Unwritten} work;
+ *   <li>its payer's earlier changes fill a switch;
+ *   <li>its tenant has too many changes under way, which is one if it is over its {@link Shares
+ *       share};
+ *   <li>it may be large, and one of its switches is full or another has the {@link Baton}.
+ * </ul>
+ *
+ * Thread-safe.
  */
 final class Admission {
-  /** How often to call {@link #update}. */
-  static final long TICK_NANOS = MILLISECONDS.toNanos(50);
+  /** How often to call {@link #serve}. */
+  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final String RETRY_AFTER = "Retry-After";
-  private static final Response LOG_FULL =
-      Response.problem(429, "too many changes are waiting to be saved");
+  /** The other half of the promised time is for installing the change. */
+  static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(5);
+
+  /** How many changes a tenant's tokens may have on their way to the log. */
+  static final int SEATS = 16;
+
+  /** Tenants over their share get one part in this many of the apply thread for large changes. */
+  private static final int APPLY_PARTS = 10;
+
   private static final Response BACKLOGGED =
       Response.problem(429, "too many saved changes have yet to reach the switches");
-  private static final Response NOT_ITS_TURN =
-      Response.problem(429, "this change is large, and must wait its turn");
-  private static final Response STALE =
-      Response.problem(429, "this input controller reads requests too late");
+  private static final Response HELD_TOO_LONG =
+      Response.problem(429, "the change waited too long behind other work, and was not applied");
 
-  /** A change that lay unread for this long may not be installed within the promised time. */
-  private static final long STALE_NANOS = SECONDS.toNanos(2);
-
-  /**
-   * A change that is taken costs its HTTP thread far more than one that is refused. So while those
-   * threads are this far behind on operators' flood, they take no more of it.
-   */
-  private static final long STALE_IN_FLOOD_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Operators flood when more of their changes than this are refused in a tick. */
-  private static final int FEW_REFUSALS = 50;
-
-  /** The end of a turn takes a tick and a commit to be heard, so the next change waits a little. */
-  private static final int TICKS_FOR_TURN = 5;
-
-  /** What a tenant has just spent elsewhere takes a tick and a commit to be heard, too. */
-  private static final long HEARD_NANOS = 3 * TICK_NANOS;
-
-  /** From about here a change holds up only its own switches, so the median one tells nothing. */
-  private static final long BULKY = 16 * Work.UNIT;
-
-  /** Past this, such a change is taken to be waiting for a few slow or dead switches. */
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
-
-  /** Runs the action once: when the change is installed, or the time has run out. */
+  /** Answers once: when the change is installed, or when the time runs out. */
   interface Installing {
-    void await(Reach change, long timeoutNanos, Runnable action);
+    void await(Reach change, long timeoutNanos, Consumer<Pending> answer);
   }
 
-  /** Ends a tenant's request. How long it must wait is known once the request has been charged. */
-  private static final class OverBudget extends RuntimeException {
-    private static final long serialVersionUID = 1;
+  /**
+   * A change that is to be saved.
+   *
+   * @param scope null if it is small
+   * @param sinceNanos when its client began to wait
+   * @param over done once its client has left
+   */
+  record Ask(
+      String payer,
+      boolean byOperator,
+      @Nullable Scope scope,
+      long sinceNanos,
+      CompletableFuture<?> over) {}
 
-    final long work;
+  /** A change that was applied, and for how long it kept the apply thread. */
+  record Applied(Cost cost, long nanos) {}
 
-    OverBudget(long work) {
-      super(null, null, false, false);
-      this.work = work;
+  private record Waiter(Ask ask, CompletableFuture<Boolean> go) {}
+
+  private static final class Queue {
+    final ArrayDeque<Waiter> small = new ArrayDeque<>(1);
+    final ArrayDeque<Waiter> large = new ArrayDeque<>(1);
+    int unsaved;
+    double used;
+
+    /** The switch that it waits for, having helped to fill it. */
+    int filled = SwitchLoads.NONE;
+
+    boolean isEmpty() {
+      return small.isEmpty() && large.isEmpty();
     }
   }
 
-  private final String self;
-  private final TenantBudgets tenants;
-  private final ClusterBudget cluster;
-  private final Turns turns;
-  private final Function<Usage, CompletableFuture<?>> log;
-  private final LongSupplier nanoTime;
+  private final Map<String, Queue> queues = new HashMap<>();
+  private final Set<String> waiting = new LinkedHashSet<>();
+  private final SwitchLoads loads = new SwitchLoads();
+  private final Shares shares;
+  private final Unwritten backlog;
+  private final Baton baton;
+  private final long floodHoldNanos;
+  private final Consumer<Usage> log;
   private final Installing installs;
-  private final LongAdder operatorsRefused = new LongAdder();
-  private volatile boolean operatorsFlood;
-  private volatile boolean nobodyHeard = true;
-  private CompletableFuture<?> reporting = completedFuture(true);
+  private final Executor loop;
+  private final LongSupplier nanoTime;
+  private int unsaved;
+  private long newestGroup;
+  private long restUntilNanos;
+  private long sweptNanos;
+
+  /** Whether changes wait for room in the backlog, so that no new one may pass them. */
+  private boolean crowded;
+
+  private boolean deaf;
+  private boolean nobodyBelow = true;
+  private boolean serveDue;
 
   /**
-   * {@code log} has every controller {@link #heard hear} a report, this one before it completes.
+   * @param log has every controller {@link #heard hear} a report, this one too
+   * @param loop the one thread that calls {@link #serve}
    */
   Admission(
       String self,
       Tuning tuning,
-      Function<Usage, CompletableFuture<?>> log,
+      Consumer<Usage> log,
       Installing installs,
+      Executor loop,
       LongSupplier nanoTime) {
-    this.self = self;
-    this.tenants = new TenantBudgets(tuning, nanoTime);
-    this.cluster = new ClusterBudget(tuning, nanoTime);
-    this.turns = new Turns(self, nanoTime);
     this.log = log;
     this.installs = installs;
+    this.loop = loop;
     this.nanoTime = nanoTime;
+    restUntilNanos = sweptNanos = nanoTime.getAsLong();
+    shares = new Shares(tuning);
+    backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), sweptNanos);
+    baton = new Baton(self);
+    floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
   }
 
-  /** Runs a tenant's request, and charges it the call's units, its body and its answer. */
-  CompletableFuture<Response> serve(
-      Access tenant, int units, int bodyBytes, Supplier<CompletableFuture<Response>> request) {
-    long body = Work.ofBody(bodyBytes);
-    if (tenants.enter(tenant.tenant()) > 0) {
-      return completedFuture(overBudget(tenant, body));
-    }
-    return completedFuture(request)
-        .thenCompose(Supplier::get)
-        .handle(
-            (answer, failure) -> {
-              tenants.leave(
-                  tenant.tenant(),
-                  (units - 1) * Work.UNIT
-                      + beyondAUnit(body)
-                      + beyondAUnit(answer == null ? 0 : Work.ofAnswer(answer.body().length)));
-              if (failure != null && causeOf(failure) instanceof OverBudget over) {
-                return overBudget(tenant, Math.max(body, over.work));
-              }
-              Response response = failure == null ? answer : Responses.failure(failure);
-              return response.status() == 429 ? untilPaid(response, tenant, body) : response;
+  /** Saves the change in its turn, or fails with a 429. {@code save} must not block. */
+  CompletableFuture<Result> admit(Ask ask, Supplier<CompletableFuture<Result>> save) {
+    return enter(ask)
+        .thenCompose(
+            _ -> {
+              long sentNanos = nanoTime.getAsLong();
+              return completedFuture(save)
+                  .thenCompose(Supplier::get)
+                  .whenComplete((_, _) -> leave(ask, sentNanos));
             });
   }
 
-  /** A request that was refused for another reason has still been charged. */
-  private Response untilPaid(Response refusal, Access tenant, long work) {
-    long told = SECONDS.toNanos(Long.parseLong(refusal.headers().getOrDefault(RETRY_AFTER, "1")));
-    long waitNanos = tenants.retryAfter(tenant.tenant(), work);
-    return waitNanos > told ? retryAfter(refusal, waitNanos) : refusal;
+  private synchronized CompletableFuture<Boolean> enter(Ask ask) {
+    Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
+    if (ask.scope == null && queue.small.isEmpty() && !crowded && mayGo(ask, queue)) {
+      start(queue);
+      return completedFuture(true);
+    }
+    var waiter = new Waiter(ask, new CompletableFuture<>());
+    (ask.scope == null ? queue.small : queue.large).add(waiter);
+    waiting.add(ask.payer);
+    if (ask.scope != null) {
+      serveSoon();
+    }
+    return waiter.go;
   }
 
-  private static long beyondAUnit(long work) {
-    return work - work % Work.UNIT;
+  /** A tenant with nothing under way has room of its own, which operators' floods cannot take. */
+  private boolean mayGo(Ask ask, Queue queue) {
+    double fullness = backlog.fullness(unsaved);
+    queue.filled = loads.filledBy(ask.payer);
+    if (queue.filled != SwitchLoads.NONE) {
+      return false;
+    }
+    if (ask.byOperator) {
+      return fullness < 1;
+    }
+    if (queue.unsaved == 0 && shares.lastGroup(ask.payer) <= backlog.written()) {
+      return fullness < 2;
+    }
+    return fullness < 1 && queue.unsaved < SEATS && !shares.isOver(ask.payer, nanoTime.getAsLong());
   }
 
-  /** Charges a request that is being {@link #serve served}, or ends it. */
-  void spend(Access caller, long work) {
-    if (!caller.isOperator() && tenants.spend(caller.tenant(), work) > 0) {
-      throw new OverBudget(work);
+  private void start(Queue queue) {
+    queue.unsaved++;
+    unsaved++;
+  }
+
+  private synchronized void leave(Ask ask, long sentNanos) {
+    long now = nanoTime.getAsLong();
+    Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
+    queue.unsaved--;
+    unsaved--;
+    if (ask.scope != null) {
+      baton.done(now);
+    } else if (loads.total() < SwitchLoads.FULL) {
+      backlog.waited(now - sentNanos, now);
+    }
+    if (ask.scope != null || (!queue.isEmpty() && !crowded)) {
+      serveSoon();
+    }
+    if (queue.isEmpty() && queue.unsaved == 0) {
+      queues.remove(ask.payer);
     }
   }
 
-  /**
-   * Refuses a long body before it is read, if its tenant would have to wait to pay for it. The
-   * refusal waits for word of the tenant's last request, which may have cost seconds elsewhere.
-   */
-  CompletableFuture<Optional<Response>> screenBody(Access caller, long bytes, Executor later) {
-    long work = Work.ofBody(bytes);
-    if (caller.isOperator() || tenants.waitFor(caller.tenant(), work) == 0) {
-      return completedFuture(Optional.empty());
+  private void serveSoon() {
+    if (!serveDue) {
+      serveDue = true;
+      loop.execute(this::serve);
     }
-    return CompletableFuture.supplyAsync(
-        () -> Optional.of(overBudget(caller, work)),
-        delayedExecutor(HEARD_NANOS, NANOSECONDS, later));
   }
 
-  /**
-   * The answer for a change that no price could get in, or null. A flood is refused here, so this
-   * throws nothing and costs little more than reading the request.
-   *
-   * @param tenant whose resources it names, or null if that is not known yet
-   */
-  @Nullable Response screen(Access caller, @Nullable String tenant, long unreadNanos) {
-    boolean operator = caller.isOperator();
-    boolean stale = unreadNanos > (operator && operatorsFlood ? STALE_IN_FLOOD_NANOS : STALE_NANOS);
-    if (!stale && cluster.hasRoom(operator ? tenant : caller.tenant(), Work.UNIT, operator)) {
-      return null;
-    }
-    if (operator) {
-      operatorsRefused.increment();
-    }
-    if (!stale) {
-      return overloaded();
-    }
-    cluster.strain();
-    InputMetrics.STALE.inc();
-    return STALE;
-  }
-
-  /**
-   * Saves a change if there is room for it.
-   *
-   * @param later where to go on if it has to wait for a turn
-   */
-  CompletableFuture<Result> admit(
-      Access caller, Work work, Executor later, Supplier<CompletableFuture<Result>> save) {
-    if (!cluster.hasRoom(work.tenant(), work.total(), caller.isOperator())) {
-      throw new ApiException(overloaded());
-    }
-    if (tenants.isLarge(work.total())) {
-      if (!caller.isOperator() && tenants.waitFor(caller.tenant(), work.total()) > 0) {
-        throw new OverBudget(work.total());
+  /** Lets go whatever may go, and refuses what has waited too long. */
+  void serve() {
+    List<Runnable> unlocked = new ArrayList<>();
+    synchronized (this) {
+      serveDue = false;
+      long now = nanoTime.getAsLong();
+      List<Queue> order = new ArrayList<>();
+      for (String payer : waiting) {
+        order.add(queues.computeIfAbsent(payer, _ -> new Queue()));
+        order.getLast().used = shares.used(payer, now);
       }
-      return turn(work, TICKS_FOR_TURN, later)
-          .thenComposeAsync(_ -> saveLarge(caller, work, save), later);
+      order.sort(comparingDouble(queue -> queue.used));
+      Usage report = serveLarge(order, now, unlocked);
+      if (report != null) {
+        unlocked.add(() -> log.accept(report));
+      }
+      // Those that filled a switch return one by one, so that it is seen to fill again in time.
+      var freed = new IntOpenHashSet();
+      var round = new ArrayList<>(order);
+      round.removeIf(queue -> queue.filled != SwitchLoads.NONE && !freed.add(queue.filled));
+      while (!round.isEmpty()) {
+        round.removeIf(queue -> !serveSmall(queue, unlocked));
+      }
+      crowded = !order.isEmpty() && backlog.fullness(unsaved) >= 1;
+      for (Queue queue : order) {
+        refuseOld(queue.small, crowded ? floodHoldNanos : LONGEST_HOLD_NANOS, now, unlocked);
+        refuseOld(queue.large, LONGEST_HOLD_NANOS, now, unlocked);
+      }
+      waiting.removeIf(this::tidy);
     }
-    spend(caller, work.total());
-    long sinceNanos = nanoTime.getAsLong();
-    cluster.enter(work);
-    return completedFuture(save)
-        .thenCompose(Supplier::get)
-        .whenComplete(
-            (result, failure) -> {
-              if (result instanceof Result.Accepted accepted) {
-                cluster.saved(work, nanoTime.getAsLong() - sinceNanos);
-                if (work.total() > BULKY) {
-                  whenInstalled(accepted, () -> cluster.done(work));
-                } else {
-                  cluster.whenWritten(work, accepted.group());
-                }
-              } else {
-                cluster.dropped(work, failure == null);
-              }
-              if (failure != null && refusedByLog(failure)) {
-                InputMetrics.LOG_FULL.inc();
-                cluster.strain();
-              }
-            });
+    unlocked.forEach(Runnable::run);
   }
 
-  private CompletableFuture<Boolean> turn(Work work, int ticksLeft, Executor later) {
-    CompletableFuture<Boolean> won =
-        turns.claim(work)
-            ? log.apply(usage(work.toApply(), List.of()))
-                .whenComplete(
-                    (_, failure) -> {
-                      if (failure != null) {
-                        turns.end();
-                      }
-                    })
-                .thenApply(_ -> turns.won())
-            : completedFuture(false);
-    return won.thenCompose(
-        yes -> {
-          if (yes) {
-            return completedFuture(true);
+  private boolean serveSmall(Queue queue, List<Runnable> unlocked) {
+    Waiter next = queue.small.peek();
+    boolean goes = next != null && !next.ask.over.isDone() && mayGo(next.ask, queue);
+    if (goes) {
+      release(queue, queue.small.remove(), unlocked);
+    }
+    return goes;
+  }
+
+  private @Nullable Usage serveLarge(List<Queue> order, long now, List<Runnable> unlocked) {
+    Queue next = nextLarge(order, now);
+    if (baton.take(next == null ? null : payer -> shares.used(payer, now) < next.used, now)
+        && next != null) {
+      release(next, next.large.remove(), unlocked);
+    }
+    List<String> first =
+        order.stream()
+            .flatMap(queue -> queue.large.stream())
+            .limit(1)
+            .map(each -> each.ask.payer)
+            .toList();
+    return baton.report(deaf, nobodyBelow ? 0 : backlog.written(), first, now);
+  }
+
+  /** One that has waited long keeps later ones off its switches, which else might never be free. */
+  private @Nullable Queue nextLarge(List<Queue> order, long now) {
+    IntSet reserved = new IntOpenHashSet();
+    for (Queue queue : order) {
+      Ask ask = queue.large.isEmpty() ? null : queue.large.element().ask;
+      if (ask == null || ask.scope == null || ask.over.isDone() || !mayGo(ask, queue)) {
+        continue;
+      }
+      if (!ask.byOperator && now - restUntilNanos < 0 && shares.isOver(ask.payer, now)) {
+        continue;
+      }
+      if (loads.haveRoomFor(ask.scope) && !SwitchLoads.meet(ask.scope.switches(), reserved)) {
+        return queue;
+      }
+      if (now - ask.sinceNanos > LONGEST_HOLD_NANOS / 2) {
+        reserved.addAll(ask.scope.switches());
+      }
+    }
+    return null;
+  }
+
+  private void release(Queue queue, Waiter waiter, List<Runnable> unlocked) {
+    start(queue);
+    unlocked.add(() -> waiter.go.complete(true));
+  }
+
+  private void refuseOld(
+      ArrayDeque<Waiter> line, long holdNanos, long now, List<Runnable> unlocked) {
+    Response refusal = crowded ? BACKLOGGED : HELD_TOO_LONG;
+    line.removeIf(
+        waiter -> {
+          boolean old = now - waiter.ask.sinceNanos > holdNanos;
+          if (!old && !waiter.ask.over.isDone()) {
+            return false;
           }
-          if (ticksLeft == 0 || turns.resting(work.tenant()) > 0) {
-            InputMetrics.TURN.inc();
-            throw new ApiException(retryAfter(NOT_ITS_TURN, turns.refuse(work.tenant())));
-          }
-          return completedFuture(work)
-              .thenComposeAsync(
-                  _ -> turn(work, ticksLeft - 1, later),
-                  delayedExecutor(TICK_NANOS, NANOSECONDS, later));
+          (crowded ? InputMetrics.BACKLOGGED : InputMetrics.TURN).inc(old ? 1 : 0);
+          return unlocked.add(() -> waiter.go.completeExceptionally(new ApiException(refusal)));
         });
   }
 
-  private CompletableFuture<Result> saveLarge(
-      Access caller, Work work, Supplier<CompletableFuture<Result>> save) {
-    return completedFuture(work.total())
-        .thenAccept(total -> spend(caller, total))
-        .thenCompose(_ -> save.get())
-        .whenComplete(
-            (result, _) -> {
-              if (result instanceof Result.Accepted accepted) {
-                whenInstalled(accepted, turns::end);
-              } else {
-                turns.end();
-              }
-            });
+  /** Returns whether nothing of the payer's waits any more. */
+  private boolean tidy(String payer) {
+    Queue queue =
+        queues.computeIfPresent(payer, (_, it) -> it.isEmpty() && it.unsaved == 0 ? null : it);
+    return queue == null || queue.isEmpty();
   }
 
-  private void whenInstalled(Result.Accepted change, Runnable action) {
-    if (nobodyHeard) {
-      action.run();
-    } else {
-      installs.await(Reach.of(change), PATIENCE_NANOS, action);
-    }
-  }
-
-  /** The log has bounds of its own, which a sudden flood meets first. */
-  private static boolean refusedByLog(Throwable failure) {
-    return causeOf(failure) instanceof RejectedException refused
-        && refused.refusal().kind() == Rejection.Kind.OVERLOADED;
-  }
-
-  private static @Nullable Throwable causeOf(Throwable failure) {
-    return failure instanceof CompletionException ? failure.getCause() : failure;
-  }
-
-  /** Takes a report from the log, which stands at this group. */
-  void heard(Usage usage, long group) {
-    turns.heard(usage.node(), usage.turn(), group);
-    if (!usage.node().equals(self)) {
-      cluster.heard(usage, group);
-      usage.spent().forEach(tenants::heard);
-    }
-  }
-
-  /**
-   * Takes the switches' progress, and tells the other controllers if there is anything to tell.
-   * Returns the units of work that are saved but not written.
-   *
-   * @param outOfDate whether this controller has stopped hearing of that progress
-   */
-  long update(long written, boolean outOfDate) {
-    operatorsFlood = operatorsRefused.sumThenReset() > FEW_REFUSALS;
-    nobodyHeard = outOfDate || written == ChassisProgress.NOBODY;
-    cluster.update(written, outOfDate || turns.busy());
-    if (reporting.isDone()) {
-      // Under the lock, so that a claim's own report cannot pass this one on the way to the log.
-      synchronized (turns) {
-        Usage usage = usage(turns.wanted(), tenants.report());
-        if (cluster.takeNews()
-            || usage.unwritten() > 0
-            || turns.needsReport()
-            || !usage.spent().isEmpty()) {
-          reporting = log.apply(usage);
+  /** Charges the changes of one log entry, whichever controller took them. */
+  synchronized void charge(List<Applied> changes) {
+    long now = nanoTime.getAsLong();
+    long counted = 0;
+    for (Applied change : changes) {
+      Cost cost = change.cost;
+      Result.Accepted answer = cost.answer();
+      double units =
+          (double) cost.rules() / Shares.UNIT_RULES + (double) change.nanos / Shares.UNIT_NANOS;
+      shares.charge(cost.payer(), Math.max(1, units), answer == null ? 0 : answer.group(), now);
+      if (change.nanos > TICK_NANOS) {
+        long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * change.nanos;
+        restUntilNanos = now + Math.min(rest, LONGEST_HOLD_NANOS / 2);
+      }
+      if (answer != null) {
+        newestGroup = answer.group();
+        counted += backlog.counted(units);
+        if (!nobodyBelow && !cost.bySwitch().isEmpty()) {
+          loads.add(cost);
+          follow(cost, Reach.of(answer), now + 2 * LONGEST_HOLD_NANOS);
         }
       }
     }
-    return cluster.backlog() / Work.UNIT;
+    if (counted > 0) {
+      backlog.add(newestGroup, counted, now);
+    }
   }
 
-  private Usage usage(long turn, List<Usage.Spent> spent) {
-    return new Usage(self, cluster.report(), cluster.written(), turn, spent);
+  /** A switch that cannot be reached is not busy, and neither is one that is past the promise. */
+  private void follow(Cost cost, Reach reach, long untilNanos) {
+    installs.await(
+        reach,
+        5 * TICK_NANOS,
+        pending -> {
+          var late = new IntOpenHashSet();
+          pending.switches().stream()
+              .filter(each -> each.condition() == LaggingSwitch.Condition.SOUND)
+              .forEach(each -> late.add(each.key()));
+          synchronized (this) {
+            boolean patient = !nobodyBelow && nanoTime.getAsLong() - untilNanos < 0;
+            if (loads.keep(
+                cost, key -> patient && (pending.undecided(key) || late.contains(key)))) {
+              follow(cost, reach, untilNanos);
+            }
+          }
+        });
   }
 
-  private Response overBudget(Access tenant, long work) {
-    InputMetrics.RATE_LIMITED.inc();
-    var problem = Response.problem(429, "tenant " + tenant.tenant() + " is over its budget");
-    return untilPaid(problem, tenant, work);
+  /** Takes a report from the log. */
+  synchronized void heard(Usage usage) {
+    baton.heard(usage, nanoTime.getAsLong());
+    backlog.heard(Math.min(usage.written(), newestGroup));
+    serveSoon();
   }
 
-  /** Room may come at any moment, so these keep the shortest {@code Retry-After}. */
-  private Response overloaded() {
-    boolean forLog = cluster.waitsForLog();
-    (forLog ? InputMetrics.LOG_FULL : InputMetrics.BACKLOGGED).inc();
-    return forLog ? LOG_FULL : BACKLOGGED;
-  }
-
-  private static Response retryAfter(Response refusal, long waitNanos) {
-    return refusal.withHeader(
-        RETRY_AFTER, Long.toString(Math.ceilDiv(waitNanos, SECONDS.toNanos(1))));
+  /**
+   * Takes the one signal of how the lower layers keep up. Returns the units that they lack.
+   *
+   * @param written the group through which the switches are written, or {@link
+   *     ChassisProgress#NOBODY}
+   * @param outOfDate whether this controller has stopped hearing of their progress
+   */
+  synchronized long lowerLayers(long written, boolean outOfDate) {
+    long now = nanoTime.getAsLong();
+    deaf = outOfDate;
+    nobodyBelow = written == ChassisProgress.NOBODY;
+    boolean excused = outOfDate || loads.total() >= SwitchLoads.FULL;
+    backlog.update(Math.min(written, newestGroup), excused, crowded, now);
+    if (now - sweptNanos > LONGEST_HOLD_NANOS) {
+      sweptNanos = now;
+      shares.forgetIdle(backlog.written(), now);
+    }
+    return backlog.units();
   }
 }

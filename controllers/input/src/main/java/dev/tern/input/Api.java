@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 
 /**
  * The front door. Everything under {@code /v1/} but the OpenAPI document needs a token, which is
- * checked before the path is; a tenant's call is then charged to its budget.
+ * checked before the path is; a tenant may have only so many calls unanswered.
  */
 final class Api implements RequestHandler {
   private static final String BEARER = "Bearer ";
@@ -29,8 +29,7 @@ final class Api implements RequestHandler {
   private final Caller.Token operatorToken;
   private final Configuration configuration;
   private final Routes routes;
-  private final Admission admission;
-  private final RefusalPace pace;
+  private final Doorway doorway;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
 
@@ -38,8 +37,7 @@ final class Api implements RequestHandler {
       String operatorTokenSha256,
       Configuration configuration,
       Routes routes,
-      Admission admission,
-      RefusalPace pace,
+      Doorway doorway,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
@@ -50,18 +48,14 @@ final class Api implements RequestHandler {
             HexFormat.fromHexDigitsToLong(operatorTokenSha256, 16, 32));
     this.configuration = configuration;
     this.routes = routes;
-    this.admission = admission;
-    this.pace = pace;
+    this.doorway = doorway;
     this.admin = admin;
   }
 
   @Override
   public CompletableFuture<Optional<Response>> screen(Request head) {
-    String declared = head.header("Content-Length");
-    long bytes =
-        declared == null ? Room.FREE_BYTES : Math.min(Long.parseLong(declared), Integer.MAX_VALUE);
     return identify(head)
-        .thenCompose(who -> admission.screenBody(who.access, bytes, head.thread()))
+        .thenApply(_ -> Optional.<Response>empty())
         .exceptionally(cause -> Optional.of(Responses.failure(cause)));
   }
 
@@ -74,14 +68,10 @@ final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(response -> pace.send(request.thread(), response, waited(request), respond));
+          .thenAccept(respond);
     } else {
       admin.handle(request, respond);
     }
-  }
-
-  private static long waited(Request request) {
-    return request.unreadNanos() + System.nanoTime() - request.arrivedNanos();
   }
 
   private CompletableFuture<Identity> identify(Request request) {
@@ -134,7 +124,7 @@ final class Api implements RequestHandler {
     if (request.lease().crowded()) {
       return completedFuture(Room.FULL);
     }
-    return admission.serve(
-        who.access, route.cost(), request.body().length, () -> route.handler().answer(call));
+    CompletableFuture<Response> refusal = doorway.enter(who.access.key(), request);
+    return refusal != null ? refusal : route.handler().answer(call);
   }
 }

@@ -4,7 +4,6 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox;
-import dev.tern.config.Usage;
 import dev.tern.consensus.StateMachine;
 import dev.tern.model.Kind;
 import dev.tern.stream.Position;
@@ -30,7 +29,7 @@ final class AppliedState implements StateMachine<Result> {
   private final Catalogs catalogs;
   private final DryRuns dryRuns;
   private final Consumer<Group> observer;
-  private final Consumer<Usage> usages;
+  private final Meter meter;
   private volatile long cluster;
   private volatile int switches;
   private volatile long switchesChanged;
@@ -42,14 +41,14 @@ final class AppliedState implements StateMachine<Result> {
       Catalogs catalogs,
       DryRuns dryRuns,
       Consumer<Group> observer,
-      Consumer<Usage> usages) {
+      Meter meter) {
     this.machine = machine;
     this.publisher = publisher;
     this.history = history;
     this.catalogs = catalogs;
     this.dryRuns = dryRuns;
     this.observer = observer;
-    this.usages = usages;
+    this.meter = meter;
   }
 
   @Override
@@ -88,6 +87,7 @@ final class AppliedState implements StateMachine<Result> {
     history.restart(position.group());
     catalogs.restart(machine.capture());
     dryRuns.restart();
+    meter.restart();
     countSwitches();
     if (position.cluster() != 0) {
       publisher.restart();
@@ -97,14 +97,9 @@ final class AppliedState implements StateMachine<Result> {
   @Override
   public List<Result> apply(long timeMillis, List<byte[]> commands) {
     long start = System.nanoTime();
-    ConfigMachine.Applied applied = machine.apply(timeMillis, commands);
+    ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
     pass(applied.group());
-    for (byte[] command : commands) {
-      Usage usage = Usage.in(command);
-      if (usage != null) {
-        usages.accept(usage);
-      }
-    }
+    meter.finish(commands);
     dryRuns.add(() -> Sandbox.Step.of(timeMillis, commands, applied, machine.position()));
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();

@@ -3,11 +3,8 @@ package dev.tern.input;
 import dev.tern.config.Catalog;
 import dev.tern.config.Group;
 import dev.tern.config.Image;
-import dev.tern.config.Prices;
 import dev.tern.model.ConfigRecord;
 import dev.tern.node.Fatal;
-import dev.tern.pipeline.Pipeline;
-import dev.tern.pipeline.RuleCensus;
 import dev.tern.stream.Position;
 import java.util.List;
 import java.util.Queue;
@@ -20,7 +17,6 @@ import java.util.function.UnaryOperator;
  */
 final class Catalogs {
   private final Queue<UnaryOperator<Catalog>> steps = new ConcurrentLinkedQueue<>();
-  private final Prices prices = new Prices(RuleCensus.COUNTS, Pipeline::recipe);
   private volatile Catalog latest = Catalog.EMPTY;
 
   /** The machine was founded or loaded. Call on the apply thread. */
@@ -28,7 +24,6 @@ final class Catalogs {
     steps.add(
         _ -> {
           Catalog loaded = Catalog.of(image);
-          prices.restart(loaded);
           return loaded;
         });
   }
@@ -39,7 +34,6 @@ final class Catalogs {
     List<ConfigRecord> records = group.records();
     steps.add(
         catalog -> {
-          prices.follow(catalog, records);
           return catalog.after(position, records);
         });
   }
@@ -53,11 +47,6 @@ final class Catalogs {
           }
         });
     return latest;
-  }
-
-  /** They keep in step with {@link #latest}. */
-  Prices prices() {
-    return prices;
   }
 
   /** The catalog as of the last {@link #current}. It takes no time. */

@@ -3,17 +3,20 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Change;
+import dev.tern.config.Cost;
 import dev.tern.config.Operation;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.OperationParser;
 import dev.tern.config.Result;
-import dev.tern.config.Work;
+import dev.tern.config.Sizes;
+import dev.tern.config.Sizes.Scope;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.http.Response;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,6 +33,7 @@ record ChangeRoutes(
     InstallWaits waits,
     PortStates ports,
     Admission admission,
+    Sizes sizes,
     Settler settler,
     Timeline timeline,
     Workers workers) {
@@ -68,35 +72,22 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
-    // A node that is not ready lets the log say so: a 503 sends the client to another.
-    boolean screened = !dryRun && configuration.ready();
-    Response refusal =
-        screened ? admission.screen(call.access(), null, call.request().unreadNanos()) : null;
-    if (refusal != null) {
-      return completedFuture(refusal);
+    if (!dryRun && configuration.ready()) {
+      Doorway.checkFresh(call.request());
     }
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =
-        bytes -> {
-          List<Operation> ops = parser.apply(bytes);
-          // Pricing costs more than parsing, so a flood is refused by the first tenant it names.
-          Response forTenant =
-              screened && !ops.isEmpty()
-                  ? admission.screen(call.access(), ops.getFirst().target().owner(), 0)
-                  : null;
-          if (forTenant != null) {
-            return completedFuture(forTenant);
-          }
-          Work work = configuration.price(call.access(), ops);
-          return dryRun ? dryRun(call, ops, work) : save(call, ops, work);
-        };
+        bytes ->
+            dryRun
+                ? dryRun(call, parser.apply(bytes))
+                : save(call, parser.apply(bytes), bytes.length);
     return body.length <= SHORT_BODY_BYTES
         ? rest.apply(body)
         : completedFuture(body).thenComposeAsync(rest, workers.bulk(call));
   }
 
   /** Every parameter is read before the change is submitted: a 400 must mean "not applied". */
-  private CompletableFuture<Response> save(Call call, List<Operation> ops, Work work) {
+  private CompletableFuture<Response> save(Call call, List<Operation> ops, int bodyBytes) {
     boolean up = call.waitsForUp("installed");
     boolean wait = up || call.waitsForInstall();
     if (up) {
@@ -106,12 +97,9 @@ record ChangeRoutes(
     var change = new Change(ops, idempotencyKey(call));
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
-    Supplier<CompletableFuture<Result>> save =
-        () -> new Submitter(configuration, settler, workers).submit(call, change);
     CompletableFuture<Result> result =
-        configuration.ready()
-            ? admission.admit(call.access(), work, workers.bulk(call), save)
-            : save.get();
+        new Submitter(configuration, settler, workers, gate(call, ops, bodyBytes))
+            .submit(call, change);
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {
@@ -135,8 +123,27 @@ record ChangeRoutes(
         });
   }
 
-  private CompletableFuture<Response> dryRun(Call call, List<Operation> ops, Work work) {
-    admission.spend(call.access(), work.toApply() + configuration.priceOfCompiling(call.access()));
+  /** A node that is not ready lets the log say so: a 503 sends the client to another. */
+  private Submitter.Gate gate(Call call, List<Operation> ops, int bodyBytes) {
+    if (!configuration.ready()) {
+      return Supplier::get;
+    }
+    String payer = Cost.payer(call.access(), ops);
+    long since = System.nanoTime() - call.request().unreadNanos();
+    CompletableFuture<Optional<Scope>> scope =
+        sizes.mayBeLarge(ops, bodyBytes)
+            ? configuration.peek(_ -> Optional.ofNullable(sizes.scope(ops, bodyBytes)))
+            : completedFuture(Optional.empty());
+    boolean byOperator = call.access().isOperator();
+    CompletableFuture<?> over = call.request().over();
+    return save ->
+        scope.thenCompose(
+            it ->
+                admission.admit(
+                    new Admission.Ask(payer, byOperator, it.orElse(null), since, over), save));
+  }
+
+  private CompletableFuture<Response> dryRun(Call call, List<Operation> ops) {
     return new DryRunAnswers(configuration, waits.installs(), ports, workers).answer(call, ops);
   }
 

@@ -11,7 +11,6 @@ import dev.tern.config.Refusal;
 import dev.tern.config.Result;
 import dev.tern.config.Sandbox.DryRun;
 import dev.tern.config.UpPorts;
-import dev.tern.config.Work;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,16 +98,6 @@ final class Configuration {
     return catalogs.latest();
   }
 
-  /** What a change would cost, going by {@link #catalog}. */
-  Work price(Access caller, List<Operation> ops) {
-    return catalogs.prices().ofChange(catalog(), caller, ops);
-  }
-
-  /** What it costs to compile the caller's tenant. Operators have no budget, and get 0. */
-  long priceOfCompiling(Access caller) {
-    return caller.isOperator() ? 0 : catalogs.prices().ofCompiling(caller.key());
-  }
-
   /** Tries a change after all that this node has applied. Call it on a worker. */
   DryRun dryRun(Call call, List<Operation> ops) {
     Conditions conditions = call.request().conditions();
@@ -140,17 +130,18 @@ final class Configuration {
    * past the feature level never enters the log, where it would stop an older member.
    */
   CompletableFuture<Result> submit(Command command) {
-    return submit(command, command.encode());
+    return prepare(command, command.encode()).get();
   }
 
-  /** The same, for a command that is encoded already. */
-  CompletableFuture<Result> submit(Command command, byte[] encoded) {
+  /** The same for later, with a command that is encoded already. As a rule only that is kept. */
+  Supplier<CompletableFuture<Result>> prepare(Command command, byte[] encoded) {
     try {
       command.require(levels());
     } catch (Refusal _) {
-      return caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(encoded));
+      return () ->
+          caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(encoded));
     }
-    return propose(encoded);
+    return () -> propose(encoded);
   }
 
   private CompletableFuture<Result> propose(byte[] encoded) {

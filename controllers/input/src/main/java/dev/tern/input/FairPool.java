@@ -1,8 +1,11 @@
 package dev.tern.input;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -10,12 +13,18 @@ import java.util.concurrent.TimeUnit;
 /**
  * Threads that callers share by time. A caller's jobs wait in a lane of their own, and only so many
  * of them are in the common queue or running. After a long job, the lane's next one queues as if it
- * had come that much later for each caller that waits.
+ * had come that much later for each caller that waits. A tenant that keeps its lane busy is also
+ * held to its share of a processor. One that asks for one thing at a time is never slowed.
  */
 final class FairPool implements AutoCloseable {
+  private static final ThreadMXBean CLOCK = ManagementFactory.getThreadMXBean();
+
   private static final class Lane {
     final ArrayDeque<Runnable> waiting = new ArrayDeque<>(2);
     int turns;
+
+    /** Until when its share of a processor is spent. */
+    long paidNanos = System.nanoTime();
   }
 
   private record Turn(long dueNanos, Runnable job) implements Runnable, Comparable<Turn> {
@@ -33,7 +42,16 @@ final class FairPool implements AutoCloseable {
   private final ThreadPoolExecutor threads;
   private final Map<Integer, Lane> lanes = new HashMap<>();
 
-  FairPool(String name, int count) {
+  private final double share;
+  private final long creditNanos;
+
+  /**
+   * @param share the part of a processor that a tenant may go on using
+   * @param creditNanos how far it may get ahead of that
+   */
+  FairPool(String name, int count, double share, long creditNanos) {
+    this.share = share;
+    this.creditNanos = creditNanos;
     threads =
         new ThreadPoolExecutor(
             count,
@@ -46,7 +64,7 @@ final class FairPool implements AutoCloseable {
             new ThreadPoolExecutor.DiscardPolicy());
   }
 
-  /** Runs the job in its turn. The caller has at most {@code width} threads at once. */
+  /** Runs the job in its turn, on one of {@code width} threads at most. Tenants are above 0. */
   synchronized void execute(int caller, int width, Runnable job) {
     Lane lane = lanes.computeIfAbsent(caller, _ -> new Lane());
     if (lane.turns < width) {
@@ -62,16 +80,29 @@ final class FairPool implements AutoCloseable {
         new Turn(
             dueNanos,
             () -> {
-              long startNanos = System.nanoTime();
+              long startNanos = CLOCK.getCurrentThreadCpuTime();
               try {
                 job.run();
               } finally {
-                next(caller, lane, System.nanoTime() - startNanos);
+                next(caller, lane, CLOCK.getCurrentThreadCpuTime() - startNanos);
               }
             }));
   }
 
   private synchronized void next(int caller, Lane lane, long tookNanos) {
+    long now = System.nanoTime();
+    long aheadNanos = Math.max(0, lane.paidNanos - now) + (long) (tookNanos / share);
+    long restNanos = Math.min(aheadNanos - creditNanos, Admission.LONGEST_HOLD_NANOS / 2);
+    lane.paidNanos = now + creditNanos + restNanos;
+    if (caller > 0 && restNanos > 0 && !lane.waiting.isEmpty()) {
+      CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS, Runnable::run)
+          .execute(() -> advance(caller, lane, 0));
+    } else {
+      advance(caller, lane, tookNanos);
+    }
+  }
+
+  private synchronized void advance(int caller, Lane lane, long tookNanos) {
     Runnable job = lane.waiting.poll();
     if (job != null && !threads.isShutdown()) {
       queue(caller, lane, job, System.nanoTime() + tookNanos * threads.getQueue().size());

@@ -3,6 +3,7 @@ package dev.tern.input;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
+import dev.tern.config.Sizes;
 import dev.tern.config.Usage;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
@@ -66,7 +67,7 @@ public final class InputController implements AutoCloseable {
     }
     Tuning tuning = cluster.tuning();
     var host = new NettyHost(cluster, name);
-    var workers = new Workers();
+    var workers = new Workers(tuning);
     closers.push(host::close);
     closers.push(workers::close);
     try {
@@ -96,16 +97,18 @@ public final class InputController implements AutoCloseable {
               name,
               tuning,
               this::report,
-              (change, nanos, action) -> installs.await(change.awaited(), nanos, _ -> action.run()),
+              (change, nanos, answer) -> installs.await(change.awaited(), nanos, answer),
+              loop,
               System::nanoTime);
-      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler, this::hear);
+      var sizes = new Sizes(machine);
+      var meter = new Meter(sizes, admission, this::logReady);
+      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler, meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
       startedLog.complete(log);
 
       configuration = new Configuration(machine, log, catalogs, dryRuns);
-      var pace = new RefusalPace();
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(configuration, workers.housekeeping());
@@ -128,7 +131,6 @@ public final class InputController implements AutoCloseable {
                 TimeUnit.MILLISECONDS.toNanos(50),
                 () -> workers.housekeeping().execute(configuration::keepUp));
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
-            loop.every(Admission.TICK_NANOS, () -> pace.update(loop.nanoTime()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> rollout.advance(monitor.own(), monitor.members()));
@@ -142,13 +144,13 @@ public final class InputController implements AutoCloseable {
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
           });
 
-      new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)
+      new ChangeRoutes(configuration, waits, ports, admission, sizes, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
-      new TraceRoutes(configuration, admission, waits, workers).addTo(routes);
+      new TraceRoutes(configuration, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);
       new StatusRoutes(
@@ -163,7 +165,11 @@ public final class InputController implements AutoCloseable {
               tls == null ? null : tls.server(ClientAuth.NONE),
               HttpLimits.api(tuning),
               new Api(
-                  cluster.operatorTokenSha256(), configuration, routes, admission, pace, admin));
+                  cluster.operatorTokenSha256(),
+                  configuration,
+                  routes,
+                  new Doorway(tuning),
+                  admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
       close();
@@ -171,20 +177,13 @@ public final class InputController implements AutoCloseable {
     }
   }
 
-  /** Until every member can read a report, each counts only what it admits itself. */
-  private CompletableFuture<?> report(Usage usage) {
+  /** Until every member can read a report, each passes the baton to itself. */
+  private void report(Usage usage) {
     var command = new Command.ReportUsage(usage);
-    if (configuration.levels().current() >= command.level()) {
-      return configuration.submit(command);
-    }
-    admission.heard(usage, state.group());
-    return CompletableFuture.completedFuture(true);
-  }
-
-  /** Reports that are replayed at a start are long out of date. */
-  private void hear(Usage usage) {
-    if (logReady()) {
-      admission.heard(usage, state.group());
+    if (configuration.levels().current() < command.level()) {
+      admission.heard(usage);
+    } else if (logReady()) {
+      configuration.submit(command);
     }
   }
 

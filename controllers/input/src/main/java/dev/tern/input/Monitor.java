@@ -62,7 +62,8 @@ final class Monitor {
 
   /** Call on the loop. */
   void start(Loop loop, Installs installs) {
-    loop.every(Admission.TICK_NANOS, () -> installs.status(this::measure));
+    loop.every(Admission.TICK_NANOS, admission::serve);
+    loop.every(MILLISECONDS.toNanos(50), () -> installs.status(this::measure));
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
     loop.every(MILLISECONDS.toNanos(250), () -> installs.status(it -> narrowLacks(it, installs)));
   }
@@ -112,7 +113,8 @@ final class Monitor {
     }
     votersInTouch = voters;
     var progress = new ChassisProgress(status.reporters());
-    InputMetrics.BACKLOG.set((double) admission.update(progress.written(), progress.outOfDate()));
+    InputMetrics.BACKLOG.set(
+        (double) admission.lowerLayers(progress.written(), progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());

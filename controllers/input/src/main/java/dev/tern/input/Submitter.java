@@ -9,20 +9,25 @@ import dev.tern.config.Result;
 import dev.tern.node.http.Conditions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Takes a change through the log until it has its lasting result. Meanwhile only its bytes are
  * kept. An acceptance completes on the apply thread, and a refusal never does.
  */
-record Submitter(Configuration configuration, Settler settler, Workers workers) {
+record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
+  /** Runs a try in its turn. */
+  interface Gate {
+    CompletableFuture<Result> pass(Supplier<CompletableFuture<Result>> save);
+  }
+
   CompletableFuture<Result> submit(Call call, Change change) {
     var plain = new Command.Submit(call.caller(), change);
     Conditions conditions = call.request().conditions();
     Command command =
         conditions.any() ? new Command.Conditional(Etags.precondition(conditions), plain) : plain;
     byte[] bytes = command.encode();
-    return configuration
-        .submit(command, bytes)
+    return gate.pass(configuration.prepare(command, bytes))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
   }
 
@@ -34,7 +39,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers) 
     return settler
         .settle()
         .thenComposeAsync(
-            _ -> configuration.submit(Command.decode(bytes), bytes), workers.bulk(call))
+            _ -> gate.pass(configuration.prepare(Command.decode(bytes), bytes)), workers.bulk(call))
         .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
   }
 
@@ -43,7 +48,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers) 
    * and now records the whole answer, unless a twin of this request got there first.
    */
   private CompletableFuture<Result> explain(Call call, byte[] bytes, Problem problem) {
-    if (problem.missing() == null) {
+    if (problem.missing() == null || call.request().over().isDone()) {
       return completedFuture(new Result.Refused(problem));
     }
     Command refused = Command.decode(bytes);

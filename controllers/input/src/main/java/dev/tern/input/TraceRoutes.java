@@ -25,8 +25,7 @@ import java.util.regex.Pattern;
  * Traces a packet through the rules of the latest saved configuration, and says whether the
  * tenant's switches have confirmed those rules.
  */
-record TraceRoutes(
-    Configuration configuration, Admission admission, InstallWaits waits, Workers workers) {
+record TraceRoutes(Configuration configuration, InstallWaits waits, Workers workers) {
   private static final Duration INSTALL_WAIT = Duration.ofMillis(500);
   private static final int LAST_PORT = SecurityGroup.Rule.LAST_PORT;
   private static final int DEFAULT_SOURCE_PORT = 49_152;
@@ -45,7 +44,6 @@ record TraceRoutes(
   }
 
   private CompletableFuture<Response> trace(Call call) {
-    admission.spend(call.access(), configuration.priceOfCompiling(call.access()));
     return configuration
         .read(call, workers.compiler(call), catalog -> trace(call, catalog))
         .thenCompose(

@@ -2,6 +2,8 @@ package dev.tern.input;
 
 import dev.tern.config.View;
 import dev.tern.model.Resource;
+import dev.tern.node.Tunable;
+import dev.tern.node.Tuning;
 import dev.tern.node.http.Room;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +22,16 @@ final class Workers implements AutoCloseable {
   private static final int BULK_THREADS = 4;
   private static final int HOUSEKEEPING = -1;
 
-  private final FairPool bulk = new FairPool("bulk", BULK_THREADS);
-  private final FairPool compilers = new FairPool("compile", 2);
+  private final FairPool bulk;
+  private final FairPool compilers;
+
+  Workers(Tuning tuning) {
+    long rate = tuning.get(Tunable.TENANT_RATE);
+    double share = rate * Shares.UNIT_NANOS / 1e9;
+    long creditNanos = tuning.get(Tunable.TENANT_BURST) * 1_000_000_000 / rate;
+    bulk = new FairPool("bulk", BULK_THREADS, share, creditNanos);
+    compilers = new FairPool("compile", 2, share, creditNanos);
+  }
 
   /** For parsing, printing and encoding at length, on behalf of operators. */
   Executor bulk() {
@@ -54,13 +64,19 @@ final class Workers implements AutoCloseable {
 
   /**
    * Runs a job that saves nothing, if its answer is still wanted when its turn comes and the caller
-   * has room for it.
+   * has room for it. One that has waited too long behind its caller's others is refused.
    */
   static <T> CompletableFuture<T> ifWanted(Call call, Executor where, Supplier<T> job) {
+    long sinceNanos = System.nanoTime();
     return CompletableFuture.supplyAsync(
         () -> {
           if (call.request().over().isDone() || call.request().lease().crowded()) {
             throw new ApiException(Room.FULL);
+          }
+          if (!call.access().isOperator()
+              && System.nanoTime() - sinceNanos > Admission.LONGEST_HOLD_NANOS) {
+            InputMetrics.RATE_LIMITED.inc();
+            throw new ApiException(429, "the request waited too long behind this tenant's others");
           }
           return job.get();
         },

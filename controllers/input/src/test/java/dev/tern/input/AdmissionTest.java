@@ -1,182 +1,201 @@
 package dev.tern.input;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Access;
-import dev.tern.config.Result;
-import dev.tern.config.Work;
-import dev.tern.consensus.RejectedException;
-import dev.tern.consensus.Rejection;
-import dev.tern.model.Resource;
-import dev.tern.node.Tuning;
-import java.util.ArrayDeque;
+import dev.tern.config.Limits;
+import dev.tern.input.ModelCluster.Job;
+import dev.tern.input.ModelCluster.Sent;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Callers at fixed rates meet a log of fixed speed, in steps of one millisecond. The log refuses
- * new changes as the real one does, but takes none back, so a flood's start drains slowly.
- */
 class AdmissionTest {
-  private static final long MILLI = 1_000_000;
+  private static final long SECOND = SECONDS.toNanos(1);
 
-  private static final class Caller {
-    final int key;
-    int perSecond;
-    int refused;
-    int saved;
-    long longestWaitMillis;
+  private ModelCluster cluster = new ModelCluster(3);
 
-    Caller(int key, int perSecond) {
-      this.key = key;
-      this.perSecond = perSecond;
+  @Test
+  void aCalmLoadNeverWaitsAndTheControllersSayNothing() {
+    for (int ms = 0; ms < 3000; ms++) {
+      for (int node = 0; node < 2; node++) {
+        assertThat(cluster.send(node, Job.small("t" + ms % 500, ms % 50)).admitted).isTrue();
+      }
+      cluster.run(1);
     }
+    assertThat(cluster.reports).isZero();
   }
 
-  private record Waiting(Caller caller, long sinceMillis, CompletableFuture<Result> outcome) {}
+  @Test
+  void largeChangesOnDifferentSwitchesAreInstalledTogether() {
+    List<Sent> moves =
+        IntStream.range(0, 10)
+            .mapToObj(i -> cluster.send(i % 3, Job.large("t" + i, 100_000, i)))
+            .toList();
+    cluster.run(2000);
+    assertThat(moves).allMatch(Sent::installed);
+  }
 
-  private final Admission admission =
-      new Admission(
-          "input",
-          Tuning.DEFAULTS,
-          CompletableFuture::completedFuture,
-          (_, _, installed) -> installed.run(),
-          () -> this.millis * MILLI);
-  private final ArrayDeque<Waiting> log = new ArrayDeque<>();
-  private long millis;
-  private int groupMillis = 1;
+  @Test
+  void largeChangesTogetherAreHeldToTheLimitOnOne() {
+    int switches = (int) (Limits.RULES_PER_CHANGE / 100_000 * 2 / 3);
+    Sent first = cluster.send(0, Job.large("a", 100_000, IntStream.range(0, switches).toArray()));
+    cluster.run(100);
+    Sent second =
+        cluster.send(1, Job.large("b", 100_000, IntStream.range(switches, 2 * switches).toArray()));
+    Sent revocation = cluster.send(2, Job.large("c", 200, 1000));
+    cluster.run(500);
+    assertThat(List.of(first.admitted, second.admitted, revocation.installed()))
+        .containsExactly(true, false, true);
+    cluster.run(2000);
+    assertThat(second.installed()).isTrue();
+  }
+
+  /** Two of the four share a controller, and controller 0 is always served first. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void equalTenantsGetEqualSharesOfASwitchAndABystanderWaitsForOneChange(int controllers) {
+    cluster = new ModelCluster(controllers);
+    List<List<Sent>> heavy =
+        IntStream.range(0, 4)
+            .mapToObj(i -> cluster.keepSending(i % 3, Job.large("t" + i, 60_000, 0)))
+            .toList();
+    List<Sent> near = cluster.keepSending(1, Job.small("near", 0));
+    List<Sent> far = cluster.keepSending(2, Job.small("far", 1));
+    cluster.run(60_000);
+
+    var shares =
+        heavy.stream()
+            .mapToLong(sent -> sent.stream().filter(Sent::installed).count())
+            .summaryStatistics();
+    assertThat(shares.getMin()).isGreaterThan(15).isGreaterThan(shares.getMax() * 3 / 4);
+    assertThat(heavy).allMatch(sent -> sent.stream().noneMatch(Sent::refused));
+    assertThat(worst(near)).isLessThan(SECOND);
+    assertThat(worst(far)).isLessThan(SECOND / 10);
+  }
+
+  @Test
+  void eightyTenantsCannotFillOneSwitch() {
+    IntStream.range(0, 80).forEach(i -> cluster.keepSending(i % 3, Job.large("t" + i, 120_000, 0)));
+    List<Sent> near = cluster.keepSending(1, Job.small("near", 0));
+    cluster.run(20_000);
+    assertThat(near).noneMatch(Sent::refused);
+    assertThat(worst(near)).isLessThan(2 * SECOND);
+  }
+
+  @Test
+  void norCanTheirSmallChanges() {
+    for (int i = 0; i < 80 * 4; i++) {
+      cluster.keepSending(i % 3, new Job("t" + i % 80, false, 1500, new int[] {0}, 0, true), false);
+    }
+    List<Sent> near = cluster.keepSending(1, Job.small("near", 0));
+    cluster.run(8000); // The first burst is in the log before its cost is known.
+    near.clear();
+    cluster.run(10_000);
+    assertThat(near).isNotEmpty().noneMatch(Sent::refused);
+    assertThat(worst(near)).isLessThan(3 * SECOND);
+  }
+
+  @Test
+  void longChangesThatFailCostOthersOnlyTheTimeThatTheyTake() {
+    var failing = new Job("empty", true, 0, new int[0], 200, false);
+    List<Sent> failed = cluster.keepSending(0, failing);
+    cluster.keepSending(1, failing);
+    cluster.run(5000);
+    failed.clear();
+    List<Sent> revocations = new ArrayList<>();
+    for (int i = 0; i < 20; i++) {
+      revocations.add(cluster.send(i % 3, Job.large("victim", 200, 1, 2, 3)));
+      cluster.run(1030);
+    }
+    assertThat(revocations).allMatch(Sent::installed);
+    assertThat(worst(revocations)).isLessThan(SECOND / 2);
+    assertThat(failed).as("of 100 that the apply thread had time for").hasSizeBetween(2, 25);
+  }
+
+  @Test
+  void aWideChangeIsNotStarvedByOthersThatFillItsSwitchesInTurn() {
+    cluster.keepSending(0, Job.large("a", 100_000, 0));
+    cluster.run(500);
+    cluster.keepSending(0, Job.large("b", 100_000, 1));
+    cluster.run(2000);
+    Sent wide = cluster.send(0, Job.large("wide", 1000, 0, 1));
+    cluster.run(5000);
+    assertThat(wide.installed()).isTrue();
+  }
+
+  @Test
+  void aClientThatHangsUpIsNotServed() {
+    cluster.send(0, Job.large("a", 100_000, 0));
+    cluster.run(100);
+    Sent left = cluster.send(0, Job.large("b", 100_000, 0));
+    cluster.run(100);
+    left.over.complete(false);
+    cluster.run(2000);
+    assertThat(left.admitted).isFalse();
+  }
+
+  @Test
+  void aControllerThatDiesWithTheBatonLosesIt() {
+    cluster.send(0, Job.large("a", 1000, 0));
+    cluster.run(3);
+    cluster.dead = 0;
+    Sent next = cluster.send(1, Job.large("b", 1000, 1));
+    cluster.run(2500);
+    assertThat(next.installed()).isTrue();
+  }
+
+  @Test
+  void aDeadSwitchIsNeverFull() {
+    cluster.deadSwitch = 0;
+    List<Sent> moves =
+        IntStream.range(0, 5)
+            .mapToObj(i -> cluster.send(i % 3, Job.large("t" + i, 100_000, 0)))
+            .toList();
+    cluster.run(1000);
+    assertThat(moves).allMatch(sent -> sent.admitted);
+  }
 
   @ParameterizedTest
-  @ValueSource(ints = {1000, 3000, 10_000})
-  void fiveTimesTheLoadKeepsTheLogBusyAndTheWaitShort(int speed) {
-    var flood = new Caller(1, speed / 2);
-    run(3000, speed, flood);
-    flood.perSecond = 5 * speed;
-    run(15_000, speed, flood);
-    run(5000, speed, flood);
-    assertThat(flood.saved).isEqualTo(5 * speed);
-    assertThat(flood.longestWaitMillis).isLessThan(600);
-  }
-
-  @Test
-  void anElectionRefusesNothingThoughClientsTryEveryNodeAndAFloodCameBefore() {
-    var caller = new Caller(1, 15_000);
-    run(3000, 3000, caller);
-    caller.perSecond = 700;
-    run(15_000, 3000, caller);
-    caller.perSecond = 2100;
-    run(1400, 0, caller);
-    assertThat(caller.refused).isZero();
-    caller.perSecond = 700;
-    run(3000, 3000, caller);
-    assertThat(caller.refused).isZero();
-  }
-
-  @Test
-  void aQueueThatGrowsSlowlyIsCutToo() {
-    var caller = new Caller(1, 2200);
-    run(30_000, 2000, caller);
-    run(5000, 2000, caller);
-    assertThat(caller.saved).isEqualTo(10_000);
-    assertThat(caller.longestWaitMillis).isLessThan(600);
-  }
-
-  @Test
-  void aLogThatSavesInRareLargeGroupsIsLimitedToo() {
-    var caller = new Caller(1, 1000);
-    run(3000, 2000, caller);
-    groupMillis = 150;
-    caller.perSecond = 3000;
-    run(10_000, 2000, caller);
-    run(5000, 2000, caller);
-    assertThat(caller.longestWaitMillis).isLessThan(800);
-  }
-
-  @Test
-  void onlyThoseThatFloodAreRefused() {
-    Caller[] callers = {
-      new Caller(1, 10_000), new Caller(2, 5000), new Caller(3, 200), new Caller(4, 1)
-    };
-    run(25_000, 2000, callers);
-    run(5000, 2000, callers);
-    assertThat(callers).extracting(c -> c.refused > 0).containsExactly(true, true, false, false);
-    assertThat(callers).allMatch(caller -> caller.longestWaitMillis < 700);
-  }
-
-  @Test
-  void aChangeThatLayUnreadIsRefusedAndLimitsTheQueueAtOnce() {
-    var caller = new Access(1, "t1");
-    assertThat(admission.screen(caller, null, 1900 * MILLI)).isNull();
-    assertThat(admission.screen(caller, null, 2100 * MILLI).status()).isEqualTo(429);
-    var flood = new Caller(1, 10_000);
-    run(1000, 0, flood);
-    assertThat(log).hasSizeLessThan(1000);
-  }
-
-  @Test
-  void threadsThatAreBehindOnAnOperatorsFloodTakeNoMoreOfIt() {
-    var operator = new Access(Resource.SYSTEM_TENANT, "");
-    assertThat(admission.screen(operator, null, 300 * MILLI)).isNull();
-    for (int i = 0; i < 100; i++) {
-      assertThat(admission.screen(operator, null, 2100 * MILLI)).isNotNull();
+  @ValueSource(ints = {1300, 8000})
+  void aFloodIsRefusedBeforeTheLogAndAModestTenantIsNot(int changesWrittenASecond) {
+    cluster.changesWrittenASecond = changesWrittenASecond;
+    List<Sent> modest = cluster.keepSending(2, Job.small("modest", 0));
+    List<Sent> flood = new ArrayList<>();
+    for (int i = 0; i < 20 * 20_000; i++) {
+      flood.add(cluster.send(i % 2, Job.small("/t" + i % 300, i % 50)));
+      cluster.run(i % 20 == 0 ? 1 : 0);
     }
-    admission.update(1, false);
-    assertThat(admission.screen(operator, null, 300 * MILLI).status()).isEqualTo(429);
-    assertThat(admission.screen(operator, null, 100 * MILLI)).isNull();
-    assertThat(admission.screen(new Access(1, "t1"), null, 300 * MILLI)).isNull();
-    admission.update(1, false);
-    assertThat(admission.screen(operator, null, 300 * MILLI)).isNull();
+    cluster.run(10_000);
+
+    assertThat(flood).allMatch(sent -> sent.installed() || (sent.refused() && !sent.admitted));
+    assertThat(worst(flood)).isLessThan(10 * SECOND);
+    assertThat(worst(flood.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(flood.stream().filter(Sent::installed).count())
+        .isGreaterThan(15L * changesWrittenASecond);
+    assertThat(modest).noneMatch(Sent::refused);
   }
 
-  /** The callers' counts start afresh. */
-  private void run(int forMillis, int speed, Caller... callers) {
-    for (Caller caller : callers) {
-      caller.refused = 0;
-      caller.saved = 0;
-      caller.longestWaitMillis = 0;
+  @Test
+  void aControllerThatHearsNoChassisControllerGoesByTheOthers() {
+    cluster.deaf = 0;
+    List<Sent> load = new ArrayList<>();
+    for (int i = 0; i < 4 * 10_000; i++) {
+      load.add(cluster.send(0, Job.small("/t" + i % 300, i % 50)));
+      cluster.run(i % 4 == 0 ? 1 : 0);
     }
-    for (long end = millis + forMillis; millis < end; millis++) {
-      List.of(callers).forEach(this::send);
-      long group = millis % groupMillis == 0 ? dueNow(speed * groupMillis) : 0;
-      for (long i = group; i > 0 && !log.isEmpty(); i--) {
-        Waiting next = log.remove();
-        next.outcome.complete(new Result.Accepted(1, List.of(), List.of(), List.of()));
-        next.caller.saved++;
-        next.caller.longestWaitMillis =
-            Math.max(next.caller.longestWaitMillis, millis - next.sinceMillis);
-      }
-      if (millis * MILLI % Admission.TICK_NANOS == 0) {
-        admission.update(1, false);
-      }
-    }
+    assertThat(load).allMatch(sent -> sent.admitted);
   }
 
-  private void send(Caller caller) {
-    var access = new Access(caller.key, "t" + caller.key);
-    for (long i = dueNow(caller.perSecond); i > 0; i--) {
-      try {
-        admission.admit(
-            access, new Work(access.tenant(), Work.UNIT, 0), Runnable::run, () -> propose(caller));
-      } catch (ApiException _) {
-        caller.refused++;
-      }
-    }
-  }
-
-  private CompletableFuture<Result> propose(Caller caller) {
-    if (log.size() > 256 && millis - log.getFirst().sinceMillis > 2000) {
-      caller.refused++;
-      var refusal = new Rejection(Rejection.Kind.OVERLOADED, "the log's own bound");
-      return CompletableFuture.failedFuture(new RejectedException(refusal));
-    }
-    log.add(new Waiting(caller, millis, new CompletableFuture<>()));
-    return log.getLast().outcome;
-  }
-
-  private long dueNow(int perSecond) {
-    return (millis + 1) * perSecond / 1000 - millis * perSecond / 1000;
+  private long worst(List<Sent> sent) {
+    return sent.stream()
+        .mapToLong(
+            each -> MILLISECONDS.toNanos((each.endMs < 0 ? cluster.ms : each.endMs) - each.startMs))
+        .max()
+        .orElseThrow();
   }
 }

@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -15,7 +16,7 @@ class FairPoolTest {
 
   @Test
   void aCallerWithStuckJobsLeavesThreadsForOthers() throws InterruptedException {
-    try (var pool = new FairPool("test", 2)) {
+    try (var pool = new FairPool("test", 2, 1, Long.MAX_VALUE / 2)) {
       var done = new CountDownLatch(1);
       for (int i = 0; i < 10; i++) {
         pool.execute(1, 1, released::join);
@@ -27,8 +28,33 @@ class FairPoolTest {
   }
 
   @Test
+  void aTenantThatKeepsItsLaneBusyIsHeldToItsShare() throws InterruptedException {
+    try (var pool = new FairPool("test", 1, 0.1, 0)) {
+      var done = new CountDownLatch(6);
+      var clock = ManagementFactory.getThreadMXBean();
+      long start = System.nanoTime();
+      for (int i = 0; i < 6; i++) {
+        pool.execute(
+            1,
+            1,
+            () -> {
+              released.join();
+              long until = clock.getCurrentThreadCpuTime() + 10_000_000;
+              while (clock.getCurrentThreadCpuTime() < until) {
+                Thread.onSpinWait();
+              }
+              done.countDown();
+            });
+      }
+      released.complete(null);
+      done.await();
+      assertThat(System.nanoTime() - start).isGreaterThan(5 * 100_000_000L);
+    }
+  }
+
+  @Test
   void aNewcomerWaitsForOneJobOfEachCallerAtMost() throws InterruptedException {
-    try (var pool = new FairPool("test", 1)) {
+    try (var pool = new FairPool("test", 1, 1, Long.MAX_VALUE / 2)) {
       List<Integer> order = new CopyOnWriteArrayList<>();
       var done = new CountDownLatch(41);
       pool.execute(0, 1, released::join);

@@ -3,18 +3,15 @@ package dev.tern.input;
 import static dev.tern.input.CheckedApi.body;
 import static dev.tern.input.CheckedApi.put;
 import static dev.tern.input.CheckedApi.strings;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.CheckedApi.Reply;
 import java.io.IOException;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,64 +182,5 @@ class TenantAccessTest {
     operator.send("DELETE", "/v1/tenants/reborn?cascade=true", "").ok();
     operator.addTenant("reborn");
     old.get("/v1/tenants/reborn").expect(401);
-  }
-
-  @Test
-  void aTenantOverItsRateIsRefusedAndOthersAreNot(@TempDir Path other) throws IOException {
-    try (var one = new Inputs(other, 1, Map.of("tenant_rate", 1L, "tenant_burst", 10L))) {
-      CheckedApi api = one.api(0);
-      api.addTenant("greedy");
-      api.addTenant("calm");
-      CheckedApi greedy = api.as(api.issueToken("greedy"));
-      greedy.send("PUT", "/v1/tenants/greedy/networks/a", "{}" + " ".repeat(1 << 20)).ok();
-      Reply refused = greedy.send("PUT", "/v1/tenants/greedy/networks/b", "");
-      refused.expect(429);
-      assertThat(refused.headers().firstValueAsLong("Retry-After").orElseThrow()).isGreaterThan(1);
-      try (var socket = new Socket(api.base().getHost(), api.base().getPort())) {
-        socket.setSoTimeout(30_000);
-        String head =
-            "POST /v1/changes HTTP/1.1\r\nContent-Length: 8000000\r\nAuthorization: Bearer ";
-        socket.getOutputStream().write((head + greedy.token() + "\r\n\r\n").getBytes(UTF_8));
-        assertThat(socket.getInputStream().readNBytes(12))
-            .as("a refusal before the body is sent")
-            .asString(UTF_8)
-            .endsWith("429");
-      }
-      api.get("/v1/tenants/greedy/networks/b").expect(404);
-      api.as(api.issueToken("calm")).send("PUT", "/v1/tenants/calm/networks/b", "").ok();
-    }
-  }
-
-  @Test
-  void aTenantPaysForThePortsThatItsSubnetMovesRewrite(@TempDir Path other) throws IOException {
-    try (var one = new Inputs(other, 1, Map.of("tenant_rate", 1L, "tenant_burst", 100L))) {
-      CheckedApi api = one.api(0);
-      api.addTenant("big");
-      api.addTenant("small");
-      api.change(
-              "",
-              IntStream.range(0, 2000)
-                  .mapToObj(i -> put("port", "big/p" + i, "'subnet': 'web'"))
-                  .toArray(String[]::new))
-          .ok();
-      CheckedApi small = api.as(api.issueToken("small"));
-      small.send("PATCH", "/v1/tenants/big/subnets/web", "{'cidr': '10.1.0.0/16'}").expect(403);
-      small.send("PATCH", "/v1/tenants/small/subnets/web", "{'cidr': '10.1.0.0/16'}").ok();
-      small.send("PATCH", "/v1/tenants/small/subnets/web", "{'cidr': '10.2.0.0/16'}").ok();
-
-      CheckedApi big = api.as(api.issueToken("big"));
-      String web = "/v1/tenants/big/subnets/web";
-      big.send("PATCH", web, "{'cidr': '10.1.0.0/16'}").ok();
-      big.send("PATCH", web, "{'cidr': '10.2.0.0/16'}").expect(429);
-      big.send("PATCH", web + "?dry_run", "{'cidr': '10.2.0.0/16'}").expect(429);
-      big.change(
-              "",
-              "{'op': 'delete', 'kind': 'network', 'tenant': 'big', 'name': 'net'}",
-              put("network", "big/net", ""))
-          .expect(429);
-      assertThat(big.get(web).ok().get("cidr").asString()).isEqualTo("10.1.0.0/16");
-      big.send("PUT", "/v1/tenants/big/ports/more", "{'subnet': 'web'}").ok();
-      big.send("PUT", web + "2", "{'network': 'net', 'cidr': '10.9.0.0/24'}").ok();
-    }
   }
 }

@@ -2,13 +2,10 @@ package dev.tern.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.config.Catalog;
-import dev.tern.config.Prices;
 import dev.tern.config.RuleEstimate;
 import dev.tern.model.Extent;
 import dev.tern.model.Resource;
 import java.util.List;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** The two counts of a tenant's rules: one follows the pipeline, and one must never move. */
@@ -41,28 +38,16 @@ class RuleBoundsTest {
   }
 
   @Test
-  void theMeasureOfWorkCountsEveryRule() {
-    assertThat(price(Pipeline::recipe)).isEqualTo(price(this::built));
-  }
-
-  private long price(Function<Resource, ? extends Extent> extents) {
-    var prices = new Prices(RuleCensus.COUNTS, extents);
-    prices.restart(Catalog.of(saved.machine.capture()));
-    return prices.ofCompiling(resources.getFirst().tenant());
-  }
-
-  /** An extent that is found by building the rules. */
-  private record Built(List<Site> sites, int mostShared, int mostLocal, int mostEnforced)
-      implements Extent {}
-
-  private Extent built(Resource resource) {
-    Recipe recipe = Pipeline.recipe(resource);
-    List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
-    return new Built(
-        recipe.sites(),
-        recipe.spanRules(read).size(),
-        recipe.sites().stream().mapToInt(site -> recipe.localRules(site, read).size()).sum(),
-        recipe.enforcedRules().size());
+  void anExtentCountsEveryRule() {
+    for (Resource resource : resources) {
+      Recipe recipe = Pipeline.recipe(resource);
+      List<Recipe.Fact> read = Facts.among(resources).readBy(recipe);
+      assertThat(recipe.spanRules(read)).hasSize(recipe.mostShared());
+      assertThat(recipe.enforcedRules()).hasSize(recipe.mostEnforced());
+      for (Extent.Site site : recipe.sites()) {
+        assertThat(recipe.localRules(site, read)).hasSize(recipe.mostLocal());
+      }
+    }
   }
 
   /** Stored logs were accepted and refused by these figures. */

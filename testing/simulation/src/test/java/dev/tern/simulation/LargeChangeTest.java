@@ -97,7 +97,7 @@ class LargeChangeTest {
     AtomicBoolean moved = moveBig();
     expectFarTenantsToBePrompt();
 
-    assertThat(world.runUntil(moved::get, ofSeconds(4))).isTrue();
+    assertThat(world.runUntil(moved::get, ofSeconds(2))).isTrue();
     expectFarTenantsToBePrompt();
   }
 

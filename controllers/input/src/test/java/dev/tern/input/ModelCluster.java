@@ -1,0 +1,231 @@
+package dev.tern.input;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.config.Cost;
+import dev.tern.config.Result;
+import dev.tern.config.Sizes.Scope;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.LaggingSwitch.Condition;
+import dev.tern.confirm.Pending;
+import dev.tern.node.Tuning;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Several {@link Admission}s on one clock. Their log commits in 2 ms and applies one change at a
+ * time, and each switch writes 100,000 rules a second.
+ */
+final class ModelCluster {
+  private static final int RULES_PER_MS = 100;
+
+  /** A payer that begins with a slash is an operator. The rules go to each of the switches. */
+  record Job(String payer, boolean large, long rules, int[] switches, int applyMs, boolean valid) {
+    static Job small(String payer, int switchKey) {
+      return new Job(payer, false, 6, new int[] {switchKey}, 0, true);
+    }
+
+    static Job large(String payer, long rules, int... switches) {
+      return new Job(payer, true, rules, switches, 20, true);
+    }
+  }
+
+  static final class Sent {
+    final CompletableFuture<Boolean> over = new CompletableFuture<>();
+    final CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    long startMs;
+    long endMs = -1;
+    boolean admitted;
+
+    boolean installed() {
+      return ended.getNow(false);
+    }
+
+    boolean refused() {
+      return !answered.getNow(true);
+    }
+  }
+
+  private record Event(long ms, long number, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return ms != other.ms ? Long.compare(ms, other.ms) : Long.compare(number, other.number);
+    }
+  }
+
+  private final List<Admission> nodes;
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<Integer, Double> switchFreeMs = new HashMap<>();
+  private final Map<Long, Map<Integer, Double>> doneMs = new HashMap<>();
+  private final ArrayDeque<Double> computedMs = new ArrayDeque<>();
+  private long eventCount;
+  private long logFreeMs;
+  private double layersFreeMs;
+  private long group;
+
+  long ms;
+  int reports;
+  int dead = -1;
+  int deaf = -1;
+  int deadSwitch = -1;
+  double changesWrittenASecond = 1e9;
+
+  ModelCluster(int controllers) {
+    nodes = IntStream.range(0, controllers).mapToObj(this::controller).toList();
+    nodes.forEach(node -> node.lowerLayers(0, false));
+  }
+
+  private Admission controller(int index) {
+    return new Admission(
+        "input-" + index,
+        Tuning.DEFAULTS,
+        usage -> {
+          if (index != dead) {
+            reports++;
+            commit(0, () -> nodes.forEach(node -> node.heard(usage)));
+          }
+        },
+        this::await,
+        task -> at((double) ms, task),
+        () -> MILLISECONDS.toNanos(ms));
+  }
+
+  private void at(double whenMs, Runnable action) {
+    events.add(new Event((long) Math.ceil(whenMs), eventCount++, action));
+  }
+
+  private void commit(int applyMs, Runnable action) {
+    logFreeMs = Math.max(logFreeMs, ms + 2) + applyMs;
+    at((double) logFreeMs, action);
+  }
+
+  void run(int millis) {
+    for (long end = ms + millis; ms < end; ms++) {
+      while (!computedMs.isEmpty() && computedMs.element() <= ms) {
+        computedMs.remove();
+      }
+      for (int i = 0; i < nodes.size(); i++) {
+        if (ms % 50 == i) {
+          nodes.get(i).lowerLayers(i == deaf ? 0 : group - computedMs.size(), i == deaf);
+        }
+        if (ms % 10 == i) {
+          nodes.get(i).serve();
+        }
+      }
+      while (!events.isEmpty() && events.element().ms <= ms) {
+        events.remove().action.run();
+      }
+    }
+  }
+
+  /** Sends the job again each time that it is over. */
+  List<Sent> keepSending(int node, Job job) {
+    return keepSending(node, job, true);
+  }
+
+  List<Sent> keepSending(int node, Job job, boolean waitsForInstall) {
+    List<Sent> all = new ArrayList<>();
+    sendNext(node, job, waitsForInstall, all);
+    return all;
+  }
+
+  private void sendNext(int node, Job job, boolean waits, List<Sent> all) {
+    Sent sent = send(node, job);
+    all.add(sent);
+    (waits ? sent.ended : sent.answered)
+        .thenRun(() -> at(ms + 5.0, () -> sendNext(node, job, waits, all)));
+  }
+
+  Sent send(int node, Job job) {
+    var sent = new Sent();
+    sent.startMs = ms;
+    sent.ended.thenRun(() -> sent.endMs = ms);
+    var scope = new Scope(new IntOpenHashSet(job.switches), job.rules * job.switches.length);
+    var ask =
+        new Admission.Ask(
+            job.payer,
+            job.payer.startsWith("/"),
+            job.large ? scope : null,
+            MILLISECONDS.toNanos(ms),
+            sent.over);
+    nodes
+        .get(node)
+        .admit(
+            ask,
+            () -> {
+              sent.admitted = true;
+              var result = new CompletableFuture<Result>();
+              if (node != dead) {
+                commit(job.applyMs, () -> result.complete(apply(job, sent)));
+              }
+              return result;
+            })
+        .whenComplete(
+            (_, failure) -> {
+              sent.answered.complete(failure == null);
+              if (failure != null || !job.valid) {
+                sent.ended.complete(false);
+              }
+            });
+    return sent;
+  }
+
+  private Result apply(Job job, Sent sent) {
+    var answer = job.valid ? new Result.Accepted(++group, List.of(), List.of(), List.of()) : null;
+    if (job.valid) {
+      layersFreeMs = Math.max(layersFreeMs, (double) ms) + 1000 / changesWrittenASecond;
+      computedMs.add(layersFreeMs);
+      Map<Integer, Double> done = new HashMap<>();
+      for (int key : job.switches) {
+        double free = Math.max(layersFreeMs, switchFreeMs.getOrDefault(key, 0.0));
+        done.put(key, key == deadSwitch ? 1e12 : free + (double) job.rules / RULES_PER_MS);
+      }
+      switchFreeMs.putAll(done);
+      if (job.rules > 100) {
+        doneMs.put(group, done);
+      }
+      at(
+          done.values().stream().max(Double::compare).orElseThrow(),
+          () -> sent.ended.complete(true));
+    }
+    for (Admission node : nodes) {
+      var bySwitch = new Int2LongOpenHashMap();
+      IntStream.of(job.switches)
+          .filter(_ -> job.rules > 100)
+          .forEach(key -> bySwitch.put(key, job.rules));
+      var cost = new Cost(job.payer, job.rules * job.switches.length, bySwitch, answer);
+      node.charge(List.of(new Admission.Applied(cost, MILLISECONDS.toNanos(job.applyMs))));
+    }
+    return answer == null ? new Result.Done() : answer;
+  }
+
+  private void await(Reach change, long timeoutNanos, Consumer<Pending> answer) {
+    Map<Integer, Double> done = doneMs.get(change.group());
+    double last = done.values().stream().max(Double::compare).orElseThrow();
+    at(
+        Math.min(last, ms + timeoutNanos / 1e6),
+        () ->
+            answer.accept(
+                new Pending(
+                    done.keySet().stream()
+                        .filter(key -> done.get(key) > ms)
+                        .map(this::lagging)
+                        .toList(),
+                    List.of())));
+  }
+
+  private LaggingSwitch lagging(int key) {
+    Condition condition = key == deadSwitch ? Condition.DOUBTFUL : Condition.SOUND;
+    return new LaggingSwitch(key, "", "", List.of(), 0, false, true, List.of(), condition);
+  }
+}

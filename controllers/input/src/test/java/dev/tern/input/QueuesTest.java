@@ -1,0 +1,85 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Admission in real input controllers. No layer is below them, so nothing is ever installed. */
+class QueuesTest {
+  @TempDir Path dir;
+
+  @Test
+  void largeChangesSentToAllControllersAtOnceAreAllSaved() throws Exception {
+    try (var inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
+        var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      CheckedApi operator = inputs.api(0);
+      List<Future<CheckedApi.Reply>> moves = new ArrayList<>();
+      List<String> tokens = new ArrayList<>();
+      for (int t = 0; t < 6; t++) {
+        String tenant = "t" + t;
+        operator.addTenant(tenant);
+        tokens.add(operator.issueToken(tenant));
+        String[] ports =
+            IntStream.range(0, 2000)
+                .mapToObj(i -> put("port", tenant + "/p" + i, "'subnet': 'web'"))
+                .toArray(String[]::new);
+        operator.change("", ports).ok();
+      }
+      for (int i = 0; i < 18; i++) {
+        CheckedApi tenant = inputs.api(i / 6).as(tokens.get(i % 6));
+        String path = "/v1/tenants/t" + i % 6 + "/subnets/web";
+        String body = "{'cidr': '10." + (i + 1) + ".0.0/16'}";
+        moves.add(clients.submit(() -> tenant.send("PATCH", path, body)));
+      }
+      for (Future<CheckedApi.Reply> move : moves) {
+        move.get().ok();
+      }
+    }
+  }
+
+  @Test
+  void aTenantsQueueIsFullOnlyWhileItsClientsStay() throws IOException {
+    try (var inputs = new Inputs(dir, 1, Map.of("tenant_open_requests", 3L))) {
+      CheckedApi operator = inputs.api(0);
+      operator.addTenant("busy");
+      operator.addTenant("calm");
+      CheckedApi busy = operator.as(operator.issueToken("busy"));
+      List<Socket> clients = new ArrayList<>();
+      for (int i = 0; i < 3; i++) {
+        clients.add(new Socket(busy.base().getHost(), busy.base().getPort()));
+        String request =
+            "PUT /v1/tenants/busy/networks/n%d?wait=installed&timeout=10m HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n"
+                .formatted(i, busy.token());
+        clients.getLast().getOutputStream().write(request.getBytes(UTF_8));
+        String path = "/v1/tenants/busy/networks/n" + i;
+        assertThat(Waiting.until(Duration.ofSeconds(30), () -> operator.get(path).status() == 200))
+            .isTrue();
+      }
+      assertThat(busy.get("/v1/tenants/busy").expect(429).get("detail").asString())
+          .contains("unanswered");
+      operator.as(operator.issueToken("calm")).get("/v1/tenants/calm").ok();
+
+      for (Socket client : clients) {
+        client.close();
+      }
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(10), () -> busy.get("/v1/tenants/busy").status() == 200))
+          .isTrue();
+    }
+  }
+}
