@@ -176,6 +176,10 @@ public final class ConfigMachine {
     return state.departures(switchKeys);
   }
 
+  public Leavers leavers() {
+    return new Leavers(state);
+  }
+
   /** Whether a {@link Command.Settle} could free anything. */
   public boolean awaitsSettling() {
     return state.numbers.awaitsSettling()

@@ -115,6 +115,17 @@ final class ReleasedOfports {
     return left;
   }
 
+  /**
+   * The slot 0 of each datapath that one of the tenants has left, from the group on, unconfirmed.
+   */
+  LongSet leftBy(Set<Integer> tenants, long group) {
+    return LongOpenHashSet.toSet(
+        unsettled.all().stream()
+            .filter(
+                entry -> entry.release().group >= group && tenants.contains(entry.release().tenant))
+            .mapToLong(entry -> entry.slot() & ~OFPORT_BITS));
+  }
+
   boolean awaitsSettling() {
     return !unsettled.isEmpty();
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Access;
 import dev.tern.config.Catalog;
+import dev.tern.config.ConfigMachine;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.Pending;
@@ -76,7 +77,8 @@ record InstallWaits(Installs installs, Configuration configuration) {
         held ->
             held.installed()
                 ? completedFuture(Standing.INSTALLED)
-                : CompletableFuture.supplyAsync(() -> standing(reach, held), worker));
+                : completedFuture(held)
+                    .thenComposeAsync(_ -> standing(reach, held, worker), worker));
   }
 
   /** The same, and the tenants' switches must be known to hold their rules just now. */
@@ -92,32 +94,35 @@ record InstallWaits(Installs installs, Configuration configuration) {
 
   private Standing doubted(Standing confirmed, Reach reach, IntPredicate sound) {
     var names = new TreeSet<>(Objects.requireNonNullElse(confirmed.pending, List.of()));
-    names.addAll(carriers(reach, sound.negate()));
+    names.addAll(carriers(configuration.current(), reach, sound.negate()));
     return names.isEmpty() ? confirmed : new Standing(false, names);
   }
 
-  private List<String> carriers(Reach reach, IntPredicate which) {
-    Catalog catalog = configuration.current();
-    return carriers(catalog, reach)
-        .intStream()
-        .filter(which)
-        .boxed()
-        .flatMap(key -> Stream.ofNullable(catalog.find(Kind.SWITCH, key)))
-        .map(Resource::name)
-        .toList();
-  }
-
-  private Standing standing(Reach reach, Pending pending) {
+  /** Where a shard has not spoken, each of its switches that the change may concern is pending. */
+  private CompletableFuture<Standing> standing(Reach reach, Pending pending, Executor worker) {
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
-    if (!pending.undecided().isEmpty()) {
-      names.addAll(carriers(reach, pending::undecided));
+    if (pending.undecided().isEmpty()) {
+      return completedFuture(new Standing(false, names));
     }
-    return new Standing(false, names);
+    // In this order, a switch that a tenant leaves meanwhile is in one of the two.
+    Catalog catalog = configuration.current();
+    return configuration
+        .peek(ConfigMachine::leavers)
+        .thenApplyAsync(
+            leavers -> {
+              names.addAll(carriers(catalog, reach, pending::undecided));
+              leavers
+                  .of(catalog, reach.group(), reach.tenants(), reach.switches())
+                  .filter(node -> pending.undecided(node.key()))
+                  .forEach(node -> names.add(node.name()));
+              return new Standing(false, names);
+            },
+            worker);
   }
 
   /** The switches that the change wrote, or that carry one of its tenants now. */
-  private static IntSet carriers(Catalog catalog, Reach reach) {
+  private static List<String> carriers(Catalog catalog, Reach reach, IntPredicate which) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
       for (Resource resource : catalog.resourcesOf(tenant)) {
@@ -126,6 +131,11 @@ record InstallWaits(Installs installs, Configuration configuration) {
         }
       }
     }
-    return keys;
+    return keys.intStream()
+        .filter(which)
+        .boxed()
+        .flatMap(key -> Stream.ofNullable(catalog.find(Kind.SWITCH, key)))
+        .map(Resource::name)
+        .toList();
   }
 }

@@ -242,6 +242,23 @@ class ApiTest {
     return put("port", name, "'subnet': 'web', 'switch': '" + node + "'");
   }
 
+  private static List<String> pending(JsonNode saved) {
+    return strings(api.get("/v1/groups/" + saved.get("group")).ok().get("pending_switches"), "");
+  }
+
+  @Test
+  void aSwitchThatATenantLeavesOrThatIsDeletedIsPendingToo() {
+    api.addTenant("leaves");
+    api.change("", node("from", 11), node("to", 12), node("other", 13)).ok();
+    JsonNode plugged = api.change("", port("leaves/p", "from")).ok();
+    JsonNode moved = api.change("?wait=installed&timeout=1ms", port("leaves/p", "to")).ok();
+    assertThat(strings(moved.get("pending_switches"), "")).containsExactly("from", "to");
+    assertThat(pending(plugged)).contains("from").doesNotContain("other");
+    assertThat(pending(api.send("DELETE", "/v1/switches/from", "").ok())).containsExactly("from");
+    assertThat(pending(api.send("DELETE", "/v1/tenants/leaves?cascade=true", "").ok()))
+        .containsExactly("to");
+  }
+
   @Test
   void aSwitchsPortsAreListedByName() {
     api.addTenant("order-b");

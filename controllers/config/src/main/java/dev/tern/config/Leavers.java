@@ -1,0 +1,40 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.Switch;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The switches that may still hold what the configuration no longer has, at one moment. Any thread
+ * may read it.
+ */
+public final class Leavers {
+  private final ReleasedOfports released;
+  private final List<Switch> deleted;
+
+  Leavers(State state) {
+    released = state.numbers.ofports.copy();
+    deleted = state.tombstones.switches();
+  }
+
+  /**
+   * The switches that one of the tenants has left from the group on, and the deleted ones among the
+   * keys, as far as the log does not show that they have confirmed it.
+   */
+  public Stream<Switch> of(
+      Catalog catalog, long group, List<Integer> tenants, List<Integer> switchKeys) {
+    LongSet left = released.leftBy(Set.copyOf(tenants), group);
+    Stream<Resource> live =
+        left.isEmpty() ? Stream.of() : catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH);
+    Set<Integer> keys = Set.copyOf(switchKeys);
+    return Stream.concat(deleted.stream(), live.map(Switch.class::cast))
+        .filter(
+            node ->
+                keys.contains(node.key())
+                    || left.contains(ReleasedOfports.slot(node.datapathId(), 0)));
+  }
+}
