@@ -33,12 +33,12 @@ import tools.jackson.databind.JsonNode;
     description = {
       "Move switches from plugging by number to plugging by iface_id.",
       "On each switch with no ovsdb, it labels the interface at each port's ofport, sets ovsdb, and waits until those ports are up. An interface that has a label keeps it, and the port takes it as its iface_id.",
-      "Run tern-attach on the hypervisors first, and this on a chassis controller's machine."
+      "Run tern-attach on the hypervisors first, and this on a new chassis controller's machine, with --api, --ca and --token."
     },
     footerHeading = "%nExamples:%n",
     footer = {
-      "  tern label --all --cluster deployment.json --name chassis-0 --dry-run",
-      "  tern label hv-3 --cluster deployment.json --name chassis-0"
+      "  tern label --all --cluster deployment.json --name chassis-3 --dry-run",
+      "  tern label hv-3 --cluster deployment.json --name chassis-3"
     })
 final class LabelCommand implements Callable<Integer> {
   private static final int AT_ONCE = 16;

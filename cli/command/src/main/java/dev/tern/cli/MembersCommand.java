@@ -123,7 +123,7 @@ final class MembersCommand {
       name = "trust-disk",
       description = {
         "Let a restarted input controller vote without proof that its disk is not old.",
-        "If the disk is old, acknowledged changes can be lost."
+        "If the disk is old, acknowledged changes can be lost. So a new history starts, in which no earlier group number or event cursor is valid."
       })
   static final class TrustDisk implements Runnable {
     @Parameters(paramLabel = "NAME", description = "The input controller that is waiting.")
@@ -150,7 +150,8 @@ final class MembersCommand {
       try (var api = client.connect(access.only(index), Duration.ZERO)) {
         JsonNode done =
             api.call("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
-        output.print(done, out -> out.println(name + " now votes with the disk that it has."));
+        output.print(
+            done, out -> out.println(name + " now goes on from the best disk that is left."));
       }
     }
   }
