@@ -47,6 +47,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [seats](seats.md) | Knowing an interface by its id, and moving it to its number through OVSDB |
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
+| [ordinary-hypervisors](ordinary-hypervisors.md) | No meters, no flush, and a connection limit only for a port that crowds the table |
 | [restore](restore.md) | Keys, MACs and seats after a restore |
 | [feature-level](feature-level.md) | One feature level, and new fields beside an old release |
 | [certificates](certificates.md) | Certificates of former nodes, and their end |

@@ -86,7 +86,7 @@ short of making the kernel reject the entry, which we did not want to rely on. T
 | Cache misses | A miss runs no action. Metering new connections would stop a port scan, but random source MACs make endless misses in table 0. `dpif_netlink_open` takes per-CPU queues whenever the kernel has them | None. In a QEMU guest, one flooding VM kept another tenant from opening connections for the 15 s that we waited |
 
 Meters have a price. `ovs-save` does not save them, so rules cannot be restored across a restart, and
-the switch waits for a controller.
+the switch waits for a controller. The meters, the fixed limit and the flush were [later removed](ordinary-hypervisors.md).
 
 ## Port ranges
 

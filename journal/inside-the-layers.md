@@ -356,7 +356,6 @@ by the switch itself, and repaired with a resync. Until then no change to its te
 | an idle switch is silent for 0.5 s after a probe, which it gets each second | reports it, and leaves it to the twin |
 
 Open vSwitch has this monitor since 3.0. With an older one the controller logs a warning, and only routine audits find edits.
-A meter whose rate is changed by hand is not noticed.
 
 ### Takeover and hand-back
 

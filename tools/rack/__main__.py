@@ -38,9 +38,15 @@ class Rack:
             relay((address, first_port + 2 * number + 1), hypervisor, OVSDB)
             self._hypervisors[name] = hypervisor
         if kernel:
-            # tern-attach would, but only the guest's first namespace may.
+            self.resize_connection_table("hv-0", 1 << 18)  # tern-attach may not, from its namespace.
+
+    def resize_connection_table(self, name, size):
+        """The kernel has one size for all hypervisors."""
+        if self._hypervisors[name].kernel:
             with open(CONNECTION_TABLE, "w") as setting:
-                setting.write(str(1 << 18))
+                setting.write(str(size))
+        else:
+            self._hypervisors[name].control("dpctl/ct-set-maxconns", str(size))
 
     def close(self):
         for hypervisor in self._hypervisors.values():

@@ -13,11 +13,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +79,28 @@ class CertificateLifeTest {
     awaitStatus("its certificate is that of hv-0");
   }
 
+  /** Open vSwitch by itself takes up no certificate that arrives after its key. */
+  @Test
+  void aSwitchTakesUpItsCertificateOrSaysWhyNot() throws Exception {
+    Path key = tls.resolve("hv-0.key");
+    byte[] own = Files.readAllBytes(key);
+    Files.write(key, Files.readAllBytes(tls.resolve("hv-1.key")));
+    awaitStatus("its key and certificate are no pair");
+    Files.write(key, own);
+    BooleanSupplier clean =
+        () -> cluster.client().get("/v1/status").path("lagging_switches").isEmpty();
+    assertThat(Waiting.until(LIMIT, clean)).isTrue();
+
+    shorten("hv-0", 3);
+    List<Node> chassis = cluster.select("chassis-0");
+    BooleanSupplier shown =
+        () -> {
+          cluster.chaos().restart(chassis);
+          return Waiting.until(Duration.ofSeconds(5), () -> daysLeft(chassis) == 2);
+        };
+    assertThat(Waiting.until(LIMIT, shown)).isTrue();
+  }
+
   /** Switches are not restarted, so they must pick the files up by themselves. */
   @OnRequest
   @Test
@@ -86,9 +108,6 @@ class CertificateLifeTest {
     var ledger = new Ledger(cluster.client());
     for (String step : List.of("add", "sign", "retire")) {
       certs("--replace-authority", step);
-      for (String key : List.of("hv-0.key", "hv-1.key")) {
-        Files.setLastModifiedTime(tls.resolve(key), FileTime.from(Instant.now()));
-      }
       try (var client = new TernClient(cluster.local().access(), LIMIT)) {
         ledger = new Ledger(client, ledger);
         ledger.writeDuring(() -> cluster.chaos().roll(cluster.local().controllers()));

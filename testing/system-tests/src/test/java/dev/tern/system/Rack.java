@@ -30,7 +30,7 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
   public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
 
-  private static final String ATTACH =
+  public static final String ATTACH =
       Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString();
 
   /** Well within the queue between the datapath and the switch. */

@@ -79,6 +79,10 @@ final class Mirror {
             .map(interfaces::get)
             .filter(Objects::nonNull)
             .sorted(Comparator.comparing(Interface::name))
+            .toList(),
+        interfaces.values().stream()
+            .filter(each -> each.type().equals("geneve"))
+            .filter(each -> each.options().getOrDefault("dst_port", "6081").equals("6081"))
             .toList());
   }
 }

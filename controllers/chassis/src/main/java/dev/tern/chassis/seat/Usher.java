@@ -302,6 +302,19 @@ public final class Usher {
     return taken;
   }
 
+  /** A tunnel that names its peer or key gets packets first, on whichever bridge it is. */
+  private @Nullable String hostTrouble() {
+    Bridge bridge = bridge();
+    if (bridge == null) {
+      return null;
+    }
+    return bridge.geneve().stream()
+        .filter(each -> each.present() && !each.equals(Moves.tunnel(bridge)))
+        .map(each -> "another Geneve port takes its tunnel's traffic: " + each.name())
+        .min(String::compareTo)
+        .orElse(bridge.externalIds().get("tern-trouble"));
+  }
+
   private @Nullable String trouble() {
     if (database != null && database.trouble() != null) {
       return database.trouble();
@@ -309,7 +322,7 @@ public final class Usher {
       return "its fail_mode is not secure";
     } else if (!deaf(occupants.at(Seat.TUNNEL))) {
       boolean stranded = database == null && chart != null && !chart.seats().isEmpty();
-      return stranded ? "it has no ovsdb, so its ports cannot come up" : null;
+      return stranded ? "it has no ovsdb, so its ports cannot come up" : hostTrouble();
     }
     Bridge bridge = bridge();
     Interface tunnel = bridge == null ? null : Moves.tunnel(bridge);

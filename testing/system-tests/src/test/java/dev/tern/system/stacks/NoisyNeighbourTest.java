@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** One tenant does its worst to a hypervisor, hv-0, and another goes about its business there. */
 @RealStacks
 class NoisyNeighbourTest {
+  private static final int TABLE = 4_000;
   private static final String GATEWAY_MAC = "02:74:72:00:00:00";
 
   @RegisterExtension static final Site site = new Site();
@@ -45,15 +46,41 @@ class NoisyNeighbourTest {
   }
 
   @Test
-  void aPortGetsOnlyItsShareOfTheConnectionTable() {
-    int table = site.rack().call("connection_table", "hv-0").asInt();
-    Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
+  void aPortIsLimitedOnlyOnceItCrowdsTheConnectionTableAndFormerPortsMakeRoom() {
+    int usual = site.rack().call("connection_table", "hv-0").asInt();
+    site.rack().call("resize_connection_table", "hv-0", TABLE);
+    try {
+      Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-1", ALL_IN);
+      assertThat(bully.hoard(accomplice, 7, TABLE * 2 / 5)).isEqualTo(TABLE * 2 / 5);
+      assertThat(site.troubles()).doesNotContain("limited");
 
-    int opened = bully.hoard(accomplice, 7, table / 100 + 100);
+      bully.hoard(accomplice, 8, TABLE / 5);
+      Site.await("it is reported", () -> site.troubles().contains("limited for " + bully.device()));
+      assertThat(bully.hoard(accomplice, 9, TABLE)).isLessThanOrEqualTo(TABLE / 100);
+      assertQuietTenantWorks();
+      assertThat(client.hoard(server, 10, TABLE / 20)).isEqualTo(TABLE / 20);
+
+      site.deleteTenant("loud");
+      Site.await(
+          "the tenant's connections are gone, and so is the report",
+          () -> !connections().contains("dport=7)") && !site.troubles().contains("limited"));
+      assertThat(connections()).contains("dport=10)");
+    } finally {
+      site.rack().call("resize_connection_table", "hv-0", usual);
+    }
+  }
+
+  @Test
+  void removingAPortFlushesNothingWhileTheTableHasRoom() {
+    Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-1", ALL_IN);
+    bully.hoard(accomplice, 11, 50);
+    site.deleteTenant("loud");
     assertQuietTenantWorks();
-    assertThat(opened)
-        .as("connections, in a table of %d", table)
-        .isBetween(table / 200, table / 100);
+    assertThat(connections()).contains("dport=11)");
+  }
+
+  private static String connections() {
+    return site.rack().appctl("hv-0", "dpctl/dump-conntrack");
   }
 
   @ParameterizedTest

@@ -154,6 +154,11 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
         .toList();
   }
 
+  /** What the status says is wrong with any switch. */
+  String troubles() {
+    return client().get("/v1/status").path("lagging_switches").toString();
+  }
+
   void killControllers() {
     cluster.chaos().inflict(Fault.KILL, cluster.local().controllers());
   }

@@ -4,10 +4,14 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.system.Rack;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to an ordinary hypervisor, hv-0, over the years. */
 @RealStacks
@@ -51,5 +55,70 @@ class UpkeepTest {
         "the meter is gone",
         () -> !shell("ovs-ofctl -O OpenFlow15 dump-meters br-int").contains("meter="));
     assertThat(client.pings(server)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"br-int", "br-old"})
+  void aLeftoverTunnelThatWouldTakeAPeersTrafficIsReported(String bridge) {
+    shell(
+        """
+        ovs-vsctl --may-exist add-br %1$s -- add-port %1$s old-0 \\
+          -- set bridge %1$s datapath_type="$(ovs-vsctl get bridge br-int datapath_type)" \\
+          -- set interface old-0 type=geneve options:remote_ip=198.18.0.2 options:key=flow
+        """
+            .formatted(bridge));
+    Site.await("it is reported", () -> site.troubles().contains("old-0"));
+
+    shell("ovs-vsctl set interface old-0 options:dst_port=6082");
+    Site.await("another UDP port is no trouble", () -> !site.troubles().contains("old-0"));
+    shell("ovs-vsctl del-port old-0 -- --if-exists del-br br-old");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          set-ssl /etc/ovn/key /etc/ovn/pem /etc/ovn/ca         | /etc/ovn/pem
+          set-controller br-other tcp:127.0.0.1:6633            | tcp:127.0.0.1:6633
+          set open_vswitch . external_ids:ovn-remote=unix:/none | OVN
+          """)
+  void attachingLeavesAnotherControllersSettingsAlone(String setting, String named) {
+    shell(
+        """
+        cd "$OVS_RUNDIR" && echo none | tee ca.pem hv.pem hv.key
+        ovs-vsctl --no-wait add-br br-other -- set open_vswitch . external_ids:ovn-bridge=br-other \\
+          -- set bridge br-other datapath_type=netdev -- \
+        """
+            + setting);
+    String settings = "ovs-vsctl get-ssl -- get-controller br-other -- get-manager";
+    try {
+      String before = shell(settings);
+      assertThat(refusal("--bridge br-other --name hv --tls \"$OVS_RUNDIR\" --ovsdb-port 7640"))
+          .contains(named, "--replace");
+      assertThat(shell(settings)).isEqualTo(before);
+    } finally {
+      shell("ovs-vsctl del-br br-other -- del-ssl -- clear open_vswitch . external_ids");
+    }
+  }
+
+  @Test
+  void attachingFailsIfAListenerCannotStart() {
+    shell("ovs-appctl -t ovsdb-server ovsdb-server/add-remote ptcp:7640:127.0.0.1");
+    try {
+      Site.await("the port is taken", () -> shell("ss -Hltn").contains(":7640"));
+      assertThat(refusal("--no-tls --ovsdb-port 7640")).contains("7640", "--ovsdb-port");
+      assertThat(refusal("--no-tls --openflow-port 7640")).contains("7640", "--openflow-port");
+      assertThat(shell("ovs-vsctl get-manager -- get-controller br-int")).doesNotContain("7640");
+      assertThat(refusal("--no-tls --ovsdb-port 7641 --listen 198.18.0.99"))
+          .contains("does not listen");
+      assertThat(shell("ovs-vsctl get-manager")).doesNotContain("7641");
+    } finally {
+      shell("ovs-appctl -t ovsdb-server ovsdb-server/remove-remote ptcp:7640:127.0.0.1");
+    }
+  }
+
+  private static String refusal(String options) {
+    return shell("! %s --datapath-id %016x %s 2>&1".formatted(Rack.ATTACH, 1, options));
   }
 }

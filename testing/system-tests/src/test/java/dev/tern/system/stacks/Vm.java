@@ -38,6 +38,10 @@ final class Vm {
     return port;
   }
 
+  String device() {
+    return device;
+  }
+
   String switchName() {
     return switchName;
   }
