@@ -49,6 +49,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
 | [ordinary-hypervisors](ordinary-hypervisors.md) | No meters, no flush, and a connection limit only for a port that crowds the table |
 | [restore](restore.md) | Keys, MACs and seats after a restore |
+| [new-history](new-history.md) | Group numbers and revisions after saved changes are lost |
 | [feature-level](feature-level.md) | One feature level, and new fields beside an old release |
 | [certificates](certificates.md) | Certificates of former nodes, and their end |
 | [failed-sync](failed-sync.md) | Not trusting what the page cache holds after a failed sync |

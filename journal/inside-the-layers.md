@@ -118,7 +118,7 @@ out to be empty too. Members with different cluster ids refuse each other's link
 #### Limits
 
 - If a majority lose their disks *and* reboot, nothing remembers what was lost. The cluster goes on
-  from the best log that is left.
+  from the best log that is left, in [a new history](new-history.md).
 - A virtual machine that is rolled back together with its memory has its old note too, and is not
   noticed. Reboot it before its controller runs.
 - Two processes must never run under one name.
