@@ -4,79 +4,31 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
-import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.model.Switch;
 import dev.tern.node.Suggestions;
 import dev.tern.stream.Position;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.pcollections.HashTreePMap;
-import org.pcollections.PMap;
-import org.pcollections.TreePMap;
 
 /**
  * The resources after one group. It never changes, so any thread may read it for as long as it
- * likes, and the catalog {@link #after} the next group shares nearly all of it. The methods that
- * take an {@link Access} throw {@link Refusal}.
+ * likes, and it shares with the live state all that has not changed since. The methods that take an
+ * {@link Access} throw {@link Refusal}.
  */
 public final class Catalog implements Resources {
-  /** Before any group. */
-  public static final Catalog EMPTY = empty(new Position(0, 0, 0));
-
-  /** How many names on each side of a missing one are compared with it. */
-  static final int NEIGHBOURS = 100;
-
   private final Position position;
-  private final TreePMap<Long, Resource> byId;
 
-  /** For each {@link #shelf}, its resources by name. */
-  private final PMap<Long, TreePMap<String, Resource>> shelves;
+  /** Only its tables may be used, since its own look-ups remember what they found. */
+  private final Store store;
 
-  /** By the key of the switch, and then of the port. */
-  private final TreePMap<Long, Resource> bound;
-
-  private Catalog(
-      Position position,
-      TreePMap<Long, Resource> byId,
-      PMap<Long, TreePMap<String, Resource>> shelves,
-      TreePMap<Long, Resource> bound) {
+  Catalog(Position position, Store store) {
     this.position = position;
-    this.byId = byId;
-    this.shelves = shelves;
-    this.bound = bound;
-  }
-
-  private static Catalog empty(Position position) {
-    return new Catalog(position, TreePMap.empty(), HashTreePMap.empty(), TreePMap.empty());
-  }
-
-  public static Catalog of(Image image) {
-    Catalog catalog = empty(image.position());
-    for (Resource resource : image.resources()) {
-      catalog = catalog.with(resource);
-    }
-    return catalog;
-  }
-
-  /** The catalog after the next group, which has these records. */
-  public Catalog after(Position next, List<ConfigRecord> records) {
-    Catalog catalog = new Catalog(next, byId, shelves, bound);
-    for (ConfigRecord record : records) {
-      catalog = catalog.without(find(record.kind(), record.key()));
-    }
-    for (ConfigRecord record : records) {
-      if (record instanceof ConfigRecord.Put(Resource resource)) {
-        catalog = catalog.with(resource);
-      }
-    }
-    return catalog;
+    this.store = store;
   }
 
   public Position position() {
@@ -84,7 +36,7 @@ public final class Catalog implements Resources {
   }
 
   public @Nullable Resource find(Kind kind, int key) {
-    return byId.get(Store.id(kind, key));
+    return store.keyed(kind).get(key);
   }
 
   @Override
@@ -93,7 +45,7 @@ public final class Catalog implements Resources {
   }
 
   public @Nullable Resource find(ResourceName name) {
-    return around(name).get(name.name());
+    return around(name).find(name.kind(), name.name());
   }
 
   /** A tenant's resources of one kind, or the system tenant's, in the order of names. */
@@ -102,20 +54,27 @@ public final class Catalog implements Resources {
   }
 
   public int count(int tenant, Kind kind) {
-    return named(tenant, kind).size();
+    return store.holdings(tenant).count(kind);
   }
 
   /** A tenant and all that it owns, or nothing if there is no such tenant. */
   public List<Resource> resourcesOf(int tenant) {
-    return Stream.concat(
-            Stream.ofNullable(find(Kind.TENANT, tenant)),
-            Operation.KINDS.stream().filter(Kind::inTenant).flatMap(kind -> all(tenant, kind)))
-        .toList();
+    Resource owner = find(Kind.TENANT, tenant);
+    return owner == null
+        ? List.of()
+        : Stream.concat(Stream.of(owner), store.holdings(tenant).all().stream()).toList();
   }
 
   /** The ports that are bound to a switch, in the order of their keys. */
   public Stream<Resource> portsOn(int switchKey) {
-    return bound.subMap(pair(switchKey, 0), pair(switchKey + 1L, 0)).values().stream();
+    Resource node = find(Kind.SWITCH, switchKey);
+    return node == null
+        ? Stream.empty()
+        : store
+            .referrerIds(node)
+            .longStream()
+            .sorted()
+            .mapToObj(id -> get(Store.kindOf(id), (int) id));
   }
 
   /** The saved form, which holds placement: not for showing to a tenant. */
@@ -178,14 +137,7 @@ public final class Catalog implements Resources {
   }
 
   private String hint(ResourceName missing, List<Operation> ops) {
-    TreePMap<String, Resource> saved = around(missing);
-    Set<String> near = new LinkedHashSet<>();
-    for (var side :
-        List.of(
-            saved.headMap(missing.name(), false).descendingMap(),
-            saved.tailMap(missing.name(), false))) {
-      side.values().stream().limit(NEIGHBOURS).map(Resource::name).forEach(near::add);
-    }
+    Set<String> near = around(missing).near(missing);
     for (Operation op : ops) {
       ResourceName target = op.target();
       if (target.kind() == missing.kind() && target.tenant().equals(missing.tenant())) {
@@ -211,60 +163,15 @@ public final class Catalog implements Resources {
     return access.isOperator() || find(Kind.TENANT, access.key()) != null;
   }
 
-  private TreePMap<String, Resource> around(ResourceName name) {
+  private Holdings around(ResourceName name) {
     if (!name.kind().inTenant()) {
-      return named(Resource.SYSTEM_TENANT, name.kind());
+      return store.holdings(Resource.SYSTEM_TENANT);
     }
     Resource tenant = find(ResourceName.ofTenant(name.tenant()));
-    return tenant == null ? TreePMap.empty() : named(tenant.key(), name.kind());
+    return tenant == null ? Store.NOTHING : store.holdings(tenant.key());
   }
 
-  private TreePMap<String, Resource> named(int holder, Kind kind) {
-    return shelves.getOrDefault(shelf(holder, kind), TreePMap.empty());
-  }
-
-  private Catalog with(Resource resource) {
-    if (resource instanceof Switch node && node.deleted()) {
-      return this;
-    }
-    int holder = Store.holder(resource);
-    Long place = place(resource);
-    return new Catalog(
-        position,
-        byId.plus(Store.id(resource), resource),
-        shelves.plus(
-            shelf(holder, resource.kind()),
-            named(holder, resource.kind()).plus(resource.name(), resource)),
-        place == null ? bound : bound.plus(place, resource));
-  }
-
-  private Catalog without(@Nullable Resource resource) {
-    if (resource == null) {
-      return this;
-    }
-    int holder = Store.holder(resource);
-    long shelf = shelf(holder, resource.kind());
-    TreePMap<String, Resource> rest = named(holder, resource.kind()).minus(resource.name());
-    Long place = place(resource);
-    return new Catalog(
-        position,
-        byId.minus(Store.id(resource)),
-        rest.isEmpty() ? shelves.minus(shelf) : shelves.plus(shelf, rest),
-        place == null ? bound : bound.minus(place));
-  }
-
-  /** A number for a tenant's resources of one kind. */
-  private static long shelf(int holder, Kind kind) {
-    return (long) holder * Operation.KINDS.size() + Store.index(kind);
-  }
-
-  private static @Nullable Long place(Resource resource) {
-    return resource instanceof Port port && port.binding() != null
-        ? pair(port.binding().switchKey(), port.key())
-        : null;
-  }
-
-  private static long pair(long switchKey, int portKey) {
-    return switchKey << Integer.SIZE | portKey;
+  private NavigableMap<String, Resource> named(int holder, Kind kind) {
+    return store.holdings(holder).named(kind);
   }
 }

@@ -18,10 +18,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state machine. One thread owns it, and only {@link #accessOf}, {@link #tokenIds},
- * {@link #appliedLog}, {@link #levels} and {@link #rulesPerChange} may be called from others; all
- * that it returns is immutable. It reads no clock and depends on no hash order. Other threads read
- * a {@link Catalog}, and try changes in a {@link Sandbox}.
+ * The replicated state machine. One thread owns it, and others may call only {@link #catalog},
+ * {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link #appliedLog}, {@link #levels} and
+ * {@link #rulesPerChange}. All that it returns is immutable. It reads no clock and depends on no
+ * hash order. Whatever writes holds its lock, and others take that only for the moment of a copy.
  */
 public final class ConfigMachine {
   /**
@@ -32,19 +32,11 @@ public final class ConfigMachine {
    */
   public record Applied(List<Result> results, @Nullable Group group) {}
 
-  private final boolean remembers;
-  private volatile State state;
+  private volatile State state = new State();
   private volatile AppliedLog appliedLog = AppliedLog.NOTHING;
 
-  public ConfigMachine() {
-    this(new State(), true);
-  }
-
-  /** Unless it {@code remembers}, it pays no heed to idempotency keys. */
-  ConfigMachine(State state, boolean remembers) {
-    this.state = state;
-    this.remembers = remembers;
-  }
+  /** Null until it is asked for, since writes must copy whatever a catalog shares. */
+  private volatile @Nullable Catalog catalog;
 
   /** Makes this the machine of a new cluster that has no log. */
   public void found(long clusterId) {
@@ -53,7 +45,7 @@ public final class ConfigMachine {
   }
 
   /** Sets the cluster's id: at founding, and again when a backup is restored. Groups count on. */
-  public void takeId(long clusterId) {
+  public synchronized void takeId(long clusterId) {
     state.position = new Position(clusterId, position().group(), position().chain());
     showApplied();
   }
@@ -63,7 +55,7 @@ public final class ConfigMachine {
    *
    * @return the group that rewrites the resources of an older release's backup, if any
    */
-  public @Nullable Group begin(int level) {
+  public synchronized @Nullable Group begin(int level) {
     OpenGroup group = new OpenGroup(state);
     raise(group, level, true);
     Group closed = group.close();
@@ -79,7 +71,7 @@ public final class ConfigMachine {
    * @param begun whether {@link #begin} has just skipped the keys and seats
    * @return false if it did nothing, since an older member would not
    */
-  public boolean startHistory(long timeMillis, boolean begun) {
+  public synchronized boolean startHistory(long timeMillis, boolean begun) {
     if (state.levels.current() < FeatureLevel.HISTORY) {
       return false;
     }
@@ -114,7 +106,32 @@ public final class ConfigMachine {
     return appliedLog;
   }
 
+  /** The resources as of the last whole entry. It may wait for one entry to be applied. */
+  public Catalog catalog() {
+    Catalog shown = catalog;
+    if (shown != null) {
+      return shown;
+    }
+    synchronized (this) {
+      var fresh = new Catalog(position(), state.store.copy());
+      catalog = fresh;
+      return fresh;
+    }
+  }
+
+  /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */
+  public DryRun dryRun(Caller caller, List<Operation> ops, @Nullable Precondition precondition) {
+    Access access;
+    State copy;
+    synchronized (this) {
+      access = authenticate(caller);
+      copy = state.toTryOn();
+    }
+    return DryRun.on(copy, access, ops, precondition);
+  }
+
   private void showApplied() {
+    catalog = null;
     appliedLog = new AppliedLog(position().cluster(), position().group(), state.successions.open());
   }
 
@@ -128,7 +145,8 @@ public final class ConfigMachine {
   }
 
   /** The same. {@code meter} is called after each command, with null if it tried no change. */
-  public Applied apply(long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
+  public synchronized Applied apply(
+      long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
     state.answers.tick(timeMillis);
     OpenGroup group = new OpenGroup(state);
     for (byte[] command : commands) {
@@ -159,7 +177,7 @@ public final class ConfigMachine {
   }
 
   /** Replays a group that was applied at this feature level, by a machine with this one's id. */
-  public Applied replay(int level, List<Change> changes) {
+  public synchronized Applied replay(int level, List<Change> changes) {
     state.settle(position().group(), IntSet.of());
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
@@ -168,7 +186,9 @@ public final class ConfigMachine {
     }
     List<Result> results =
         changes.stream().map(change -> group.submit(Access.OPERATOR, change, null)).toList();
-    return new Applied(results, group.close());
+    var applied = new Applied(results, group.close());
+    showApplied();
+    return applied;
   }
 
   /** It takes time for each release that awaits settling. */
@@ -243,12 +263,12 @@ public final class ConfigMachine {
     return state.answers.bytes();
   }
 
-  public Image capture() {
+  public synchronized Image capture() {
     return new Image(state);
   }
 
   /** Replaces the state with what {@link Image#writeTo} wrote, or leaves it if that fails. */
-  public void load(InputStream in) throws IOException {
+  public synchronized void load(InputStream in) throws IOException {
     State loaded = Image.read(in);
     loaded.upPorts.name(loaded.store);
     state = loaded;
@@ -259,7 +279,7 @@ public final class ConfigMachine {
     switch (logged.command) {
       case Command.Submit(Caller caller, Change change) -> {
         Access access = authenticate(caller);
-        Answers.Key key = remembers ? logged.key(access) : null;
+        Answers.Key key = logged.key(access);
         Supplier<Result> first =
             () ->
                 logged.refusal == null

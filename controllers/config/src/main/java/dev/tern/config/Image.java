@@ -15,14 +15,11 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -167,21 +164,6 @@ public final class Image {
 
   /** Writes everything before the first page of answers. */
   public void writeHead(OutputStream stream) throws IOException {
-    writeHead(stream, answers.pages().size());
-  }
-
-  /** A state that shares no object with the one that was captured. */
-  State stateWithoutAnswers() {
-    var bytes = new ByteArrayOutputStream();
-    try {
-      writeHead(bytes, 0);
-      return read(new ByteArrayInputStream(bytes.toByteArray()), false);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private void writeHead(OutputStream stream, int pages) throws IOException {
     DataOutputStream out = new DataOutputStream(new BufferedOutputStream(stream));
     out.writeInt(MAGIC);
     out.writeInt(version);
@@ -223,7 +205,7 @@ public final class Image {
     out.writeLong(answers.clock());
     out.writeLong(answers.logTime());
     out.writeLong(answers.openedAt());
-    out.writeInt(pages);
+    out.writeInt(answers.pages().size());
     out.flush();
   }
 
@@ -236,11 +218,6 @@ public final class Image {
   }
 
   static State read(InputStream stream) throws IOException {
-    return read(stream, true);
-  }
-
-  /** Only a controller that is waiting for the state may take every core, in {@code parallel}. */
-  private static State read(InputStream stream, boolean parallel) throws IOException {
     DataInputStream in = new DataInputStream(new BufferedInputStream(stream));
     if (in.readInt() != MAGIC) {
       throw new IOException("this is not a snapshot of Tern's configuration");
@@ -280,9 +257,7 @@ public final class Image {
       blocks.add(readBlock(in));
     }
     var stored =
-        CompletableFuture.runAsync(
-            () ->
-                fill(state.store, parallel ? blocks.parallelStream() : blocks.stream(), resource));
+        CompletableFuture.runAsync(() -> fill(state.store, blocks.parallelStream(), resource));
     Answers.Captured answers =
         new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
     for (int pages = in.readInt(); pages > 0; pages--) {

@@ -16,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that the log determines. A restore replaces it whole. */
 final class State {
-  final Store store = new Store();
-  final Numbers numbers = new Numbers();
+  final Store store;
+  final Numbers numbers;
   final Tombstones tombstones = new Tombstones();
   final Successions successions = new Successions();
   final UpPorts upPorts = new UpPorts(() -> this.levels);
   final Tokens tokens = new Tokens();
-  final Answers answers = new Answers();
+  final Answers answers;
   Position position = new Position(0, 0, 0);
 
   /** The count of accepted changes. */
@@ -33,6 +33,26 @@ final class State {
 
   /** Null until the log has put a limit into effect. Any thread may read it. */
   volatile @Nullable Long rulesPerChange;
+
+  State() {
+    this(new Store(), new Numbers(), new Answers());
+  }
+
+  private State(Store store, Numbers numbers, Answers answers) {
+    this.answers = answers;
+    this.store = store;
+    this.numbers = numbers;
+  }
+
+  /** A copy of what a {@link Transaction} reads before it commits, and of nothing else. */
+  State toTryOn() {
+    var copy = new State(store.copy(), numbers.copy(), answers);
+    copy.position = position;
+    copy.revision = revision;
+    copy.levels = levels;
+    copy.rulesPerChange = rulesPerChange;
+    return copy;
+  }
 
   /** An ofport means something on its own switch only; a key travels in packets, to any of them. */
   void settle(long through, IntSet lagging) {

@@ -7,9 +7,14 @@ import dev.tern.config.RandomChanges.Shape;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import dev.tern.node.sim.Seeds;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,18 +27,21 @@ class CatalogTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void showsWhatTheMachineHoldsAndNeverChanges(long seed) {
+  void showsWhatTheMachineHoldsAndNeverChanges(long seed) throws IOException {
     var changes = new RandomChanges(seed, Shape.SMALL);
-    Catalog catalog = Catalog.EMPTY;
+    Catalog catalog = changes.machine().catalog();
     List<Object> shown = everything(catalog);
     for (int step = 0; step < 200; step++) {
       Group group = changes.nextGroup(4);
-      Catalog next = catalog.after(group.position(), group.records());
+      Catalog next = changes.machine().catalog();
+      assertThat(next.position()).isEqualTo(group.position());
       assertThat(everything(catalog)).isEqualTo(shown);
       catalog = next;
       shown = everything(catalog);
       ConfigMachine machine = changes.machine();
-      assertThat(shown).isEqualTo(everything(Catalog.of(machine.capture())));
+      var loaded = new ConfigMachine();
+      loaded.load(new ByteArrayInputStream(Driver.bytes(machine.capture())));
+      assertThat(shown).isEqualTo(everything(loaded.catalog()));
       for (Resource resource : machine.capture().resources()) {
         boolean live = machine.find(resource.kind(), resource.key()) != null;
         assertThat(catalog.find(resource.kind(), resource.key())).isEqualTo(live ? resource : null);
@@ -47,6 +55,35 @@ class CatalogTest {
         }
       }
     }
+  }
+
+  @Test
+  void otherThreadsSeeOnlyWholeChangesWhileTheMachineApplies() {
+    Driver driver = Driver.withTenants();
+    driver.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");
+    driver.accept(
+        IntStream.range(0, 500)
+            .mapToObj(i -> "put port acme/many" + i + " {subnet: 'web'}")
+            .toArray(String[]::new));
+    var moves =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(100, 250)
+                    .forEach(
+                        i -> driver.accept("patch subnet acme/web {cidr: '10." + i + ".0.0/16'}")));
+    var ops = OperationParser.change(Driver.body("delete port acme/many7"));
+    do {
+      for (Catalog catalog :
+          List.of(driver.catalog(), driver.dryRun(Caller.OPERATOR, ops).before())) {
+        var web = (Subnet) catalog.find(new ResourceName(Kind.SUBNET, "acme", "web"));
+        assertThat(catalog.all(web.tenant(), Kind.PORT).map(Port.class::cast))
+            .filteredOn(port -> port.subnet() == web.key() && port.name().startsWith("many"))
+            .hasSize(500)
+            .allMatch(port -> web.cidr().contains(port.ip()))
+            .allMatch(port -> port.equals(catalog.find(Kind.PORT, port.key())));
+      }
+    } while (!moves.isDone());
+    moves.join();
   }
 
   private static List<Object> everything(Catalog catalog) {

@@ -113,7 +113,7 @@ final class Driver {
   }
 
   Catalog catalog() {
-    return Catalog.of(machine.capture());
+    return machine.catalog();
   }
 
   List<View> list(Caller caller, Kind kind, String tenant, String after) {
@@ -126,8 +126,8 @@ final class Driver {
     return views;
   }
 
-  Sandbox.DryRun dryRun(Caller caller, List<Operation> ops) {
-    return new Sandbox(machine.capture()).dryRun(caller, ops, null);
+  DryRun dryRun(Caller caller, List<Operation> ops) {
+    return machine.dryRun(caller, ops, null);
   }
 
   Result.Accepted accept(String... ops) {

@@ -150,13 +150,12 @@ class OperationParserTest {
     int refused = 0;
     for (int i = 0; i < 1_000; i++) {
       Change change = changes.next();
-      var sandbox = new Sandbox(driver.machine.capture());
       for (int variant = 0; variant < 10; variant++) {
         byte[] body = change.toJson().getBytes(UTF_8);
         body[random.nextInt(body.length)] =
             random.nextBoolean() ? (byte) random.nextInt(256) : body[random.nextInt(body.length)];
         try {
-          sandbox.dryRun(Caller.OPERATOR, OperationParser.change(body), null);
+          driver.machine.dryRun(Caller.OPERATOR, OperationParser.change(body), null);
         } catch (Refusal refusal) {
           refused++;
         }

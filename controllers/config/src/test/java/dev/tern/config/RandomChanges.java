@@ -33,7 +33,6 @@ public final class RandomChanges {
   private final SplittableRandom random;
   private final Shape shape;
   private final ConfigMachine machine = new ConfigMachine();
-  private Catalog catalog = Catalog.EMPTY;
 
   public RandomChanges(long seed, Shape shape) {
     this.random = new SplittableRandom(seed);
@@ -68,9 +67,7 @@ public final class RandomChanges {
   }
 
   private Group replay(List<Change> changes) {
-    Group group = machine.replay(changes).group();
-    catalog = group == null ? catalog : catalog.after(group.position(), group.records());
-    return group;
+    return machine.replay(changes).group();
   }
 
   private Change propose() {
@@ -264,7 +261,8 @@ public final class RandomChanges {
 
   private List<String> names(Kind kind, String tenant) {
     List<String> names = new ArrayList<>();
-    catalog
+    machine
+        .catalog()
         .list(Access.OPERATOR, kind, tenant, null)
         .forEachRemaining(resource -> names.add(resource.name()));
     return names;

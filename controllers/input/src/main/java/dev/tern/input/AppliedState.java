@@ -3,7 +3,6 @@ package dev.tern.input;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
-import dev.tern.config.Sandbox;
 import dev.tern.consensus.StateMachine;
 import dev.tern.model.Kind;
 import dev.tern.stream.Position;
@@ -26,8 +25,6 @@ final class AppliedState implements StateMachine<Result> {
   private final ConfigMachine machine;
   private final GroupPublisher publisher;
   private final GroupHistory history;
-  private final Catalogs catalogs;
-  private final DryRuns dryRuns;
   private final Consumer<Group> observer;
   private final Meter meter;
   private volatile long cluster;
@@ -38,15 +35,11 @@ final class AppliedState implements StateMachine<Result> {
       ConfigMachine machine,
       GroupPublisher publisher,
       GroupHistory history,
-      Catalogs catalogs,
-      DryRuns dryRuns,
       Consumer<Group> observer,
       Meter meter) {
     this.machine = machine;
     this.publisher = publisher;
     this.history = history;
-    this.catalogs = catalogs;
-    this.dryRuns = dryRuns;
     this.observer = observer;
     this.meter = meter;
   }
@@ -60,7 +53,6 @@ final class AppliedState implements StateMachine<Result> {
   @Override
   public void begin(int level) {
     pass(machine.begin(level));
-    dryRuns.restart();
   }
 
   @Override
@@ -85,8 +77,6 @@ final class AppliedState implements StateMachine<Result> {
     Position position = machine.position();
     cluster = position.cluster();
     history.restart(position.group());
-    catalogs.restart(machine.capture());
-    dryRuns.restart();
     meter.restart();
     countSwitches();
     if (position.cluster() != 0) {
@@ -100,7 +90,6 @@ final class AppliedState implements StateMachine<Result> {
     ConfigMachine.Applied applied = machine.apply(timeMillis, commands, meter.start());
     pass(applied.group());
     meter.finish(commands);
-    dryRuns.add(() -> Sandbox.Step.of(timeMillis, commands, applied, machine.position()));
     InputMetrics.observe(InputMetrics.APPLY, System.nanoTime() - start);
     return applied.results();
   }
@@ -108,7 +97,6 @@ final class AppliedState implements StateMachine<Result> {
   private void pass(@Nullable Group group) {
     if (group != null) {
       publisher.publish(group);
-      catalogs.add(group);
       history.add(group);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {

@@ -5,11 +5,11 @@ import dev.tern.config.Caller;
 import dev.tern.config.Catalog;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.DryRun;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
 import dev.tern.config.Result;
-import dev.tern.config.Sandbox.DryRun;
 import dev.tern.config.UpPorts;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
@@ -29,15 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class Configuration {
   private final ConfigMachine machine;
   private final ReplicatedLog<Result> log;
-  private final Catalogs catalogs;
-  private final DryRuns dryRuns;
 
-  Configuration(
-      ConfigMachine machine, ReplicatedLog<Result> log, Catalogs catalogs, DryRuns dryRuns) {
+  Configuration(ConfigMachine machine, ReplicatedLog<Result> log) {
     this.machine = machine;
     this.log = log;
-    this.catalogs = catalogs;
-    this.dryRuns = dryRuns;
   }
 
   /** Who the caller is as far as this node has applied the log, or null. */
@@ -88,31 +83,20 @@ final class Configuration {
                     }));
   }
 
-  /** All that this node has applied. It may take long, so call it on a worker. */
+  /** All that this node has applied. It may wait for a large change, so call it on a worker. */
   Catalog current() {
-    return catalogs.current();
-  }
-
-  /** What this node had applied a moment ago. It takes no time. */
-  Catalog catalog() {
-    return catalogs.latest();
+    return machine.catalog();
   }
 
   /** Tries a change after all that this node has applied. Call it on a worker. */
   DryRun dryRun(Call call, List<Operation> ops) {
     Conditions conditions = call.request().conditions();
     try {
-      return dryRuns.run(
+      return machine.dryRun(
           call.caller(), ops, conditions.any() ? Etags.precondition(conditions) : null);
     } catch (Refusal refusal) {
       throw new Refusal(current().explain(call.access(), refusal.problem(), ops));
     }
-  }
-
-  /** Call often, on a worker, so that little is left to do for a read or a dry run. */
-  void keepUp() {
-    var _ = catalogs.current();
-    dryRuns.keepUp();
   }
 
   /** The ids of a tenant's tokens, oldest first. */

@@ -3,8 +3,8 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Catalog;
+import dev.tern.config.DryRun;
 import dev.tern.config.Operation;
-import dev.tern.config.Sandbox.DryRun;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.Installs;
 import dev.tern.model.ConfigRecord;
@@ -27,19 +27,18 @@ record DryRunAnswers(
     Configuration configuration, Installs installs, PortStates ports, Workers workers) {
   CompletableFuture<Response> answer(Call call, List<Operation> ops) {
     return configuration
-        .read(
-            call,
-            workers.compiler(call),
-            catalog -> {
-              DryRun run = configuration.dryRun(call, ops);
-              return call.access().isOperator()
-                  ? counted(run, catalog)
-                  : completedFuture(print(run, _ -> {}));
-            })
+        .caughtUp()
+        .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops)))
         .thenCompose(answer -> answer);
   }
 
-  private CompletableFuture<Response> counted(DryRun run, Catalog catalog) {
+  private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {
+    DryRun run = configuration.dryRun(call, ops);
+    return call.access().isOperator() ? counted(run) : completedFuture(print(run, _ -> {}));
+  }
+
+  private CompletableFuture<Response> counted(DryRun run) {
+    Catalog catalog = run.before();
     RuleImpact impact = RuleImpact.of(run);
     List<Switch> adopted = adopted(run, catalog);
     if (adopted.isEmpty()) {

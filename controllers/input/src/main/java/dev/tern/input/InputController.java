@@ -74,8 +74,6 @@ public final class InputController implements AutoCloseable {
       Loop loop = host.newLoop("installs");
       var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
       Executor applyThread = task -> startedLog.thenAccept(log -> log.applyThread().execute(task));
-      var catalogs = new Catalogs();
-      var dryRuns = new DryRuns(machine::capture, applyThread);
       var publisher =
           new GroupPublisher(
               host.newLoop("groups"),
@@ -102,13 +100,13 @@ public final class InputController implements AutoCloseable {
               System::nanoTime);
       var sizes = new Sizes(machine);
       var meter = new Meter(sizes, admission, this::logReady);
-      state = new AppliedState(machine, publisher, history, catalogs, dryRuns, sampler, meter);
+      state = new AppliedState(machine, publisher, history, sampler, meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
       startedLog.complete(log);
 
-      configuration = new Configuration(machine, log, catalogs, dryRuns);
+      configuration = new Configuration(machine, log);
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(configuration, workers.housekeeping());
@@ -127,9 +125,6 @@ public final class InputController implements AutoCloseable {
       loop.execute(
           () -> {
             monitor.start(loop, installs);
-            loop.every(
-                TimeUnit.MILLISECONDS.toNanos(50),
-                () -> workers.housekeeping().execute(configuration::keepUp));
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),

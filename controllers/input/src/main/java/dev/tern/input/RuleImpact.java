@@ -1,6 +1,6 @@
 package dev.tern.input;
 
-import dev.tern.config.Sandbox.DryRun;
+import dev.tern.config.DryRun;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -29,12 +29,6 @@ final class RuleImpact {
   private RuleImpact() {}
 
   static RuleImpact of(DryRun run) {
-    Map<Integer, Map<Identity, Resource>> tenants = new HashMap<>();
-    for (Resource resource : run.before()) {
-      tenants
-          .computeIfAbsent(resource.tenant(), _ -> new HashMap<>())
-          .put(new Identity(resource.kind(), resource.key()), resource);
-    }
     Map<Integer, List<ConfigRecord>> changes =
         run.records().stream().collect(Collectors.groupingBy(ConfigRecord::tenant));
     var impact = new RuleImpact();
@@ -43,7 +37,7 @@ final class RuleImpact {
           if (tenant == Resource.SYSTEM_TENANT) {
             records.forEach(record -> impact.countSwitch(record, run.answer().group()));
           } else {
-            impact.countTenant(tenants.getOrDefault(tenant, new HashMap<>()), records);
+            impact.countTenant(run.before().resourcesOf(tenant), records);
           }
         });
     return impact;
@@ -69,7 +63,9 @@ final class RuleImpact {
     }
   }
 
-  private void countTenant(Map<Identity, Resource> resources, List<ConfigRecord> records) {
+  private void countTenant(List<Resource> saved, List<ConfigRecord> records) {
+    Map<Identity, Resource> resources = new HashMap<>();
+    saved.forEach(each -> resources.put(new Identity(each.kind(), each.key()), each));
     CompiledTenant before = PlainCompiler.compile(resources.values());
     for (ConfigRecord record : records) {
       var identity = new Identity(record.kind(), record.key());

@@ -7,10 +7,9 @@ import dev.tern.config.Caller;
 import dev.tern.config.Change;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.DryRun;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.RandomChanges.Shape;
-import dev.tern.config.Sandbox;
-import dev.tern.config.Sandbox.DryRun;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
 import dev.tern.openflow.EncodedRule;
@@ -26,7 +25,7 @@ class RuleImpactTest {
   private record Placed(int tenant, int switchKey, EncodedRule rule) {}
 
   private static DryRun dryRun(ConfigMachine machine, Change change) {
-    return new Sandbox(machine.capture()).dryRun(Caller.OPERATOR, change.ops(), null);
+    return machine.dryRun(Caller.OPERATOR, change.ops(), null);
   }
 
   @Test
