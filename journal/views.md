@@ -4,6 +4,8 @@ In 0.2.0 every read ran on the apply thread, between log entries. A tenant that 
 within its rate, held another for 8 s, since each refusal compared 200 names of 128 characters, on every replica. A dry run
 changed the live store and undid it, so an exception in between left one replica different from the rest.
 
+The catalog's own maps and the sandbox that are described here were later replaced: see [one-copy](one-copy.md).
+
 All times here were taken on a shared machine, at load averages of 25 to 85. Compare them only within a table.
 
 ## What readers get
