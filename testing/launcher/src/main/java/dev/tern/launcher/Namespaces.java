@@ -108,8 +108,8 @@ public record Namespaces(int basePort) {
         .replace("SUBNET", address(0) + "/24");
   }
 
-  Link link(Node controller) {
-    return new Link(router(), controller.port());
+  ControllerLink link(Node controller) {
+    return new ControllerLink(router(), controller.port());
   }
 
   /** Silently drops every packet from one address to another; either may be "all". */

@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param port the controller's first port, which names the link and all that is put on it
  */
-record Link(String router, int port) {
+record ControllerLink(String router, int port) {
   private static final int MILLION = 1_000_000;
 
   /** The pause lets the packets that are under way arrive, or TCP would wait to send them again. */
