@@ -35,11 +35,17 @@ class BenchTest {
   }
 
   @Test
-  void bulliesAreRefusedAndWhatTheyGetSavedIsInstalled() {
+  void bulliesAreHeldBackAndWhatTheyGetSavedIsInstalled() {
     JsonNode report = bench("--scenario=bully", "--duration=4s", "--logical=1", "--chassis=1");
 
-    assertThat(report.at("/bullying/answers/toggler/200").asLong()).isPositive();
-    assertThat(report.at("/bullying/answers").findValues("429")).isNotEmpty();
+    // Each sends one change at a time to the same switch, and only the bystander pauses in between.
+    long bystander =
+        report.at("/honest/changes/revoke, same switches/count").asLong()
+            + report.at("/honest/changes/grant, same switches/count").asLong();
+    assertThat(report.at("/bullying/answers/toggler/200").asLong())
+        .isPositive()
+        .isLessThan(bystander);
+    assertThat(report.at("/honest/refusals").asLong(-1)).isZero();
     assertThat(report.at("/bullying/reloads").asLong(-1)).isZero();
     assertThat(report.at("/bullying/died")).isEmpty();
     assertThat(report.at("/honest/changes/revoke, same switches/count").asLong()).isPositive();
