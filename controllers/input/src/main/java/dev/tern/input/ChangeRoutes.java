@@ -108,7 +108,7 @@ record ChangeRoutes(
           Reach reach = Reach.of(accepted);
           CompletableFuture<Standing> standing =
               wait
-                  ? waits.until(reach, deadline, workers.bulk(call))
+                  ? waits.until(reach, deadline, call.request().over()::isDone, workers.bulk(call))
                   : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
           if (up) {
             standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));

@@ -33,6 +33,7 @@ record GroupRoutes(
               .until(
                   Reach.union(group, changes.stream().map(SavedChange::reach).toList()),
                   deadline,
+                  call.request().over()::isDone,
                   workers.bulk())
               .thenApplyAsync(
                   standing ->

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,13 +67,13 @@ record InstallWaits(Installs installs, Configuration configuration) {
   }
 
   /**
-   * Completes when the change is installed, or at the deadline on {@link System#nanoTime}.
+   * Completes when the change is installed, at the deadline on {@link System#nanoTime}, or when its client has left.
    *
    * @param worker where the pending switches are named
    */
-  CompletableFuture<Standing> until(Reach reach, long deadline, Executor worker) {
+  CompletableFuture<Standing> until(Reach reach, long deadline, BooleanSupplier left, Executor worker) {
     var pending = new CompletableFuture<Pending>();
-    installs.await(reach.awaited(), Math.max(0, deadline - System.nanoTime()), pending::complete);
+    installs.await(reach.awaited(), Math.max(0, deadline - System.nanoTime()), left, pending::complete);
     return pending.thenCompose(
         held ->
             held.installed()
@@ -83,7 +84,7 @@ record InstallWaits(Installs installs, Configuration configuration) {
 
   /** The same, and the tenants' switches must be known to hold their rules just now. */
   CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
-    return until(reach, deadline, worker)
+    return until(reach, deadline, () -> false, worker)
         .thenCompose(
             confirmed -> {
               var status = new CompletableFuture<InstallStatus>();

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -44,6 +45,7 @@ public final class Installs {
       Tiers.Probe probe,
       long since,
       long timeoutNanos,
+      BooleanSupplier abandoned,
       Consumer<Pending> answer) {}
 
   private final Loop loop;
@@ -106,11 +108,16 @@ public final class Installs {
    * Answers once: when the change is installed, or when the time runs out. 0 asks how it stands.
    */
   public void await(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
+    await(change, timeoutNanos, () -> false, answer);
+  }
+
+  /** The same, and the time also runs out once the wait is abandoned. */
+  public void await(AwaitedChange change, long timeoutNanos, BooleanSupplier abandoned, Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          var wait = new Wait(change, tiers.new Probe(change), since, timeoutNanos, answer);
+          var wait = new Wait(change, tiers.new Probe(change), since, timeoutNanos, abandoned, answer);
           if (settle(wait, since)) {
             return;
           }
@@ -220,7 +227,7 @@ public final class Installs {
       wait.answer.accept(Pending.NONE);
       return true;
     }
-    if (now - wait.since >= wait.timeoutNanos) {
+    if (now - wait.since >= wait.timeoutNanos || wait.abandoned.getAsBoolean()) {
       wait.answer.accept(tiers.pending(wait.change));
       return true;
     }
