@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -85,6 +86,7 @@ public final class Sizes {
     var tenants = new IntOpenHashSet();
     var switches = new IntOpenHashSet();
     boolean large = bodyBytes > LONG_BODY_BYTES;
+    int reached = 0;
     for (Operation op : ops) {
       ResourceName target = op.target();
       if (target.kind() == Kind.SWITCH) {
@@ -97,7 +99,12 @@ public final class Sizes {
       if (store.find(ResourceName.ofTenant(target.owner())) instanceof Tenant tenant) {
         tenants.add(tenant.key());
       }
-      large = large || target.kind() == Kind.PORT || store.find(target) != null;
+      if (!large && big.getOrDefault(target.owner(), false)) {
+        large = true;
+      } else if (!large && target.kind() != Kind.PORT && target.kind() != Kind.SECURITY_GROUP) {
+        reached += reach(store.find(target));
+        large = PER_PORT * reached > BIG;
+      }
       String to = target.kind() == Kind.PORT ? op.fields().get(PortSchema.SWITCH) : null;
       if (to != null && store.find(ResourceName.ofSwitch(to)) instanceof Switch node) {
         switches.add(node.key());
@@ -113,5 +120,18 @@ public final class Sizes {
       size.forEachSwitch(RuleEstimate.ANY_GROUP, switches::add);
     }
     return new Scope(switches, rules + (long) ops.size() * switches.size());
+  }
+
+  /** How many resources depend on this one, directly or not. It stops counting at a big number. */
+  private int reach(@Nullable Resource resource) {
+    int count = 0;
+    if (resource instanceof Tenant) {
+      return BIG;
+    }
+    for (Resource each :
+        resource == null ? List.<Resource>of() : machine.store().referrers(resource)) {
+      count += count > BIG ? 0 : 1 + reach(each);
+    }
+    return count;
   }
 }

@@ -68,6 +68,11 @@ class CostTest {
     assertThat(isLarge("patch switch hv-2 {tunnel_ip: '172.17.0.1'}")).isFalse();
     assertThat(isLarge("patch subnet small/s {cidr: '10.1.0.0/16'}")).isFalse();
     assertThat(isLarge("put network big/new")).isFalse();
+    assertThat(isLarge("delete network big/net")).isTrue();
+    driver.accept(
+        "put subnet big/few {network: 'net', cidr: '10.2.0.0/24'}",
+        "put port big/one {subnet: 'few'}");
+    assertThat(isLarge("patch subnet big/few {cidr: '10.3.0.0/24'}")).isFalse();
     assertThat(isLarge("patch port big/p0 {enabled: false}")).isFalse();
 
     cost(group(700)).answer().tenants().forEach(sizes::measure);

@@ -104,6 +104,10 @@ final class Admission {
   private final Set<String> waiting = new LinkedHashSet<>();
   private final SwitchLoads loads = new SwitchLoads();
   private final Shares shares;
+
+  /** Of large changes alone, so that a tenant with many small ones still gets its part of them. */
+  private final Shares largeShares;
+
   private final Unwritten backlog;
   private final Baton baton;
   private final long floodHoldNanos;
@@ -140,6 +144,7 @@ final class Admission {
     this.nanoTime = nanoTime;
     restUntilNanos = sweptNanos = nanoTime.getAsLong();
     shares = new Shares(tuning);
+    largeShares = new Shares(tuning);
     backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), sweptNanos);
     baton = new Baton(self);
     floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
@@ -230,10 +235,7 @@ final class Admission {
         order.getLast().used = shares.used(payer, now);
       }
       order.sort(comparingDouble(queue -> queue.used));
-      Usage report = serveLarge(order, now, unlocked);
-      if (report != null) {
-        unlocked.add(() -> log.accept(report));
-      }
+      serveLarge(order, now, unlocked);
       // Those that filled a switch return one by one, so that it is seen to fill again in time.
       var freed = new IntOpenHashSet();
       var round = new ArrayList<>(order);
@@ -260,27 +262,37 @@ final class Admission {
     return goes;
   }
 
-  private @Nullable Usage serveLarge(List<Queue> order, long now, List<Runnable> unlocked) {
+  private void serveLarge(List<Queue> queued, long now, List<Runnable> unlocked) {
+    List<Queue> order =
+        queued.stream()
+            .filter(queue -> !queue.large.isEmpty())
+            .sorted(
+                comparingDouble(queue -> largeShares.used(queue.large.element().ask.payer, now)))
+            .toList();
     Queue next = nextLarge(order, now);
-    if (baton.take(next == null ? null : payer -> shares.used(payer, now) < next.used, now)
-        && next != null) {
+    Queue first = next != null || order.isEmpty() ? next : order.getFirst();
+    List<String> payer = first == null ? List.of() : List.of(first.large.element().ask.payer);
+    boolean goes =
+        baton.take(
+            next == null
+                ? null
+                : other -> largeShares.used(other, now) < largeShares.used(payer.getFirst(), now),
+            now);
+    Usage report = baton.report(deaf, nobodyBelow ? 0 : backlog.written(), payer, now);
+    if (report != null) {
+      unlocked.add(() -> log.accept(report));
+    }
+    if (goes && next != null) {
       release(next, next.large.remove(), unlocked);
     }
-    List<String> first =
-        order.stream()
-            .flatMap(queue -> queue.large.stream())
-            .limit(1)
-            .map(each -> each.ask.payer)
-            .toList();
-    return baton.report(deaf, nobodyBelow ? 0 : backlog.written(), first, now);
   }
 
   /** One that has waited long keeps later ones off its switches, which else might never be free. */
   private @Nullable Queue nextLarge(List<Queue> order, long now) {
     IntSet reserved = new IntOpenHashSet();
     for (Queue queue : order) {
-      Ask ask = queue.large.isEmpty() ? null : queue.large.element().ask;
-      if (ask == null || ask.scope == null || ask.over.isDone() || !mayGo(ask, queue)) {
+      Ask ask = queue.large.element().ask;
+      if (ask.scope == null || ask.over.isDone() || !mayGo(ask, queue)) {
         continue;
       }
       if (!ask.byOperator && now - restUntilNanos < 0 && shares.isOver(ask.payer, now)) {
@@ -332,6 +344,9 @@ final class Admission {
       double units =
           (double) cost.rules() / Shares.UNIT_RULES + (double) change.nanos / Shares.UNIT_NANOS;
       shares.charge(cost.payer(), Math.max(1, units), answer == null ? 0 : answer.group(), now);
+      if (baton.isFor(cost.payer())) {
+        largeShares.charge(cost.payer(), Math.max(1, units), 0, now);
+      }
       if (change.nanos > TICK_NANOS) {
         long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * change.nanos;
         restUntilNanos = now + Math.min(rest, LONGEST_HOLD_NANOS / 2);
@@ -393,6 +408,7 @@ final class Admission {
     if (now - sweptNanos > LONGEST_HOLD_NANOS) {
       sweptNanos = now;
       shares.forgetIdle(backlog.written(), now);
+      largeShares.forgetIdle(0, now);
     }
     return backlog.units();
   }

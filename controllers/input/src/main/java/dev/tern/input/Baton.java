@@ -34,6 +34,7 @@ final class Baton {
   private boolean mustAnswer;
   private boolean wanted;
   private boolean inUse;
+  private boolean announce;
   private long freeSinceNanos;
 
   Baton(String self) {
@@ -73,7 +74,14 @@ final class Baton {
                 .filter(other -> !other.usage.node().equals(self))
                 .noneMatch(other -> other.usage.waiting().stream().anyMatch(lighter));
     inUse = wanted && holder != null && sent.baton();
+    announce = inUse;
     return inUse;
+  }
+
+  /** Whether the baton is held for a change of this payer. */
+  boolean isFor(String payer) {
+    Heard report = holder == null ? null : heard.get(holder);
+    return report != null && report.usage.waiting().contains(payer);
   }
 
   void done(long nowNanos) {
@@ -82,11 +90,13 @@ final class Baton {
   }
 
   /** What the other controllers should now be told, if anything. A calm cluster says nothing. */
-  @Nullable Usage report(boolean deaf, long written, List<String> waiting, long nowNanos) {
+  @Nullable Usage report(boolean deaf, long written, List<String> next, long nowNanos) {
+    List<String> waiting = inUse && !announce ? sent.waiting() : next;
     boolean news =
         wanted != sent.baton()
             || (echoed && (mustAnswer || wanted != self.equals(holder)))
-            || (echoed && !waiting.equals(sent.waiting()));
+            || ((echoed || announce) && !waiting.equals(sent.waiting()));
+    announce = false;
     boolean repeats = wanted || deaf || sent.deaf() || !waiting.isEmpty() || !echoed;
     if (!news && !(repeats && nowNanos - sentNanos > REPEAT_NANOS)) {
       return null;

@@ -67,13 +67,16 @@ record InstallWaits(Installs installs, Configuration configuration) {
   }
 
   /**
-   * Completes when the change is installed, at the deadline on {@link System#nanoTime}, or when its client has left.
+   * Completes when the change is installed, at the deadline on {@link System#nanoTime}, or when its
+   * client has left.
    *
    * @param worker where the pending switches are named
    */
-  CompletableFuture<Standing> until(Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+  CompletableFuture<Standing> until(
+      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
     var pending = new CompletableFuture<Pending>();
-    installs.await(reach.awaited(), Math.max(0, deadline - System.nanoTime()), left, pending::complete);
+    installs.await(
+        reach.awaited(), Math.max(0, deadline - System.nanoTime()), left, pending::complete);
     return pending.thenCompose(
         held ->
             held.installed()

@@ -49,13 +49,13 @@ final class Meter implements Consumer<@Nullable Cost> {
   /** What is replayed at a start is long out of date. */
   void finish(List<byte[]> commands) {
     if (caughtUp.getAsBoolean()) {
-      admission.charge(changes);
       for (byte[] command : commands) {
         Usage report = Usage.in(command);
         if (report != null) {
           admission.heard(report);
         }
       }
+      admission.charge(changes);
     }
     changes = List.of();
   }

@@ -79,6 +79,16 @@ class AdmissionTest {
   }
 
   @Test
+  void aTenantWithManySmallChangesStillGetsALargeOneThrough() {
+    IntStream.range(0, 8).forEach(i -> cluster.keepSending(i % 3, Job.large("t" + i, 100_000, 0)));
+    IntStream.range(0, 8).forEach(i -> cluster.keepSending(i % 3, Job.small("/wide", 1)));
+    cluster.run(20_000);
+    Sent move = cluster.send(2, Job.large("/wide", 1000, 0, 1));
+    cluster.run(2000);
+    assertThat(move.installed()).isTrue();
+  }
+
+  @Test
   void eightyTenantsCannotFillOneSwitch() {
     IntStream.range(0, 80).forEach(i -> cluster.keepSending(i % 3, Job.large("t" + i, 120_000, 0)));
     List<Sent> near = cluster.keepSending(1, Job.small("near", 0));

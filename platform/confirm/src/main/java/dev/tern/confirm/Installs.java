@@ -112,12 +112,17 @@ public final class Installs {
   }
 
   /** The same, and the time also runs out once the wait is abandoned. */
-  public void await(AwaitedChange change, long timeoutNanos, BooleanSupplier abandoned, Consumer<Pending> answer) {
+  public void await(
+      AwaitedChange change,
+      long timeoutNanos,
+      BooleanSupplier abandoned,
+      Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          var wait = new Wait(change, tiers.new Probe(change), since, timeoutNanos, abandoned, answer);
+          var wait =
+              new Wait(change, tiers.new Probe(change), since, timeoutNanos, abandoned, answer);
           if (settle(wait, since)) {
             return;
           }
