@@ -65,5 +65,4 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [schema](schema.md) | Declaring each kind of resource once |
 | [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |
 | [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |
-| [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
