@@ -41,4 +41,3 @@ own first entry of that term and that batch, or the jump would be missed.
 - Below feature level 4 a forced recovery skips nothing, since a member of an older release would not follow.
 - If a history that itself began with a skip is lost, and the clock has been set back to within it, numbers can repeat.
 - A cluster that is founded anew counts from 1.
-- A switch that is down across the skip shows a lag that includes the skipped numbers.

@@ -49,10 +49,11 @@ One real Open vSwitch with dummy ports, on an otherwise idle machine, asking the
 
 A dead switch's ports read down after 0.5 s.
 
-## What is left
+## A paused member
 
-A member that is paused between the echo and its command can still write an old word. The others, or it itself, mend that within
-0.5 s, and both changes have their events. To prevent it, the log would need a version for each switch.
+The echo left one hole: a member that was paused between the echo and its command could still write an old word, which stood for
+0.5 s. So a command names the events that its sender had seen, and does nothing to a switch that another command has changed since.
+One counter for the whole cluster would have been smaller, but a busy leader would then shut out a member that hears what it cannot.
 
 ## Wrong guesses
 

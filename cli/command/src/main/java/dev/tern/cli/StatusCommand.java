@@ -59,7 +59,7 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static String lag(JsonNode status, JsonNode lagging) {
-    return lagging.path("unknown").asBoolean(false)
+    return lagging.path("unknown").asBoolean(false) || !lagging.has("lag")
         ? "-"
         : (status.path("at_least").asBoolean(false) ? "at least " : "") + cell(lagging, "lag");
   }

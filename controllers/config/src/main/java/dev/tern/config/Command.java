@@ -98,11 +98,24 @@ public sealed interface Command {
     static final byte TYPE = 7;
   }
 
-  /** For some switches by key, all the seats whose ports are up. It feeds {@link UpPorts}. */
-  record ReportUp(Map<Integer, IntSet> seats) implements Command {
+  /**
+   * For some switches by key, all the seats whose ports are up. It feeds {@link UpPorts}.
+   *
+   * @param seen how many events its sender knew of. It does nothing to a switch that a later report
+   *     has changed
+   */
+  record ReportUp(Map<Integer, IntSet> seats, long seen) implements Command {
+    static final byte TYPE = 21;
+    private static final long ALL = Long.MAX_VALUE;
+
+    /** One that always takes effect, as below {@link FeatureLevel#HISTORY}. */
+    public ReportUp(Map<Integer, IntSet> seats) {
+      this(seats, ALL);
+    }
+
     @Override
     public int level() {
-      return FeatureLevel.IDENTITY;
+      return seen == ALL ? FeatureLevel.IDENTITY : FeatureLevel.HISTORY;
     }
   }
 
@@ -148,7 +161,12 @@ public sealed interface Command {
             case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
             case ReportUsage(Usage usage) -> usage.write(out.writeByte(Usage.TYPE));
             case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
-            case ReportUp(var seats) -> UpPorts.writeSeats(out.writeByte(8), seats);
+            case ReportUp(var seats, long seen) when seen == ReportUp.ALL ->
+                UpPorts.writeSeats(out.writeByte(8), seats);
+            case ReportUp(var seats, long seen) -> {
+              UpPorts.writeSeats(out.writeByte(ReportUp.TYPE), seats);
+              out.writeLong(seen);
+            }
           }
         });
   }
@@ -178,6 +196,7 @@ public sealed interface Command {
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));
+      case ReportUp.TYPE -> new ReportUp(UpPorts.readSeats(in), in.readLong());
       case Conditional.TYPE ->
           new Conditional(Precondition.read(in), (Submit) decode(ByteBufUtil.getBytes(in)));
       case Refuse.TYPE -> new Refuse(AnswerCodec.readProblem(in), decode(ByteBufUtil.getBytes(in)));

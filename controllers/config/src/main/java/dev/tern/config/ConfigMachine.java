@@ -78,6 +78,7 @@ public final class ConfigMachine {
     long first = Math.max(10 * timeMillis, Math.max(position().group(), state.revision) + 1);
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
+    state.historyBegan = first;
     if (!begun) {
       state.numbers.startApart(new Identities(position().cluster() * (first | 1)), true);
     }
@@ -95,6 +96,11 @@ public final class ConfigMachine {
   /** Thread-safe. Loading a snapshot replaces it. */
   public UpPorts upPorts() {
     return state.upPorts;
+  }
+
+  /** The group to which the numbers last skipped, or 0. Thread-safe. */
+  public long historyBegan() {
+    return state.historyBegan;
   }
 
   public Levels levels() {
@@ -297,8 +303,8 @@ public final class ConfigMachine {
       case Command.Forget(String name) -> group.forget(name);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}
-      case Command.ReportUp(var seats) ->
-          seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken));
+      case Command.ReportUp(var seats, long seen) ->
+          seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));
     }
     return new Result.Done();
   }

@@ -6,7 +6,6 @@ import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
 import dev.tern.node.Digests;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -39,16 +38,17 @@ import org.jspecify.annotations.Nullable;
  * "TCFG" | version | block: position, revision, numbers, tokens, the limit on rules if set
  * block: tombstones | block: successions, from version 2 on
  * block: feature levels, seats, the ports that are up and later kinds' keys, from version 3 on
+ * block: where the history began, and when each switch's ports were reported, from version 4 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
  *
- * <p>Below {@link FeatureLevel#IDENTITY} it has version 2, since a member of release 0.2.0 may need
+ * <p>Its version is the feature level, and at least 2, since a member of an older release may need
  * it. From version 3 on, each resource and tombstone comes after its length.
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
 
@@ -88,6 +88,7 @@ public final class Image {
   private final int version;
   private final Levels levels;
   private final long revision;
+  private final long historyBegan;
   private final @Nullable Long rulesPerChange;
   private final Store live;
   private final List<Switch> deletedSwitches;
@@ -101,7 +102,8 @@ public final class Image {
   Image(State state) {
     position = state.position;
     levels = state.levels;
-    version = levels.current() < FeatureLevel.IDENTITY ? 2 : VERSION;
+    version = Math.clamp(levels.current(), 2, VERSION);
+    historyBegan = state.historyBegan;
     revision = state.revision;
     rulesPerChange = state.rulesPerChange;
     live = state.store.copy();
@@ -194,6 +196,10 @@ public final class Image {
                 numbers.writeLaterKeys(block, levels.current());
               }));
     }
+    if (version >= 4) {
+      writeBlock(
+          out, Wire.toBytes(block -> upPorts.writeReportedAt(block.writeLong(historyBegan))));
+    }
     List<Resource> sorted =
         Operation.KINDS.stream().flatMap(kind -> live.all(kind).stream()).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
@@ -251,6 +257,11 @@ public final class Image {
       state.numbers.seats.read(block);
       state.upPorts.read(block);
       state.numbers.readLaterKeys(block);
+    }
+    if (version >= 4) {
+      ByteBuf block = Unpooled.wrappedBuffer(readBlock(in));
+      state.historyBegan = block.readLong();
+      state.upPorts.readReportedAt(block);
     }
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {

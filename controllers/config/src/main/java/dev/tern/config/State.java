@@ -28,6 +28,9 @@ final class State {
   /** The count of accepted changes. */
   long revision;
 
+  /** The group to which the numbers last skipped, or 0. Any thread may read it. */
+  volatile long historyBegan;
+
   /** Any thread may read it. */
   volatile Levels levels = Levels.FIRST;
 

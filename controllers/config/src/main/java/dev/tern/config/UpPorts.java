@@ -38,6 +38,9 @@ public final class UpPorts {
   /** A ring, which starts with event {@link #loaded}. */
   private final List<Event> events = new ArrayList<>();
 
+  /** For each switch, the count of events after the last report that changed it. */
+  private final Map<Integer, Long> reportedAt = new TreeMap<>();
+
   private final Supplier<Levels> levels;
   private long loaded;
   private long count;
@@ -82,8 +85,14 @@ public final class UpPorts {
     return found;
   }
 
-  /** Takes a switch's whole list. A seat that no port has by now is left out. */
-  void report(Store store, int switchKey, IntSet reported) {
+  /**
+   * Takes a switch's whole list, unless another has changed it since its sender had seen that many
+   * events. A seat that no port has by now is left out.
+   */
+  void report(Store store, int switchKey, IntSet reported, long seen) {
+    if (reportedAt.getOrDefault(switchKey, 0L) > seen) {
+      return;
+    }
     IntSet before = seatsOn(switchKey);
     var concerned = new IntAVLTreeSet(before);
     concerned.addAll(reported);
@@ -103,6 +112,9 @@ public final class UpPorts {
     }
     put(switchKey, after);
     changes.forEach(this::add);
+    if (!changes.isEmpty() && levels.get().current() >= FeatureLevel.HISTORY) {
+      reportedAt.put(switchKey, next());
+    }
   }
 
   private boolean mayBeUp(Port port) {
@@ -161,6 +173,7 @@ public final class UpPorts {
   UpPorts copy() {
     var copy = new UpPorts(levels);
     copy.bySwitch.putAll(bySwitch);
+    copy.reportedAt.putAll(reportedAt);
     copy.loaded = copy.count = next();
     return copy;
   }
@@ -172,6 +185,19 @@ public final class UpPorts {
   synchronized void read(ByteBuf in) {
     loaded = count = in.readLong();
     bySwitch.putAll(readSeats(in));
+  }
+
+  void writeReportedAt(ByteBuf out) {
+    Wire.writeList(
+        out,
+        reportedAt.entrySet(),
+        (to, entry) -> to.writeInt(entry.getKey()).writeLong(entry.getValue()));
+  }
+
+  void readReportedAt(ByteBuf in) {
+    for (int left = Wire.readCount(in); left > 0; left--) {
+      reportedAt.put(in.readInt(), in.readLong());
+    }
   }
 
   /** A backup knows nothing of the present. No cursor outlives it, so this needs no events. */

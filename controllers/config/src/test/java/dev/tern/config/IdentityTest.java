@@ -133,6 +133,22 @@ class IdentityTest {
   }
 
   @Test
+  void aPausedMembersReportUndoesNoLaterOne() {
+    driver.accept("put port acme/a" + ON_1);
+    var at = port("a").binding();
+    var up = Map.of(at.switchKey(), IntSet.of(at.seat()));
+    var down = Map.of(at.switchKey(), IntSet.of());
+    driver.apply(new Command.ReportUp(up, 0));
+    driver.apply(new Command.ReportUp(down, 1));
+    for (Driver member : List.of(driver.copy(), driver)) {
+      member.apply(Command.decode(new Command.ReportUp(up, 0).encode()));
+      assertThat(member.machine.upPorts().next()).isEqualTo(2);
+      member.apply(new Command.ReportUp(up, 2));
+      assertThat(member.machine.upPorts().seatsOn(at.switchKey()).contains(at.seat())).isTrue();
+    }
+  }
+
+  @Test
   void aDisabledPortIsDownAtOnceWhateverIsReported() {
     driver.accept("put port acme/a" + ON_1);
     var at = port("a").binding();

@@ -46,6 +46,10 @@ final class Configuration {
   }
 
   /** The feature level as far as this node has applied the log. It never falls. */
+  long historyBegan() {
+    return machine.historyBegan();
+  }
+
   Levels levels() {
     return machine.levels();
   }

@@ -57,6 +57,8 @@ final class LoggedSeats implements UpLog {
 
   @Override
   public CompletableFuture<?> record(Map<Integer, IntSet> seats) {
-    return configuration.submit(new Command.ReportUp(seats));
+    var guarded = new Command.ReportUp(seats, nextEvent);
+    boolean readable = configuration.levels().current() >= guarded.level();
+    return configuration.submit(readable ? guarded : new Command.ReportUp(seats));
   }
 }

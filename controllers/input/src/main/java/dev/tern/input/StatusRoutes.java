@@ -183,8 +183,7 @@ record StatusRoutes(
     return List.copyOf(byKey.values());
   }
 
-  private static Node node(
-      Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
+  private Node node(Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
     if (report == null) {
       return new Node(member.name(), role, "unreachable", false, null, null, null);
     }
@@ -202,7 +201,7 @@ record StatusRoutes(
   }
 
   /** A replica that has started since a switch went away cannot tell what that switch holds. */
-  private static Lagging lagging(LaggingSwitch entry, @Nullable Long committed, long installed) {
+  private Lagging lagging(LaggingSwitch entry, @Nullable Long committed, long installed) {
     boolean unknown = entry.firstLacking() == 0;
     return new Lagging(
         entry.name(),
@@ -212,7 +211,10 @@ record StatusRoutes(
         entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()));
   }
 
-  private static @Nullable Long lag(@Nullable Long newest, long reached) {
-    return newest == null ? null : Math.max(0, newest - reached);
+  /** Numbers of two histories say nothing of how many groups lie between. */
+  private @Nullable Long lag(@Nullable Long newest, long reached) {
+    return newest == null || reached < configuration.historyBegan()
+        ? null
+        : Math.max(0, newest - reached);
   }
 }

@@ -90,7 +90,7 @@ function showSwitches(status) {
   $('none-lagging').hidden = lagging.size > 0;
   $('lagging-table').hidden = lagging.size === 0;
   $('lagging').replaceChildren(...worst.map(each => element('tr', '',
-    ...[each.name, each.unknown ? '–' : each.prefix + number(each.lag), each.reason].map(text => element('td', '', text)))));
+    ...[each.name, each.unknown || each.lag === undefined ? '–' : each.prefix + number(each.lag), each.reason].map(text => element('td', '', text)))));
 }
 
 async function showGroup(status) {

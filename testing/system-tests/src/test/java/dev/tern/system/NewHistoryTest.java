@@ -171,6 +171,22 @@ class NewHistoryTest {
   }
 
   @Test
+  void noLagCountsTheSkippedNumbers() {
+    List<Node> wiped = cluster.select("input-1", "input-2");
+    cluster.chaos().inflict(Fault.KILL, cluster.select("hv-0", "input-0"));
+    cluster.chaos().inflict(Fault.WIPE, wiped);
+    wiped.forEach(NewHistoryTest::reboot);
+    cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+    client.get("/v1/tenants/shop");
+    Waiting.until(LIMIT, () -> client.get("/v1/status").path("committed").asLong(0) > 1L << 40);
+
+    JsonNode status = client.get("/v1/status");
+    assertThat(status.path("committed").asLong()).isGreaterThan(1L << 40);
+    assertThat(status.path("lagging_switches").findValuesAsString("name")).containsExactly("hv-0");
+    assertThat(status.findValues("lag")).allMatch(lag -> lag.asLong() < 10);
+  }
+
+  @Test
   void anOldDiskIsTrustedAndTheMemberWithTheLostChangesComesBack() throws IOException {
     Node behind = cluster.local().node("input-0");
     Node old = cluster.local().node("input-1");
