@@ -55,6 +55,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [failed-sync](failed-sync.md) | Not trusting what the page cache holds after a failed sync |
 | [frontier](frontier.md) | A large change holds up only the switches that it writes |
 | [views](views.md) | Reads and dry runs off the apply thread; ETags |
+| [one-copy](one-copy.md) | Holding the state once, in tables that reads and dry runs share |
 | [held-bytes](held-bytes.md) | One bound on the bodies and answers in memory |
 | [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
 | [bullies](bullies.md) | Cheap subnet moves and prices; what still bounds the times beside bullies |

@@ -29,7 +29,7 @@ A name is found by a 64-bit hash, seeded in each process. Should two collide, th
 
 ## Figures
 
-`experiments/one-copy/run` gave these, on a shared machine with the controllers' JVM options. Compare them only within a table.
+`experiments/one-copy/run` gave these, on a shared machine with the controllers' JVM options, before changes were metered for fair queues. Compare them only within a table.
 
 The state of `tern load --scale 25`: 100,000 switches, 75,000 tenants, 1.55 million ports and 100 MB of answers. Loading had 8 cores.
 
@@ -56,6 +56,24 @@ With a read after every entry, the worst that readers can do, the three shapes t
 
 So the apply thread itself is a sixth slower than it was, and the work in all is over a third less. **0.2.0's cost was not reached.** Ids and seats
 are most of the gap, and the profile is flat.
+
+## A whole controller
+
+`experiments/one-copy/alone` gives one input controller that state through its API, with no layer below it, and then 4,000 changes a second
+for 40 s. It then kills it. Each pair ran side by side on 8 cores, once.
+
+| | peak resident | acknowledge p99 | first read after the kill | peak since then |
+| --- | --- | --- | --- | --- |
+| `d01a660` | 5.1 GB | 49 ms | 16 s | 4.7 GB |
+| one copy, and fair queues | 4.5 GB | 6.7 ms | 14 s | 3.0 GB |
+| the same again | 4.1 GB | 3.6 ms | 14 s | 3.1 GB |
+| and both changes below | 4.1 GB | 3.7 ms | 11 s | 2.4 GB |
+
+Loading takes about 5 s of that, and replaying the log most of the rest. So a snapshot is now due after a tenth of its own size in log, where it
+was a third; the rest after each still holds snapshots to a tenth of a core. That changes nothing below 6 MB. Allowing garbage of once the live
+heap, in place of twice, did not lower the peak, and was not kept. The aims of 2 GB and 5 s were missed, and no run on separate machines has repeated this.
+
+Beside the hundred busy tenants, with fair queues too, a dry run now takes 0.1 s at worst.
 
 ## Wrong guesses
 

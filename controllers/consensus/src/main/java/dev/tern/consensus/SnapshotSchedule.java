@@ -82,7 +82,7 @@ final class SnapshotSchedule {
 
   /** A large state waits for more log, and members drift apart so that they take turns. */
   private void plan(long snapshotBytes, long restUntilNanos) {
-    long bytes = Math.max(leastBytes, snapshotBytes / 3);
+    long bytes = Math.max(leastBytes, snapshotBytes / 10);
     dueBytes = random.nextLong(bytes * 3 / 4, bytes * 5 / 4);
     this.restUntilNanos = restUntilNanos;
   }

@@ -31,7 +31,7 @@ class SnapshotScheduleTest {
 
   @Test
   void aLargeStateWaitsForMoreLogAndRests() {
-    schedule.written(60 * MB, SECOND, 0);
+    schedule.written(200 * MB, SECOND, 0);
     schedule.applied(10 * MB, 0);
     assertThat(schedule.begin(60 * SECOND, false)).isFalse();
     schedule.applied(20 * MB, 0);
