@@ -36,6 +36,9 @@ stale TCP window, for the same addresses and ports in the same zone, a whole rin
 The kernel counts only the connections that were opened under a limit. So a late limit means "this many more", and the list that it walks is
 short. User space counts a zone only if it has a limit, at no cost, so there every zone has an endless one.
 
+The first run on the kernel datapath filled the table with a third as many connections as expected: the host also tracks the Geneve
+packets, one entry each way. Those are never answered, so the kernel evicts them, and the census leaves them out.
+
 The price is the reaction time: a second, and the census. A guest that fills the other half of the table sooner than that wins until its
 connections end. At the default size that half is two million.
 

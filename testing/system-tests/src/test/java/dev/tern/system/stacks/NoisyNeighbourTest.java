@@ -4,10 +4,12 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.Pause;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,24 +49,43 @@ class NoisyNeighbourTest {
 
   @Test
   void aPortIsLimitedOnlyOnceItCrowdsTheConnectionTableAndFormerPortsMakeRoom() {
+    Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
+    withASmallTable(
+        () -> {
+          bully.hoard(accomplice, 7, TABLE * 3 / 10);
+          Site.await("it is reported", () -> site.troubles().contains(bully.device()));
+          assertThat(site.troubles()).contains("limited").doesNotContain(client.device());
+          assertThat(bully.hoard(accomplice, 8, TABLE)).isLessThanOrEqualTo(TABLE / 100);
+          assertQuietTenantWorks();
+          assertThat(client.hoard(server, 9, TABLE / 20)).isEqualTo(TABLE / 20);
+
+          site.deleteTenant("loud");
+          Site.await(
+              "the tenant's connections are gone, and so is the report",
+              () -> !connections().contains("dport=7)") && !site.troubles().contains("limited"));
+          assertThat(connections()).contains("dport=9)");
+        });
+  }
+
+  /** On the kernel datapath, its tunnelled packets take as many entries again each way. */
+  @Test
+  void aBusyPortIsNotLimitedWhileTheTableHasRoom() {
+    withASmallTable(
+        () -> {
+          assertThat(client.hoard(server, 10, 1_050)).isEqualTo(1_050);
+          assertThat(connections().contains("dport=6081)")).isEqualTo(Rack.KERNEL);
+          Pause.sleep(Duration.ofSeconds(5));
+          assertThat(site.troubles()).doesNotContain("limited");
+          assertThat(client.hoard(server, 12, 100)).isEqualTo(100);
+        });
+  }
+
+  private static void withASmallTable(Runnable test) {
     int usual = site.rack().call("connection_table", "hv-0").asInt();
+    Rack.SWITCHES.forEach(name -> site.rack().appctl(name, "dpctl/flush-conntrack"));
     site.rack().call("resize_connection_table", "hv-0", TABLE);
     try {
-      Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-1", ALL_IN);
-      assertThat(bully.hoard(accomplice, 7, TABLE * 2 / 5)).isEqualTo(TABLE * 2 / 5);
-      assertThat(site.troubles()).doesNotContain("limited");
-
-      bully.hoard(accomplice, 8, TABLE / 5);
-      Site.await("it is reported", () -> site.troubles().contains("limited for " + bully.device()));
-      assertThat(bully.hoard(accomplice, 9, TABLE)).isLessThanOrEqualTo(TABLE / 100);
-      assertQuietTenantWorks();
-      assertThat(client.hoard(server, 10, TABLE / 20)).isEqualTo(TABLE / 20);
-
-      site.deleteTenant("loud");
-      Site.await(
-          "the tenant's connections are gone, and so is the report",
-          () -> !connections().contains("dport=7)") && !site.troubles().contains("limited"));
-      assertThat(connections()).contains("dport=10)");
+      test.run();
     } finally {
       site.rack().call("resize_connection_table", "hv-0", usual);
     }
