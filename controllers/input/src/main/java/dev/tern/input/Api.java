@@ -118,7 +118,7 @@ final class Api implements RequestHandler {
     if (who.access.isOperator()) {
       return route.handler().answer(call);
     }
-    if (route.cost() == 0) {
+    if (!route.forTenants()) {
       throw new Refusal(Problem.Code.FORBIDDEN, "this call is for operators only");
     }
     if (request.lease().crowded()) {

@@ -42,14 +42,13 @@ record ChangeRoutes(
   private static final int LONGEST_KEY = 255;
 
   void addTo(Routes routes) {
-    routes.forTenants(
-        "POST /v1/changes" + OPTIONS, 1, call -> change(call, OperationParser::change));
+    routes.forTenants("POST /v1/changes" + OPTIONS, call -> change(call, OperationParser::change));
     for (Kind kind : Kind.values()) {
       for (Verb verb : Verb.values()) {
         String cascade = verb == Verb.DELETE && !kind.inTenant() ? "&cascade" : "";
-        routes.forTenants(
+        routes.add(
             verb.name() + " " + ResourceRoutes.item(kind) + OPTIONS + "&if_revision" + cascade,
-            kind == Kind.SWITCH ? 0 : 1,
+            kind != Kind.SWITCH,
             call -> change(call, body -> List.of(single(call, verb, kind, body))));
       }
     }

@@ -25,7 +25,6 @@ record EventRoutes(
     InstallWaits waits,
     Workers workers) {
   private static final int LONGEST_PAGE = 1000;
-  private static final int COST = 5;
 
   private record News(Page changes, PortFeed ports) {
     boolean any() {
@@ -34,7 +33,7 @@ record EventRoutes(
   }
 
   void addTo(Routes routes) {
-    routes.forTenants("GET /v1/events?cursor&from&limit&wait", COST, this::events);
+    routes.forTenants("GET /v1/events?cursor&from&limit&wait", this::events);
   }
 
   private CompletableFuture<Response> events(Call call) {

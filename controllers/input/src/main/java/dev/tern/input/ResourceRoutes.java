@@ -27,8 +27,6 @@ record ResourceRoutes(
   /** A page ends with the resource that brings it to this size. */
   private static final int PAGE_BYTES = 1 << 20;
 
-  private static final int LIST_COST = 5;
-
   static String collection(Kind kind) {
     return (kind.inTenant() ? "/v1/tenants/{tenant}/" : "/v1/") + kind.collection();
   }
@@ -39,11 +37,10 @@ record ResourceRoutes(
 
   void addTo(Routes routes) {
     for (Kind kind : Kind.values()) {
-      int cost = kind == Kind.SWITCH ? 0 : 1;
+      boolean forTenants = kind != Kind.SWITCH;
       String options = kind == Kind.PORT ? "?wait&timeout" : "";
-      routes.forTenants("GET " + item(kind) + options, cost, call -> get(call, kind));
-      routes.forTenants(
-          "GET " + collection(kind) + "?limit&after", cost * LIST_COST, call -> list(call, kind));
+      routes.add("GET " + item(kind) + options, forTenants, call -> get(call, kind));
+      routes.add("GET " + collection(kind) + "?limit&after", forTenants, call -> list(call, kind));
     }
     routes.forOperators("GET /v1/resources?kind&limit&after", this::listEverywhere);
     routes.forOperators("GET " + item(Kind.SWITCH) + "/ports", this::portsOn);

@@ -20,14 +20,13 @@ final class Routes {
     CompletableFuture<Response> answer(Call call);
   }
 
-  /**
-   * One call of the API.
-   *
-   * @param cost the least units that it takes from a tenant's budget, or 0 if it is for operators
-   *     only
-   */
+  /** One call of the API. */
   record Route(
-      String method, List<String> segments, List<String> parameters, int cost, Handler handler) {
+      String method,
+      List<String> segments,
+      List<String> parameters,
+      boolean forTenants,
+      Handler handler) {
     String path() {
       return "/" + String.join("/", segments);
     }
@@ -61,15 +60,23 @@ final class Routes {
   private final List<Route> routes = new ArrayList<>();
 
   void forOperators(String route, Handler handler) {
-    forTenants(route, 0, handler);
+    add(route, false, handler);
   }
 
   /** Adds a route for tenants and operators. The handler must keep a tenant to what it owns. */
-  void forTenants(String route, int cost, Handler handler) {
+  void forTenants(String route, Handler handler) {
+    add(route, true, handler);
+  }
+
+  void add(String route, boolean forTenants, Handler handler) {
     List<String> parts = List.of(route.split("[ ?&]", -1));
     routes.add(
         new Route(
-            parts.get(0), segments(parts.get(1)), parts.subList(2, parts.size()), cost, handler));
+            parts.get(0),
+            segments(parts.get(1)),
+            parts.subList(2, parts.size()),
+            forTenants,
+            handler));
   }
 
   List<Route> all() {

@@ -39,7 +39,6 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
     routes.forTenants(
         "GET /v1/tenants/{tenant}/ports/{name}/trace"
             + "?to&protocol&dst_port&src_port&src_ip&src_mac&dst_mac&ttl",
-        1,
         this::trace);
   }
 

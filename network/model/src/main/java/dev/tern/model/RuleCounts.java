@@ -1,7 +1,7 @@
 package dev.tern.model;
 
 /**
- * How many rules each kind of resource compiles to, for pricing what is not yet a resource.
+ * How many rules each kind of resource compiles to, for sizing work before it is done.
  *
  * @param base on every switch
  * @param portShared for a bound port, on every switch of its tenant

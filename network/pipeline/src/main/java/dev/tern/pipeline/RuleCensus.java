@@ -12,7 +12,7 @@ import dev.tern.model.Subnet;
 import java.util.List;
 
 /**
- * Counts each kind of resource's rules by compiling its costliest sample, so that prices follow any
+ * Counts each kind of resource's rules by compiling its costliest sample, so that counts follow any
  * change to the {@link Pipeline}.
  */
 public final class RuleCensus {

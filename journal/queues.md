@@ -1,0 +1,62 @@
+# Fair queues in place of turns
+
+## Problem
+
+[Budgets and turns](work.md) stopped bullies, and honest users with them. One "large" change ran at a time in the whole cluster, with a
+rest of up to 35 s and no queue. The price was worked out beforehand and paid whatever happened, so a tenant with no ports could delete
+20,000 missing ones every 40 s, and keep another's revocation out for over six minutes. Four equal tenants got 29, 19, 0 and 0 turns.
+Eighty tenants, none of them "large", held one switch for 16 s. Times had been counted from the last refusal, which hid all this.
+
+## What a change costs
+
+| option | |
+| --- | --- |
+| A price beforehand, as before | It restates the pipeline, must assume that the change is valid and new, and every calm change pays for it |
+| Measure afterwards, and nothing else | Exact, and every controller sees every change, so nothing need be reported. But 80 tenants' first changes are all in the log before one is known |
+| The state machine sends a large change back with its exact cost | No race. But it applies each large change twice, needs a new command, and freezes a tuning threshold into what logs replay to |
+| **Measure afterwards, and let only one change that *may* be large into the log at a time** | "May be large" needs only the body's length and the tenant's size. A false alarm costs one commit, and a wait if its switches are full |
+
+Only the last was built. The charge is the time on the apply thread, plus the rules that `RewriteEstimate` already counts for the limit on
+one change. A security group is charged by the rules that differ.
+
+## Three controllers, one switch
+
+All controllers hear that a switch is free at the same moment, so left alone each would send it a large change: three or five moves
+where one takes 2 s. Time slots need clocks, and a back-off cannot separate newcomers that have used nothing. So there is a baton, asked for
+through the log with the command that turns used. It is held only until the change is applied, not until it is installed. The nearest
+controller would always win it, so each says whose change waits there, and gives a lighter tenant 100 ms to get there first.
+
+## What is bounded
+
+| what | bound | who waits |
+| --- | --- | --- |
+| rules that a switch has yet to write | 50,000 | large changes for that switch, and the tenants that filled it |
+| rules of all large changes under way | the limit on one change | large changes |
+| saved work that is not written | a second's drain, or the floor | everyone, lightest first; a flood is refused after 500 ms |
+| the apply thread | a tenth for large changes of tenants over their share | those tenants |
+| a tenant's changes on their way to the log | 16; one if it is over its share | that tenant |
+| a tenant's time on worker threads | a tenth of a processor, but only while it has several jobs waiting | that tenant |
+
+A tenant no longer has a rate at which it is refused, so a restart has no budget to refill. Holding a flood's requests for 500 ms also does
+what the separate pacing of refusals did.
+
+## Results
+
+RESULTS
+
+## What I got wrong
+
+- **One measure of use for all changes.** The usual load's widest tenant causes more work than any bully, in small changes. So its subnet
+  moves came last in the queue for large changes, and took 9 s at the median and 20 s at worst, with 11 refusals. Large changes are now
+  ordered by large work alone. Those moves were false alarms too, and a closer look now counts what refers to the subnet.
+- **A tenant stopped "filling" a switch once its own part was written.** In the model, 80 tenants that timed out together came back
+  together, and a bystander waited 4.7 s. They now wait until the switch has room, and return one by one.
+- **That this would be half the code.** Pricing went, but three controllers that share switches need more than a queue. Admission and its
+  two remaining estimates are 1,600 lines, from 1,970. The estimates are 450 of those, and old logs need them.
+
+## What is not covered
+
+- A first burst of changes that are each too small to be suspected is in the log before its cost is known.
+- Work of up to 100 rules for a switch is not tracked by switch.
+- A port that joins a large group is counted as its switch's first member.
+- A wide change that has waited 2.5 s keeps later ones off its switches only at its own controller.
