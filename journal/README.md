@@ -59,6 +59,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [held-bytes](held-bytes.md) | One bound on the bodies and answers in memory |
 | [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
 | [bullies](bullies.md) | Cheap subnet moves and prices; what still bounds the times beside bullies |
+| [queues](queues.md) | Fair queues in place of turns and prices; measuring work afterwards; the baton for large changes |
 | [cost-of-isolation](cost-of-isolation.md) | Alternating runs against 0.2.0; a fault that a fix brought |
 | [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |
 | [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch, and checks it after each gap |

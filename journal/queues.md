@@ -42,7 +42,42 @@ what the separate pacing of refusals did.
 
 ## Results
 
-RESULTS
+One run each, on a 32-core virtual machine with nothing else running. Times are from the first sending until installed.
+
+| `tools/heavy-work`: 800 switches, 200 changes a second | queues | 0.2.0 |
+| --- | --- | --- |
+| ten subnet moves at once | 0.53 s | 0.72 s |
+| drain 40 hypervisors | 1.20 s | 0.91 s |
+| import 3,000 tenants | 1.66 s | 1.15 s |
+| worst revocation meanwhile: other switches; the same | 0.23; 0.26 s | 0.31; 0.62 s |
+
+The drain and the import are slower than without admission, probably since their parts enter the log one by one.
+
+| `tern bench --scenario bully --duration 30s`, full size, ms | first form | ordered by large work |
+| --- | --- | --- |
+| p99 before the bullies | 12 | 12 |
+| other switches: p99; worst | 496; 987 | 169; 368 |
+| same switches, worst | 19,874 | 1,131 |
+| worst revocation: other switches; the same | 624; 1,793 | 182; 582 |
+| bullies' subnet moves saved (turns saved 1 in 40 s) | 30 | 46 |
+| 429s to others; reloads | 11; 0 | 0; 0 |
+
+The second run also had other work on the input controller's state, so the gain on other switches is not the order's alone.
+
+These had 8 cores of a busy machine:
+
+| | turns | queues |
+| --- | --- | --- |
+| large changes of four equal tenants in 120 s | 29, 19, 0, 0 | 611, 613, 590, 621 |
+| a revocation beside a tenant whose long changes fail | refused after 393 s | under 0.1 s |
+| a small tenant's worst on a switch that 80 tenants load | 16 s | 3.7 s |
+| eight tenants move 19,900 ports at once, on the same switches | one accepted | five or six in 6.3 s; the rest get a 429 after 5 s |
+
+With one controller of each layer killed, `bully` has run only at scale 0.25 on those 8 cores. The checker passed, and no bystander got a 429.
+But the worst was 1.0 s on other switches and 8.3 s on the same. A guess: a switch that is being taken over reads as unreachable, so its
+load is forgotten and further moves get in.
+
+In a flood, a client with a fixed number of connections now falls behind sooner, since each refusal takes 500 ms. `OverloadTest` takes minutes for that.
 
 ## What I got wrong
 
