@@ -63,7 +63,7 @@ void main(String[] args) throws Exception {
       LockSupport.parkNanos(due - System.nanoTime());
     }
     long scheduled = due;
-    log.propose(new byte[300], outcome -> lines.add(scheduled + " "
+    log.propose(new byte[300], false, outcome -> lines.add(scheduled + " "
         + (System.nanoTime() - scheduled) / 1000 + " " + outcome.getClass().getSimpleName()));
   }
 }

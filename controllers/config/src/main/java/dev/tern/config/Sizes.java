@@ -10,17 +10,22 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells, before it is applied, whether a change may be large. A short change can do little more
  * than rewrite its tenant, so this needs only the tenant's size, and nothing of what the change
- * means. Any thread may call {@link #mayBeLarge}, and the machine's thread calls the rest.
+ * means. Any thread may call {@link #mayBeLarge} and {@link #isWide}, and the machine's thread
+ * calls the rest.
  */
 public final class Sizes {
   /** Past this many rules on a switch a tenant is big. A port counts as several, bound or not. */
   private static final int BIG = 2000;
+
+  /** Writing to this many switches takes about as long as the rest between groups. */
+  private static final int WIDE = 256;
 
   private static final int PER_PORT = 4;
   private static final int LONG_BODY_BYTES = 32 << 10;
@@ -38,6 +43,8 @@ public final class Sizes {
   /** For each big tenant, whether its security groups alone make it so. */
   private final Map<String, Boolean> big = new ConcurrentHashMap<>();
 
+  private final Set<String> wide = ConcurrentHashMap.newKeySet();
+
   public Sizes(ConfigMachine machine) {
     this.machine = machine;
   }
@@ -46,6 +53,7 @@ public final class Sizes {
   public void restart() {
     names.clear();
     big.clear();
+    wide.clear();
     machine.store().keyed(Kind.TENANT).forEach(tenant -> measure(tenant.key()));
   }
 
@@ -53,17 +61,26 @@ public final class Sizes {
   public void measure(int tenant) {
     Holdings holdings = machine.store().holdings(tenant);
     RuleEstimate rules = holdings.estimate();
-    if (Math.max(rules.perSwitch(), (long) PER_PORT * holdings.count(Kind.PORT)) > BIG) {
+    boolean isBig = Math.max(rules.perSwitch(), (long) PER_PORT * holdings.count(Kind.PORT)) > BIG;
+    boolean isWide = rules.switches() >= WIDE;
+    if (isBig || isWide) {
       String name = machine.store().get(Kind.TENANT, tenant).name();
       names.put(tenant, name);
-      big.put(name, rules.filters() > BIG);
+      var _ = isBig ? big.put(name, rules.filters() > BIG) : big.remove(name);
+      var _ = isWide ? wide.add(name) : wide.remove(name);
     } else if (names.containsKey(tenant)) {
       String name = names.remove(tenant);
       // The same change may have given the name to a new tenant.
       if (!names.containsValue(name)) {
         big.remove(name);
+        wide.remove(name);
       }
     }
+  }
+
+  /** Whether the change is to a tenant on many switches. */
+  public boolean isWide(List<Operation> ops) {
+    return !ops.isEmpty() && wide.contains(ops.getFirst().target().owner());
   }
 
   /** Writing a port or a security group rewrites no other port. Any other kind may. */

@@ -11,6 +11,19 @@ import dev.tern.node.Tuning;
  * thread uses it.
  */
 final class GroupPace {
+  /**
+   * The time from one entry to the next.
+   *
+   * @param urgentNanos what is left of it once an urgent command waits
+   */
+  record Rest(long nanos, long urgentNanos) {}
+
+  /** Below this rate most groups would hold one change anyway, so a rest would save little. */
+  private static final double IDLE_RATE = 400;
+
+  private static final double BUSY_RATE = 1200;
+  private static final long BUSY_MICROS = 2000;
+
   private static final int FREE_SHARDS = 6;
   private static final long MICROS_PER_SHARD = 125;
   private static final long MOST_FOR_SHARDS_MICROS = 20_000;
@@ -42,13 +55,18 @@ final class GroupPace {
   /**
    * {@code full} says that commands were left out of the entry, so waiting would gather nothing.
    */
-  long restNanos(int commands, boolean full, long nowNanos) {
+  Rest after(int commands, boolean full, long nowNanos) {
     rate *= Math.exp((lastNanos - nowNanos) / 1e9 / MEMORY_SECONDS);
     rate += commands / MEMORY_SECONDS;
     lastNanos = nowNanos;
     long loadMicros =
         Math.min((long) ((rate - FREE_RATE) * MICROS_PER_CHANGE_A_SECOND), MOST_FOR_LOAD_MICROS);
-    long micros = full ? 0 : Math.max(shardMicros, loadMicros);
-    return 1000 * tuning.getAtLeastByDefault(Tunable.MIN_GROUP_INTERVAL_US, micros);
+    long least = Math.max(shardMicros, loadMicros);
+    double busy = Math.clamp((rate - IDLE_RATE) / (BUSY_RATE - IDLE_RATE), 0, 1);
+    return new Rest(nanos(full ? 0 : least + (long) (busy * BUSY_MICROS)), nanos(full ? 0 : least));
+  }
+
+  private long nanos(long byDefaultMicros) {
+    return 1000 * tuning.getAtLeastByDefault(Tunable.MIN_GROUP_INTERVAL_US, byDefaultMicros);
   }
 }

@@ -31,7 +31,7 @@ final class Proposer<R> {
   /** The way to the leader. */
   interface Route {
     /** Returns false if nothing was sent. */
-    boolean send(Leader leader, List<ProposedCommand> commands);
+    boolean send(Leader leader, List<ProposedCommand> commands, boolean anyUrgent);
   }
 
   private static final long MAX_PENDING_BYTES = 64L << 20;
@@ -50,14 +50,16 @@ final class Proposer<R> {
 
   private static final class Proposal<R> {
     final byte[] bytes;
+    final boolean urgent;
     final Consumer<Outcome<R>> done;
     final long deadlineNanos;
 
     /** Whether it may be in the log. */
     boolean inDoubt;
 
-    Proposal(byte[] bytes, Consumer<Outcome<R>> done, long deadlineNanos) {
+    Proposal(byte[] bytes, boolean urgent, Consumer<Outcome<R>> done, long deadlineNanos) {
       this.bytes = bytes;
+      this.urgent = urgent;
       this.done = done;
       this.deadlineNanos = deadlineNanos;
     }
@@ -98,8 +100,9 @@ final class Proposer<R> {
   }
 
   /** May be called from any thread. */
-  void propose(byte[] bytes, Consumer<Outcome<R>> done) {
-    var proposal = new Proposal<>(bytes, done, clockNanos.getAsLong() + Settings.DEADLINE_NANOS);
+  void propose(byte[] bytes, boolean urgent, Consumer<Outcome<R>> done) {
+    var proposal =
+        new Proposal<>(bytes, urgent, done, clockNanos.getAsLong() + Settings.DEADLINE_NANOS);
     int count = pendingCount.incrementAndGet();
     if (pendingBytes.addAndGet(bytes.length) > MAX_PENDING_BYTES
         || count > maxPending
@@ -204,15 +207,17 @@ final class Proposer<R> {
       List<ProposedCommand> commands = new ArrayList<>();
       List<Proposal<R>> proposals = new ArrayList<>();
       int bytes = 0;
+      boolean urgent = false;
       for (var next : pending.tailMap(lastSent, false).entrySet()) {
         proposals.add(next.getValue());
+        urgent |= next.getValue().urgent;
         commands.add(new ProposedCommand(process, next.getKey(), next.getValue().bytes));
         bytes += commands.getLast().size();
         if (bytes >= ProposedCommand.BATCH_BYTES) {
           break;
         }
       }
-      if (commands.isEmpty() || !route.send(leader, commands)) {
+      if (commands.isEmpty() || !route.send(leader, commands, urgent)) {
         return;
       }
       proposals.forEach(proposal -> proposal.inDoubt = true);

@@ -224,36 +224,39 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     barriers.leaderChanged();
   }
 
-  private boolean forward(Leader to, List<ProposedCommand> commands) {
+  private boolean forward(Leader to, List<ProposedCommand> commands, boolean urgent) {
     if (to.name().equals(self)) {
-      return accept(to.term(), commands);
+      return accept(to.term(), commands, urgent);
     }
     PeerLink link = peers.link(to.name());
     if (link != null) {
       link.send(
           FrameType.COMMANDS,
-          out -> Wire.writeList(out.writeLong(to.term()), commands, ProposedCommand::write));
+          out -> {
+            Wire.writeList(out.writeLong(to.term()), commands, ProposedCommand::write);
+            out.writeBoolean(urgent);
+          });
     }
     return link != null;
   }
 
-  private boolean accept(long term, List<ProposedCommand> commands) {
+  private boolean accept(long term, List<ProposedCommand> commands, boolean urgent) {
     if (sequencer == null || sequencer.term != term || closed) {
       return false;
     }
-    sequencer.accept(commands);
+    sequencer.accept(commands, urgent);
     return true;
   }
 
   @Override
-  public void propose(byte[] command, Consumer<Outcome<R>> done) {
+  public void propose(byte[] command, boolean urgent, Consumer<Outcome<R>> done) {
     String reason = availability.refusal();
     if (command.length > MAX_COMMAND_BYTES) {
       done.accept(new Outcome.Refused<>(new Rejection(Kind.INVALID, "the change is too large")));
     } else if (reason != null) {
       done.accept(new Outcome.Refused<>(new Rejection(Kind.UNAVAILABLE, reason)));
     } else {
-      proposer.propose(command, done);
+      proposer.propose(command, urgent, done);
     }
   }
 
@@ -406,7 +409,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         return;
       }
       switch (type) {
-        case COMMANDS -> accept(body.readLong(), Wire.readList(body, ProposedCommand::read));
+        case COMMANDS ->
+            accept(
+                body.readLong(),
+                Wire.readList(body, ProposedCommand::read),
+                body.isReadable() && body.readBoolean());
         case COMMITTED -> catchUp.announced(calls.commitAnnounced(from, body));
         case QUESTION -> doorkeeper.asked(from, body);
         case REPORT -> doorkeeper.answered(from, body);

@@ -47,8 +47,10 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /**
    * Saves and applies a command, once at most. {@code done} is called once, within 10 seconds; with
    * {@link Outcome.Applied}, on the apply thread just after the entry was applied.
+   *
+   * @param urgent whether the leader should cut short its wait for more commands
    */
-  void propose(byte[] command, Consumer<Outcome<R>> done);
+  void propose(byte[] command, boolean urgent, Consumer<Outcome<R>> done);
 
   /**
    * Completes, on the apply thread, once this member has applied everything that any member had

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's side of proposing, for one term, on the loop. The next entry is whatever arrived
- * while the last was being saved. No command enters this term twice, and none enters another.
+ * during the {@link GroupPace rest} after the last. No command enters this term twice, and none
+ * enters another.
  */
 final class Sequencer {
   /**
@@ -45,7 +46,11 @@ final class Sequencer {
   private final Queue<Batch> turnedAway = new ArrayDeque<>();
   private long queuedBytes;
   private @Nullable Runnable whenIdle;
-  private int rests;
+  private int holds;
+  private GroupPace.Rest rest = new GroupPace.Rest(0, 0);
+  private long formedNanos;
+  private boolean urgent;
+  private Loop.@Nullable Handle alarm;
   private boolean blocked;
   private boolean stopped;
 
@@ -55,6 +60,7 @@ final class Sequencer {
     this.settings = settings;
     this.pace = pace;
     this.term = term;
+    formedNanos = loop.nanoTime();
   }
 
   /** From the term's first such entry, proposers learn that earlier terms are over. */
@@ -63,7 +69,11 @@ final class Sequencer {
   }
 
   /** Takes one proposer's commands, in rising order, of which the first may be repeats. */
-  void accept(List<ProposedCommand> commands) {
+  void accept(List<ProposedCommand> commands, boolean anyUrgent) {
+    if (anyUrgent && !urgent) {
+      urgent = true;
+      clearAlarm();
+    }
     for (ProposedCommand command : commands) {
       if (command.number() > lastNumberByProcess.getOrDefault(command.process(), 0L)
           && queuedBytes < MAX_QUEUED_BYTES) {
@@ -93,12 +103,13 @@ final class Sequencer {
       whenIdle = null;
       task.run();
     }
-    while (!turnedAway.isEmpty() && rests == 0) {
+    while (!turnedAway.isEmpty() && holds == 0) {
       append(turnedAway.remove());
     }
     while (!queue.isEmpty()
-        && rests == 0
-        && inFlightSinceNanos.size() < settings.batchesInFlight()) {
+        && holds == 0
+        && inFlightSinceNanos.size() < settings.batchesInFlight()
+        && due()) {
       List<ProposedCommand> commands = new ArrayList<>();
       long queuedBefore = queuedBytes;
       while (!queue.isEmpty()
@@ -108,10 +119,32 @@ final class Sequencer {
         queuedBytes -= commands.getLast().size();
       }
       append(0, commands);
-      long restNanos = pace.restNanos(commands.size(), !queue.isEmpty(), loop.nanoTime());
-      if (restNanos > 0) {
-        rest(restNanos);
-      }
+      formedNanos = loop.nanoTime();
+      rest = pace.after(commands.size(), !queue.isEmpty(), formedNanos);
+      urgent = false;
+      clearAlarm();
+    }
+  }
+
+  /** Whether the rest is over. If not, it sets the alarm for then. */
+  private boolean due() {
+    long leftNanos = formedNanos + (urgent ? rest.urgentNanos() : rest.nanos()) - loop.nanoTime();
+    if (leftNanos > 0 && alarm == null) {
+      alarm =
+          loop.schedule(
+              leftNanos,
+              () -> {
+                alarm = null;
+                advance();
+              });
+    }
+    return leftNanos <= 0;
+  }
+
+  private void clearAlarm() {
+    if (alarm != null) {
+      alarm.cancel();
+      alarm = null;
     }
   }
 
@@ -120,18 +153,18 @@ final class Sequencer {
    * followers' logs are then as good as level, so either can win a vote.
    */
   void restAndThen(Runnable task) {
-    rest(2 * settings.tickNanos() * RaftNodes.TICKS_PER_ELECTION_TIMEOUT);
+    hold(2 * settings.tickNanos() * RaftNodes.TICKS_PER_ELECTION_TIMEOUT);
     whenIdle = task;
     advance();
   }
 
-  private void rest(long nanos) {
-    rests++;
-    loop.schedule(nanos, this::rested);
+  private void hold(long nanos) {
+    holds++;
+    loop.schedule(nanos, this::released);
   }
 
-  private void rested() {
-    rests--;
+  private void released() {
+    holds--;
     advance();
   }
 
@@ -151,7 +184,7 @@ final class Sequencer {
     if (status.getRaftError() == RaftError.EBUSY && !stopped) {
       turnedAway.add(batch);
       blocked = true;
-      rest(settings.tickNanos());
+      hold(settings.tickNanos());
     }
   }
 

@@ -29,7 +29,7 @@ final class Load {
       for (var member : members.running.entrySet()) {
         String command = member.getKey() + round;
         var outcome = new CompletableFuture<Outcome<Integer>>();
-        member.getValue().log().propose(command.getBytes(UTF_8), outcome::complete);
+        member.getValue().log().propose(command.getBytes(UTF_8), false, outcome::complete);
         sent.add(outcome.thenAccept(result -> outcomes.put(command, result)));
       }
       sent.forEach(CompletableFuture::join);

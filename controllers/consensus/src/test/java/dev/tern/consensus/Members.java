@@ -182,7 +182,7 @@ final class Members implements AutoCloseable {
 
   CompletableFuture<Outcome<Integer>> propose(String name, String command) {
     var outcome = new CompletableFuture<Outcome<Integer>>();
-    log(name).propose(command.getBytes(UTF_8), outcome::complete);
+    log(name).propose(command.getBytes(UTF_8), false, outcome::complete);
     return outcome;
   }
 

@@ -17,7 +17,7 @@ class ProposerTest {
   private final Proposer<String> proposer =
       new Proposer<>(Runnable::run, () -> 0, PROCESS, 10, this::send);
 
-  private boolean send(Leader leader, List<ProposedCommand> commands) {
+  private boolean send(Leader leader, List<ProposedCommand> commands, boolean urgent) {
     if (linked) {
       commands.forEach(command -> sent.add(command.number() + " in term " + leader.term()));
     }
@@ -28,7 +28,7 @@ class ProposerTest {
   void proposeInTermOne() {
     proposer.follow(new Leader("a", 1));
     proposer.reached(1);
-    proposer.propose(new byte[1], outcomes::add);
+    proposer.propose(new byte[1], false, outcomes::add);
   }
 
   @Test
@@ -36,11 +36,11 @@ class ProposerTest {
     long[] nowNanos = {0};
     var slow = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 4096, this::send);
     for (int i = 0; i < 300; i++) {
-      slow.propose(new byte[1], outcomes::add);
+      slow.propose(new byte[1], false, outcomes::add);
     }
     assertThat(outcomes).isEmpty();
     nowNanos[0] = 2_100_000_000;
-    slow.propose(new byte[1], outcomes::add);
+    slow.propose(new byte[1], false, outcomes::add);
     assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
   }
 
@@ -52,7 +52,7 @@ class ProposerTest {
     slow.reached(1);
     sent.clear();
     for (int i = 0; i < 4096; i++) {
-      slow.propose(new byte[1], outcomes::add);
+      slow.propose(new byte[1], false, outcomes::add);
     }
     assertThat(outcomes).isEmpty();
     assertThat(sent).hasSize(1024);
@@ -92,7 +92,7 @@ class ProposerTest {
   @Test
   void aNewLinkGetsAllThatIsPendingInOrder() {
     linked = false;
-    proposer.propose(new byte[1], outcomes::add);
+    proposer.propose(new byte[1], false, outcomes::add);
     linked = true;
     proposer.follow(new Leader("a", 1));
     assertThat(sent).containsExactly("1 in term 1", "1 in term 1", "2 in term 1");
@@ -101,7 +101,7 @@ class ProposerTest {
   @Test
   void atTheDeadlineWhatWasSentIsUnknownAndTheRestRefused() {
     proposer.follow(null);
-    proposer.propose(new byte[1], outcomes::add);
+    proposer.propose(new byte[1], false, outcomes::add);
     proposer.expire(Settings.DEADLINE_NANOS);
     assertThat(outcomes).isEmpty();
     proposer.expire(Settings.DEADLINE_NANOS + 1);

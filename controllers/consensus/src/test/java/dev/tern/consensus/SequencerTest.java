@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,7 +53,36 @@ class SequencerTest {
   }
 
   private void accept(long number) {
-    sequencer.accept(List.of(new ProposedCommand(7, number, new byte[1])));
+    sequencer.accept(List.of(new ProposedCommand(7, number, new byte[1])), false);
+  }
+
+  private List<Integer> sizes() {
+    return log.stream().map(batch -> batch.commands().size()).toList();
+  }
+
+  /** Runs for a number of quarter milliseconds, with a command in each. */
+  private void stream(long firstNumber, int count) {
+    for (int i = 0; i < count; i++) {
+      long number = firstNumber + i;
+      loop.execute(() -> accept(number));
+      world.run(ofNanos(250_000));
+    }
+  }
+
+  @Test
+  void underLoadCommandsGatherUntilAnUrgentOneComes() {
+    stream(1, 2000);
+    log.clear();
+    stream(3000, 80);
+    assertThat(sizes()).hasSizeBetween(7, 10);
+
+    log.clear();
+    for (long number = 4000; number < 4004; number++) {
+      var urgent = List.of(new ProposedCommand(7, number, new byte[1]));
+      loop.execute(() -> sequencer.accept(urgent, true));
+      world.run(ofNanos(500_000));
+    }
+    assertThat(sizes()).hasSize(4);
   }
 
   @Test

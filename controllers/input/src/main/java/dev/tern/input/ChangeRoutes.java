@@ -98,7 +98,7 @@ record ChangeRoutes(
     long parsed = System.nanoTime();
     CompletableFuture<Result> result =
         new Submitter(configuration, settler, workers, gate(call, ops, bodyBytes))
-            .submit(call, change);
+            .submit(call, change, sizes.isWide(ops));
     InputMetrics.observe(InputMetrics.PARSE, parsed - arrived);
     return result.thenCompose(
         outcome -> {

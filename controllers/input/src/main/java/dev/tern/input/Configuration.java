@@ -118,27 +118,30 @@ final class Configuration {
    * past the feature level never enters the log, where it would stop an older member.
    */
   CompletableFuture<Result> submit(Command command) {
-    return prepare(command, command.encode()).get();
+    return prepare(command, command.encode(), false).get();
   }
 
   /** The same for later, with a command that is encoded already. As a rule only that is kept. */
-  Supplier<CompletableFuture<Result>> prepare(Command command, byte[] encoded) {
+  Supplier<CompletableFuture<Result>> prepare(Command command, byte[] encoded, boolean urgent) {
     try {
       command.require(levels());
     } catch (Refusal _) {
       return () ->
-          caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> propose(encoded));
+          caughtUp()
+              .thenRun(() -> command.require(levels()))
+              .thenCompose(_ -> propose(encoded, urgent));
     }
-    return () -> propose(encoded);
+    return () -> propose(encoded, urgent);
   }
 
-  private CompletableFuture<Result> propose(byte[] encoded) {
+  private CompletableFuture<Result> propose(byte[] encoded, boolean urgent) {
     if (encoded.length > ReplicatedLog.MAX_COMMAND_BYTES) {
       throw new ApiException(413, "the change is too large to save; split it");
     }
     var result = new CompletableFuture<Result>();
     log.propose(
         encoded,
+        urgent,
         outcome -> {
           switch (outcome) {
             case Outcome.Applied(Result applied) -> result.complete(applied);

@@ -21,13 +21,14 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
     CompletableFuture<Result> pass(Supplier<CompletableFuture<Result>> save);
   }
 
-  CompletableFuture<Result> submit(Call call, Change change) {
+  /** A wide change takes longest to install, so it does not also wait for others to join it. */
+  CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
     var plain = new Command.Submit(call.caller(), change);
     Conditions conditions = call.request().conditions();
     Command command =
         conditions.any() ? new Command.Conditional(Etags.precondition(conditions), plain) : plain;
     byte[] bytes = command.encode();
-    return gate.pass(configuration.prepare(command, bytes))
+    return gate.pass(configuration.prepare(command, bytes, wide))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
   }
 
@@ -39,7 +40,8 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
     return settler
         .settle()
         .thenComposeAsync(
-            _ -> gate.pass(configuration.prepare(Command.decode(bytes), bytes)), workers.bulk(call))
+            _ -> gate.pass(configuration.prepare(Command.decode(bytes), bytes, false)),
+            workers.bulk(call))
         .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
   }
 

@@ -11,7 +11,7 @@ public enum FrameType {
   /** One of JRaft's requests, with a number that the reply repeats. */
   CALL(3),
   REPLY(4),
-  /** Commands for the leader of one term. */
+  /** Commands for the leader of one term, and from 0.3.0 on whether any is urgent. */
   COMMANDS(5),
   /** The leader's commit point, sent as soon as it moves. */
   COMMITTED(6),
