@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each member pings at each of its ticks, and a stalled one skips ticks. So a member that missed
  * half of its own, while a peer made twice as many, is slower than that peer. When all are starved
- * alike nobody moves. Used on the loop. Safety does not depend on it.
+ * alike nobody moves. The lead also goes to a peer that is much {@link RoundTrips nearer} to the
+ * rest. Used on the loop. Safety does not depend on it.
  */
 final class Handover {
   private static final int ROUND_TICKS = 16;
@@ -25,6 +27,7 @@ final class Handover {
   private static final long REST_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final long tickNanos;
+  private final Predicate<String> nearer;
   private final Map<String, Integer> pings = new HashMap<>();
   private Set<String> quicker = Set.of();
   private Set<String> quickerBefore = Set.of();
@@ -32,7 +35,8 @@ final class Handover {
   private long roundBeganNanos;
   private long restUntilNanos;
 
-  Handover(long tickNanos, long nowNanos) {
+  Handover(long tickNanos, Predicate<String> nearer, long nowNanos) {
+    this.nearer = nearer;
     this.tickNanos = tickNanos;
     roundBeganNanos = nowNanos;
     restUntilNanos = nowNanos;
@@ -70,6 +74,10 @@ final class Handover {
     return quicker.contains(peer) && quickerBefore.contains(peer);
   }
 
+  private boolean keepsPace(String peer) {
+    return 4 * pings.getOrDefault(peer, 0) >= 3 * ticks;
+  }
+
   private Set<String> twiceAsQuick() {
     return pings.entrySet().stream()
         .filter(peer -> peer.getValue() >= Math.max(2 * ticks, ROUND_TICKS / 2))
@@ -79,7 +87,7 @@ final class Handover {
 
   private @Nullable String quickest(Collection<String> heirs) {
     return heirs.stream()
-        .filter(quicker::contains)
+        .filter(name -> outpacedBy(name) || (nearer.test(name) && keepsPace(name)))
         .max(Comparator.comparing(name -> pings.getOrDefault(name, 0)))
         .orElse(null);
   }

@@ -267,8 +267,11 @@ final class RaftCalls {
     return index;
   }
 
-  /** A leader's heartbeats are queued behind its long entry, whose bytes must stand in for them. */
-  void receiving(PeerLink from) {
+  /**
+   * Takes another sign of the leader's life for a heartbeat. JRaft's own pass through three
+   * threads, and queue behind long entries.
+   */
+  void alive(PeerLink from) {
     if (lastLeader != null && lastLeader.name().equals(from.name())) {
       Forgeries.deliver(
           node, Forgeries.heartbeat(node, from.name(), lastLeader.term(), LogEnd.EMPTY));

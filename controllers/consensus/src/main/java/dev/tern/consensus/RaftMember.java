@@ -17,6 +17,7 @@ import dev.tern.consensus.jraft.Replies;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
+import dev.tern.consensus.net.Pong;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
 import dev.tern.node.Host;
@@ -73,6 +74,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final CatchUp catchUp;
   private final Availability availability;
   private final ElectionTimeout electionTimeout;
+  private final RoundTrips roundTrips;
   private final Handover handover;
 
   /** Holds the loop back until the constructor has made every part. */
@@ -103,7 +105,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     loop = host.newLoop("raft");
     loop.execute(built::join);
     pace = GroupPace.of(cluster, loop.nanoTime());
-    handover = new Handover(settings.tickNanos(), loop.nanoTime());
+    roundTrips = new RoundTrips(self);
+    handover = new Handover(settings.tickNanos(), roundTrips::nearer, loop.nanoTime());
     try {
       schedule =
           new SnapshotSchedule(settings.snapshotAfterBytes(), new Random(), System.nanoTime());
@@ -163,7 +166,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     List<String> members = doorkeeper.members();
     peers.noteVoters(members);
-    int timeoutMillis = electionTimeout.timeoutMillis(leader, members);
+    roundTrips.tick(members, peers.congested());
+    int timeoutMillis =
+        Math.max(
+            electionTimeout.timeoutMillis(leader, members),
+            electionTimeout.leastMillis(roundTrips.majorityNanos()));
     // JRaft gives up a snapshot's transfer, at either end, when a heartbeat is a timeout late.
     boolean transferring = calls.installing() || (sequencer != null && laggards.any());
     int leastMillis = transferring ? TRANSFER_TIMEOUT_MILLIS : 0;
@@ -200,7 +207,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     List<String> heirs = leading == null ? List.of() : doorkeeper.members();
     String heir = handover.tick(heirs, leading != null && leading.blocked(), loop.nanoTime());
     if (leading != null && heir != null) {
-      LOG.warn("{} runs far slower than {}, and asks it to lead", self, heir);
+      LOG.warn(
+          "{} is far slower or farther from the rest than {}, and asks it to lead", self, heir);
       leading.restAndThen(() -> calls.askToStand(heir, leading.term));
     }
   }
@@ -424,7 +432,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void receiving(PeerLink from) {
       if (!closed) {
-        calls.receiving(from);
+        calls.alive(from);
       }
     }
 
@@ -432,6 +440,20 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void pinged(String peer) {
       electionTimeout.pinged(peer, loop.nanoTime() / 1_000_000);
       handover.pinged(peer);
+    }
+
+    @Override
+    public Pong pong(String peer) {
+      boolean leads = !closed && node.isLeader(false) && doorkeeper.members().contains(peer);
+      return new Pong(leads, availability.refusal() == null ? roundTrips.delayNanos() : 0);
+    }
+
+    @Override
+    public void answered(PeerLink from, long roundTripNanos, Pong pong) {
+      roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
+      if (pong.leads() && !closed) {
+        calls.alive(from);
+      }
     }
 
     @Override

@@ -39,6 +39,24 @@ class ElectionTimeoutTest {
   }
 
   @Test
+  void shortStallsLeaveAMarginForSeconds() {
+    pings(10, 25);
+    pings(1, 125);
+    assertThat(electionTimeout.timeoutMillis(B, MEMBERS)).isEqualTo(400);
+    pings(160, 25);
+    assertThat(electionTimeout.timeoutMillis(B, MEMBERS)).isBetween(200, 250);
+    pings(200, 25);
+    assertThat(electionTimeout.timeoutMillis(B, MEMBERS)).isEqualTo(150);
+  }
+
+  @Test
+  void aLongerPathGetsMoreTimeUpToABound() {
+    assertThat(electionTimeout.leastMillis(200_000)).isLessThan(150);
+    assertThat(electionTimeout.leastMillis(1_000_000)).isEqualTo(300);
+    assertThat(electionTimeout.leastMillis(50_000_000)).isEqualTo(450);
+  }
+
+  @Test
   void aSlowMinorityDelaysNoElection() {
     pings(5, 400);
     electionTimeout.pinged("c", now);

@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class HandoverTest {
   private static final long TICK = 25_000_000;
 
-  private final Handover handover = new Handover(TICK, 0);
+  private String nearer = "";
+  private final Handover handover = new Handover(TICK, name -> name.equals(nearer), 0);
   private List<String> heirs = List.of("a", "b", "c");
   private long step;
 
@@ -73,6 +74,20 @@ class HandoverTest {
     assertThat(handover.outpacedBy("c")).isFalse();
     run(40, 1, 1, 1);
     assertThat(handover.outpacedBy("b")).isFalse();
+  }
+
+  @Test
+  void oneStallOfTheLeaderMovesNothing() {
+    run(400, 1, 1, 1);
+    assertThat(run(16, 16, 1, 1)).isEmpty();
+    assertThat(run(400, 1, 1, 1)).isEmpty();
+  }
+
+  @Test
+  void aNearerPeerIsAskedUnlessItStalls() {
+    nearer = "c";
+    assertThat(run(160, 1, 1, 2)).isEmpty();
+    assertThat(run(40, 1, 1, 1)).containsExactly("c");
   }
 
   @Test

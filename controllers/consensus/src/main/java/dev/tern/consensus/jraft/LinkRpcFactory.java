@@ -33,9 +33,33 @@ public final class LinkRpcFactory implements RaftRpcFactory {
   public static final class Options extends NodeOptions {
     private final Outbox outbox;
     private volatile boolean congested;
+    private volatile long nextTickNanos = Long.MAX_VALUE;
+    private volatile int lateMillis;
 
     public Options(Outbox outbox) {
       this.outbox = outbox;
+    }
+
+    /** The loop has ticked, and should again in this time. */
+    void ticked(long tickNanos) {
+      lateMillis = overdueMillis();
+      nextTickNanos = System.nanoTime() + tickNanos;
+    }
+
+    private int overdueMillis() {
+      long due = nextTickNanos;
+      return due == Long.MAX_VALUE
+          ? 0
+          : Math.clamp((System.nanoTime() - due) / 1_000_000, 0, 60_000);
+    }
+
+    /**
+     * JRaft's timer has a thread of its own. The time for which the loop has not listened is no
+     * silence of the leader's, and still counts in the tick after, while the loop reads what came.
+     */
+    @Override
+    public int getElectionTimeoutMs() {
+      return super.getElectionTimeoutMs() + overdueMillis() + lateMillis;
     }
 
     /** See {@link Peers#congested}. */

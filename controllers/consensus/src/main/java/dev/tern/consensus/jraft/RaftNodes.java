@@ -26,12 +26,14 @@ public final class RaftNodes {
   private RaftNodes() {}
 
   /**
-   * Heartbeats keep their pace. A candidate's time for collecting votes can only be stretched
-   * through its random part.
+   * Call at each tick. Heartbeats keep their pace. A candidate's time for collecting votes can only
+   * be stretched through its random part.
    */
   public static void setTimeouts(NodeImpl node, int configured, int millis, boolean congested) {
-    ((LinkRpcFactory.Options) node.getOptions()).setCongested(congested);
-    node.getOptions().setElectionTimeoutMs(millis);
+    var options = (LinkRpcFactory.Options) node.getOptions();
+    options.ticked(configured * 1_000_000L / TICKS_PER_ELECTION_TIMEOUT);
+    options.setCongested(congested);
+    options.setElectionTimeoutMs(millis);
     node.getRaftOptions().setMaxElectionDelayMs(configured / 2 + 3 * (millis - configured));
   }
 

@@ -19,7 +19,7 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
    * The election timer only checks whether the leader has been silent for a whole timeout. At
    * JRaft's pace of one check for each timeout, noticing takes up to three.
    */
-  private static final int CHECKS_PER_TIMEOUT = 8;
+  private static final int CHECKS_PER_TIMEOUT = 16;
 
   @Override
   public Timer createTimer(String name) {

@@ -4,7 +4,10 @@ import dev.tern.node.ProtocolException;
 
 /** What a frame between input controllers holds. */
 public enum FrameType {
-  /** First on every link: protocol version, name, process id and cluster id. */
+  /**
+   * First on every link: protocol version, name, process id, cluster id, and from 0.3.0 on a byte
+   * that asks for pongs.
+   */
   HELLO(1),
   /** A sign of life, with the cluster id. */
   PING(2),
@@ -17,7 +20,9 @@ public enum FrameType {
   COMMITTED(6),
   /** A restarted member asks for a report. */
   QUESTION(7),
-  REPORT(8);
+  REPORT(8),
+  /** Answers a ping at once: whether the sender leads the receiver, and its delay as a leader. */
+  PONG(9);
 
   private static final FrameType[] ALL = values();
 

@@ -11,6 +11,7 @@ import dev.tern.node.LinkHandler;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,8 @@ public final class PeerLink implements LinkHandler {
 
   private final Peers peers;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
+  private boolean pongs;
   private @Nullable Link link;
   private long lastCall;
   private long congestedUntilNanos;
@@ -95,6 +98,9 @@ public final class PeerLink implements LinkHandler {
           }
         });
     sent = own;
+    if (pongs) {
+      pingedAtNanos.enqueue(peers.loop.nanoTime());
+    }
   }
 
   /** The peer's latest, if it has a say. */
@@ -151,7 +157,7 @@ public final class PeerLink implements LinkHandler {
         FrameType.HELLO,
         out -> {
           Wire.writeString(out.writeByte(VERSION), peers.self.name());
-          out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong());
+          out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong()).writeBoolean(true);
         });
   }
 
@@ -174,6 +180,18 @@ public final class PeerLink implements LinkHandler {
         if (peers.sameCluster(this, frame.readLong())) {
           heard = frame.isReadable() ? Roster.read(frame) : heard;
           peers.listener.pinged(name);
+          if (pongs) {
+            Pong pong = peers.listener.pong(name);
+            send(
+                FrameType.PONG, out -> out.writeBoolean(pong.leads()).writeLong(pong.delayNanos()));
+          }
+        }
+      }
+      case PONG -> {
+        long roundTripNanos = peers.loop.nanoTime() - pingedAtNanos.dequeueLong();
+        if (hasSay) {
+          peers.listener.answered(
+              this, roundTripNanos, new Pong(frame.readBoolean(), frame.readLong()));
         }
       }
       case CALL -> {
@@ -224,7 +242,9 @@ public final class PeerLink implements LinkHandler {
     }
     name = claimed;
     process = in.readLong();
-    if (peers.sameCluster(this, in.readLong())) {
+    long cluster = in.readLong();
+    pongs = in.isReadable() && in.readBoolean();
+    if (peers.sameCluster(this, cluster)) {
       peers.greeted(this);
     }
   }

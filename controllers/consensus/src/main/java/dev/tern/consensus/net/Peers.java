@@ -43,6 +43,11 @@ public final class Peers {
     /** Each peer pings at each of its ticks. */
     void pinged(String peer);
 
+    Pong pong(String peer);
+
+    /** A peer of release 0.3.0 or later has answered a ping. */
+    void answered(PeerLink from, long roundTripNanos, Pong pong);
+
     /** {@link #link} now gives another answer for this peer. */
     void relinked(String peer);
   }

@@ -1,0 +1,10 @@
+package dev.tern.consensus.net;
+
+/**
+ * The answer to a ping. It also keeps packets flowing both ways on every link in use, so that TCP
+ * notices a lost one within a tick, and does not wait for its own timeout.
+ *
+ * @param leads whether the sender leads, with the receiver among its voters
+ * @param delayNanos what the network would add to a change if the sender led, or 0 if unknown
+ */
+public record Pong(boolean leads, long delayNanos) {}
