@@ -47,7 +47,7 @@ final class InitCommand implements Runnable {
       split = Converters.COMMA,
       splitSynopsisLabel = ",",
       paramLabel = "HOST[:PORT]",
-      description = "One a shard.")
+      description = "2 or more.")
   List<String> logical = new ArrayList<>();
 
   @Option(
@@ -56,7 +56,7 @@ final class InitCommand implements Runnable {
       split = Converters.COMMA,
       splitSynopsisLabel = ",",
       paramLabel = "HOST[:PORT]",
-      description = "One a shard.")
+      description = "2 or more.")
   List<String> chassis = new ArrayList<>();
 
   @Option(

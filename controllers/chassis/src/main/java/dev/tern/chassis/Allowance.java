@@ -26,6 +26,10 @@ final class Allowance {
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
   private final SequencedSet<SwitchControl> takeovers = new LinkedHashSet<>();
   private final SequencedSet<SwitchControl> unchecked = new LinkedHashSet<>();
+
+  /** Every switch of the node, starting with the one whose audit is due first. */
+  final SequencedSet<SwitchControl> auditOrder = new LinkedHashSet<>();
+
   private int resyncs;
   private long newestClaim;
   private int chores;

@@ -7,15 +7,13 @@ import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.node.Tunable;
 import dev.tern.universal.ChassisRecord;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One chassis controller: the first replica of one shard and the second of another. Each has a
- * compute loop of its own. They share the driver loops, so a takeover runs on warm code and adds no
- * threads.
+ * One chassis controller: the first replica of some shards and the second of others. They share one
+ * compute loop and the driver loops, so a takeover runs on warm code and adds no threads.
  */
 public final class ChassisController {
 
@@ -50,11 +48,11 @@ public final class ChassisController {
   }
 
   private final String name;
-  private final List<ChassisReplica> replicas;
+  private final ChassisNode node;
 
-  private ChassisController(String name, List<ChassisReplica> replicas) {
+  private ChassisController(String name, ChassisNode node) {
     this.name = name;
-    this.replicas = replicas;
+    this.node = node;
   }
 
   /** Starts the named node's replicas. They run until the host stops. */
@@ -64,7 +62,6 @@ public final class ChassisController {
 
   /** Lets a test stand in for another release. */
   static ChassisController start(Host host, ClusterFile cluster, String name, int rulesVersion) {
-    List<Replica> own = cluster.replicasOn(cluster.chassis(), name);
     List<Driver.Loops> drivers =
         IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
             .mapToObj(
@@ -75,29 +72,24 @@ public final class ChassisController {
                         host.newLoop("comparer-" + index)))
             .toList();
     Loop background = host.newLoop("background");
-    var replicas = new ArrayList<ChassisReplica>();
-    for (Replica replica : own) {
-      Loop compute = host.newLoop("shard-" + replica.shard().index());
-      replicas.add(
-          new ChassisReplica(compute, drivers, background, cluster, replica, rulesVersion));
-      replicas.getLast().start(cluster);
-    }
-    return new ChassisController(name, replicas);
+    var node =
+        new ChassisNode(host.newLoop("compute"), drivers, background, cluster, name, rulesVersion);
+    node.start(cluster);
+    return new ChassisController(name, node);
   }
 
-  /** Whether both replicas are loaded and hear every logical shard. Any thread may call this. */
+  /** Whether it is loaded and hears every logical shard. Any thread may call this. */
   public boolean ready() {
     return status().ready();
   }
 
   /** Any thread may call this. */
   public Status status() {
-    List<ShardStatus> shards = replicas.stream().map(ChassisReplica::status).toList();
+    List<ShardStatus> shards = node.status();
     long group =
         shards.stream().filter(ShardStatus::loaded).mapToLong(ShardStatus::group).min().orElse(0);
     String detail =
-        replicas.stream()
-            .flatMapToInt(replica -> replica.unheardStream().stream())
+        node.unheardStream().stream()
             .mapToObj(stream -> "hears no replica of logical shard " + stream)
             .findFirst()
             .orElse(null);

@@ -13,14 +13,13 @@ import dev.tern.node.Loop;
 import dev.tern.node.Replica;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The switches of a loaded replica, and what their controls share. A cold replica has no fleet, so
  * it cannot write. Events only queue their switches; {@link #decide} acts on them between groups.
  */
-final class Fleet implements RuleStore.Listener {
+final class Fleet {
   /**
    * What outlives a fleet when its replica loads again.
    *
@@ -56,9 +55,6 @@ final class Fleet implements RuleStore.Listener {
   private final List<SwitchControl> toReport = new ArrayList<>();
   private final SwitchesToTick toTick = new SwitchesToTick();
 
-  /** Every switch, starting with the one whose audit is due first. */
-  private final SequencedSet<SwitchControl> auditOrder = new LinkedHashSet<>();
-
   private int connected;
   private long head;
   private long forgotAt;
@@ -67,59 +63,55 @@ final class Fleet implements RuleStore.Listener {
   private long commonlyUnwritten = Long.MAX_VALUE;
 
   private long now;
+  private int queuedBeforeStep;
   private boolean progressed = true;
 
-  Fleet(Context context, RuleStore store, Position loaded) {
+  Fleet(Context context, RuleStore store, Allowance allowance, Position loaded) {
     this.context = context;
     this.store = store;
     this.cluster = loaded.cluster();
     this.head = loaded.group();
     this.forgotAt = loaded.group();
-    this.allowance = new Allowance(context.pace);
+    this.allowance = allowance;
     this.now = context.loop.nanoTime();
-    store.announce(this);
+  }
+
+  /** Ends the loading, once the store has named every switch. */
+  void startCold() {
     switches.values().forEach(control -> control.startCold(head));
+    context.twin.judge(cluster, head, head);
   }
 
-  void apply(Position position, List<byte[]> records) {
-    head = position.group();
-    compute(() -> store.apply(position, records, this));
-  }
-
-  /** Applies a slice of the parts that were held. */
-  void work(int records) {
-    compute(() -> store.work(records, this));
-  }
-
-  private void compute(Runnable step) {
+  /** The store is about to take this group, or a slice of the parts that were held. */
+  void beginStep(long group) {
+    head = group;
     now = context.loop.nanoTime();
-    int queued = toDecide.size();
-    step.run();
-    // A group that no driven switch must confirm is done, and waits may hang on just that news.
-    progressed |= toDecide.size() == queued;
+    queuedBeforeStep = toDecide.size();
   }
 
-  @Override
-  public void put(SwitchPut record, DesiredTable table) {
+  void endStep() {
+    // A group that no driven switch must confirm is done, and waits may hang on just that news.
+    progressed |= toDecide.size() == queuedBeforeStep;
+  }
+
+  void put(SwitchPut record, DesiredTable table) {
     SwitchControl control =
         switches.computeIfAbsent(
             record.key(), _ -> new SwitchControl(this, record, table, context.replica.first()));
     control.put(record);
-    auditOrder.add(control);
+    allowance.auditOrder.add(control);
   }
 
-  @Override
-  public void dropped(int switchKey) {
+  void dropped(int switchKey) {
     SwitchControl control = switches.remove(switchKey);
     if (control != null) {
       forgotAt = head;
       control.drop();
-      auditOrder.remove(control);
+      allowance.auditOrder.remove(control);
     }
   }
 
-  @Override
-  public void updated(int switchKey, Update update) {
+  void updated(int switchKey, Update update) {
     switches.get(switchKey).add(update);
   }
 
@@ -127,7 +119,6 @@ final class Fleet implements RuleStore.Listener {
   void close() {
     switches.values().forEach(SwitchControl::drop);
     publish();
-    context.drivers.forEach(Driver::flush);
   }
 
   /** Acts on all that has happened since the last call. */
@@ -139,15 +130,10 @@ final class Fleet implements RuleStore.Listener {
       control.decide();
     }
     toDecide.clear();
-    for (SwitchControl next; (next = allowance.nextInLine()) != null; ) {
-      next.decide();
-    }
-    context.drivers.forEach(Driver::flush);
   }
 
   void tick() {
     now = context.loop.nanoTime();
-    allowance.tick();
     long whole = Math.min(head, store.waiting().firstGroup() - 1);
     context.twin.judge(cluster, head, whole);
     context.twin.takeChanges(switches.keySet(), this::stir);
@@ -160,9 +146,9 @@ final class Fleet implements RuleStore.Listener {
     }
     commonlyUnwritten = median(unwritten);
     if (allowance.mayAudit()
-        && !auditOrder.isEmpty()
-        && auditOrder.getFirst().jobs().offerAudit()) {
-      auditOrder.addLast(auditOrder.getFirst());
+        && !allowance.auditOrder.isEmpty()
+        && allowance.auditOrder.getFirst().jobs().offerAudit()) {
+      allowance.auditOrder.addLast(allowance.auditOrder.getFirst());
     }
     decide();
     context.twin.report(progress(), servedThrough);
@@ -188,7 +174,6 @@ final class Fleet implements RuleStore.Listener {
   /** Takes over at once, without waiting for a tick. */
   void twinLost() {
     switches.values().forEach(SwitchControl::review);
-    decide();
   }
 
   /** Whether there is news for input controllers since the last call. */
@@ -278,8 +263,10 @@ final class Fleet implements RuleStore.Listener {
   }
 
   Session open(SwitchPut record, Session.Listener listener) {
-    int indexInShard = record.key() / context.replica.shard().count();
-    return context.drivers.get(indexInShard % context.drivers.size()).open(record, listener);
+    // Counting from the shard's index, so that small shards do not all start at the same driver.
+    int place = HashCommon.mix(context.replica.shard().index()) >>> 16;
+    place += record.key() / context.replica.shard().count();
+    return context.drivers.get(place % context.drivers.size()).open(record, listener);
   }
 
   long cluster() {

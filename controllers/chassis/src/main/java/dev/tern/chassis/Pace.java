@@ -33,7 +33,7 @@ record Pace(
   /** How long updates are kept for a switch that does not take them. */
   static final long HISTORY_NANOS = SECONDS.toNanos(15);
 
-  static Pace of(Tuning tuning, int shards) {
+  static Pace of(Tuning tuning, int nodes) {
     long takeoverNanos = MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_TAKEOVER_MS));
     return new Pace(
         (int) (takeoverNanos / TICK_NANOS),
@@ -42,7 +42,7 @@ record Pace(
         MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),
         tuning.get(Tunable.CHASSIS_AUDIT_RULES_PER_SECOND),
         1000 * tuning.get(Tunable.CHASSIS_GATHER_US),
-        // Each input controller then hears at most 8,000 reports a second, however many shards.
-        1000 * tuning.getAtLeastByDefault(Tunable.CHASSIS_REPORT_US, 125L * shards));
+        // Each input controller then hears at most 8,000 reports a second, however many nodes.
+        1000 * tuning.getAtLeastByDefault(Tunable.CHASSIS_REPORT_US, 125L * nodes));
   }
 }

@@ -38,7 +38,7 @@ class HeldPartsTest {
 
   @Test
   void aPartFromAnotherHistoryIsRefused() {
-    var store = new RuleStore(WHOLE);
+    var store = new RuleStore(_ -> true);
     store.apply(
         new Position(1, 5, 50), List.of(new ChassisRecord.Hold(7, 1).encode()), new Story(1));
     List<byte[]> part = List.of(new ChassisRecord.HeldPart(7, 0).encode());
@@ -52,7 +52,7 @@ class HeldPartsTest {
 
     private final Random random;
     private final Cloud cloud = new Cloud();
-    private final RuleStore store = new RuleStore(WHOLE);
+    private final RuleStore store = new RuleStore(_ -> true);
     private final List<Plan> plans = new ArrayList<>(List.of(Plan.EMPTY));
     private final ArrayDeque<Bulk> bulkLane = new ArrayDeque<>();
     private final Map<Integer, DesiredTable> tables = new HashMap<>();
@@ -99,7 +99,7 @@ class HeldPartsTest {
       var at = new Position(1, plans.size(), plans.size());
       var prompt = new ArrayList<byte[]>();
       var bulk = new ArrayList<byte[]>();
-      next.recordsSince(plans.getLast(), WHOLE, WHOLE).stream()
+      next.recordsSince(plans.getLast(), WHOLE, _ -> true).stream()
           .map(ChassisRecord::decode)
           .sorted(
               Comparator.comparingInt(

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
  * The universal rules and switches at one group. It is the tests' oracle, and stands in for the
@@ -25,14 +26,14 @@ record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
   record Tenant(Set<Integer> span, List<UniversalRule> rules) {
     static final Tenant NONE = new Tenant(Set.of(), List.of());
 
-    private Tenant seenBy(Shard chassis, int key) {
-      var here = new TreeSet<>(span.stream().filter(chassis::owns).toList());
+    private Tenant seenBy(IntPredicate chassis, int key) {
+      var here = new TreeSet<>(span.stream().filter(chassis::test).toList());
       return here.isEmpty() && key != 0
           ? NONE
           : new Tenant(
               here,
               rules.stream()
-                  .filter(r -> !(r instanceof UniversalRule.Local l) || chassis.owns(l.switchKey()))
+                  .filter(r -> !(r instanceof UniversalRule.Local l) || chassis.test(l.switchKey()))
                   .toList());
     }
   }
@@ -70,18 +71,18 @@ record Plan(Map<Integer, SwitchPut> switches, Map<Integer, Tenant> tenants) {
         .orElse(null);
   }
 
-  /** What one logical shard tells one chassis shard to get it here from the other plan. */
-  List<byte[]> recordsSince(Plan before, Shard logical, Shard chassis) {
+  /** What one logical shard tells one chassis node to get it here from the other plan. */
+  List<byte[]> recordsSince(Plan before, Shard logical, IntPredicate chassis) {
     var records = new ArrayList<byte[]>();
     Consumer<ChassisRecord> emit = record -> records.add(record.encode());
     if (logical.owns(0)) {
       new TreeSet<>(before.switches.keySet())
           .stream()
-              .filter(key -> chassis.owns(key) && !switches.containsKey(key))
+              .filter(key -> chassis.test(key) && !switches.containsKey(key))
               .forEach(key -> emit.accept(new ChassisRecord.SwitchDrop(key)));
       new TreeMap<>(switches)
           .values().stream()
-              .filter(put -> chassis.owns(put.key()) && !put.equals(before.switches.get(put.key())))
+              .filter(put -> chassis.test(put.key()) && !put.equals(before.switches.get(put.key())))
               .forEach(emit);
     }
     var keys = new TreeSet<>(tenants.keySet());

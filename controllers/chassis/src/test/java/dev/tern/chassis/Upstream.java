@@ -1,6 +1,7 @@
 package dev.tern.chassis;
 
 import dev.tern.node.Loop;
+import dev.tern.node.Placement;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
@@ -8,8 +9,10 @@ import dev.tern.stream.GroupOutput;
 import dev.tern.stream.Position;
 import dev.tern.stream.SnapshotSource;
 import dev.tern.stream.StreamSender;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** Stands in for one logical replica, with a real sender. */
 final class Upstream implements SnapshotSource {
@@ -32,6 +35,11 @@ final class Upstream implements SnapshotSource {
     loop.execute(() -> sender.start(position()));
   }
 
+  private static IntPredicate held(Shard node) {
+    var placement = Placement.spread(Collections.nCopies(node.count(), "host"));
+    return switchKey -> placement.holds(node.index(), switchKey);
+  }
+
   private Position position() {
     return new Position(cluster, group, group * 31);
   }
@@ -47,7 +55,7 @@ final class Upstream implements SnapshotSource {
               new GroupOutput() {
                 @Override
                 public List<byte[]> recordsFor(Shard destination) {
-                  return next.recordsSince(before, shard, destination);
+                  return next.recordsSince(before, shard, held(destination));
                 }
 
                 @Override
@@ -67,6 +75,7 @@ final class Upstream implements SnapshotSource {
   @Override
   public void capture(Shard destination, Consumer<Snapshot> done) {
     done.accept(
-        new Snapshot(position(), plan.recordsSince(Plan.EMPTY, shard, destination).iterator()));
+        new Snapshot(
+            position(), plan.recordsSince(Plan.EMPTY, shard, held(destination)).iterator()));
   }
 }

@@ -121,7 +121,13 @@ public final class InputController implements AutoCloseable {
               probes::ask,
               configuration::submit);
       monitor =
-          new Monitor(log, configuration, state, admission, settler, cluster.chassis().size());
+          new Monitor(
+              log,
+              configuration,
+              state,
+              admission,
+              settler,
+              cluster.placement(cluster.chassis()).shards());
       loop.execute(
           () -> {
             monitor.start(loop, installs);

@@ -113,8 +113,9 @@ async function showGroup(status) {
     const nodes = status.nodes.filter(node => node.role === role);
     const has = index => nodes[index % nodes.length].group >= group.group;
     const past = nodes.filter((_, index) => has(index)).length;
-    // Shard i lives on node i and the next, and either replica will do.
-    const done = group.installed || nodes.every((_, shard) => has(shard) || has(shard + 1));
+    // Either replica of a shard will do. Logical twins are neighbours, and chassis twins any two.
+    const done = group.installed || (role === 'logical'
+      ? nodes.every((_, shard) => has(shard) || has(shard + 1)) : past >= Math.max(1, nodes.length - 1));
     return row(done ? 'good' : 'warn', name, '', done ? '' : `on ${past} of ${nodes.length} nodes`);
   };
   const pending = group.pending_switches ?? [];

@@ -1,5 +1,6 @@
 package dev.tern.logical;
 
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.universal.ChassisRecord.HeldPart;
 import java.util.ArrayList;
@@ -11,16 +12,18 @@ import java.util.stream.Stream;
 
 /** The parts of one group that are announced, and left to be built for the bulk lane. */
 final class HeldParts {
-  private record Held(Part part, int[] shards) {}
+  private record Held(Part part, int[] nodes) {}
 
   private static final int REWRITES_PER_TASK = 256;
 
   private final List<Held> parts = new ArrayList<>();
+  private final Placement chassis;
   private final boolean[] reached;
   private final CompiledGroups groups;
 
-  HeldParts(int shards, CompiledGroups groups) {
-    this.reached = new boolean[shards];
+  HeldParts(Placement chassis, CompiledGroups groups) {
+    this.chassis = chassis;
+    this.reached = new boolean[chassis.nodes()];
     this.groups = groups;
   }
 
@@ -28,8 +31,8 @@ final class HeldParts {
   void add(Part part, ShardedOutput prompt) {
     var held = new Held(part, part.announce(prompt));
     parts.add(held);
-    for (int shard : held.shards) {
-      reached[shard] = true;
+    for (int node : held.nodes) {
+      reached[node] = true;
     }
   }
 
@@ -69,13 +72,13 @@ final class HeldParts {
   private List<ShardedOutput> divide(Part part, List<Runnable> tasks) {
     var removals = new ArrayList<ShardedOutput>();
     var others = new ArrayList<ShardedOutput>();
-    var rest = new ShardedOutput(reached.length);
+    var rest = new ShardedOutput(chassis);
     tasks.add(() -> part.writeRest(rest, groups));
     for (int first = 0; first < part.rewrites(); first += REWRITES_PER_TASK) {
       int from = first;
       int to = Math.min(part.rewrites(), first + REWRITES_PER_TASK);
-      var removed = new ShardedOutput(reached.length);
-      var added = new ShardedOutput(reached.length);
+      var removed = new ShardedOutput(chassis);
+      var added = new ShardedOutput(chassis);
       removals.add(removed);
       others.add(added);
       tasks.add(() -> part.writeRewrites(from, to, removed, added));
@@ -84,14 +87,14 @@ final class HeldParts {
   }
 
   private ShardedOutput join(List<List<ShardedOutput>> piecesByPart) {
-    var all = new ShardedOutput(reached.length);
+    var all = new ShardedOutput(chassis);
     for (int i = 0; i < parts.size(); i++) {
       Held held = parts.get(i);
       List<ShardedOutput> pieces = piecesByPart.get(i);
-      for (int index : held.shards) {
-        var shard = new Shard(index, reached.length);
-        int count = pieces.stream().mapToInt(piece -> piece.recordsFor(shard).size()).sum();
-        all.toShards(new int[] {index}, new HeldPart(held.part.tenant, count).encode());
+      for (int index : held.nodes) {
+        var node = new Shard(index, reached.length);
+        int count = pieces.stream().mapToInt(piece -> piece.recordsFor(node).size()).sum();
+        all.toNodes(new int[] {index}, new HeldPart(held.part.tenant, count).encode());
       }
       pieces.forEach(all::addAll);
     }

@@ -2,6 +2,7 @@ package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.stream.GroupOutput;
 import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
@@ -28,16 +29,16 @@ final class IncrementalCompiler {
   private static final int TINY = 8;
 
   private final Shard self;
-  private final int chassisShards;
+  private final Placement chassis;
   private final int promptRules;
   private final CompiledGroups groups = new CompiledGroups();
   private final SystemTenant system = new SystemTenant();
   private final Int2ObjectSortedMap<TenantState> tenants = new Int2ObjectAVLTreeMap<>();
 
-  IncrementalCompiler(Shard self, int chassisShards, int promptRules) {
+  IncrementalCompiler(Shard self, Placement chassis, int promptRules) {
     this.promptRules = promptRules;
     this.self = self;
-    this.chassisShards = chassisShards;
+    this.chassis = chassis;
   }
 
   /** Stores a record without compiling anything. Its references need not resolve yet. */
@@ -53,7 +54,7 @@ final class IncrementalCompiler {
 
   /** Applies one whole group. */
   Compiled apply(List<ConfigRecord> records) {
-    var out = new ShardedOutput(chassisShards);
+    var out = new ShardedOutput(chassis);
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
       if (record.tenant() == Resource.SYSTEM_TENANT) {
@@ -66,7 +67,7 @@ final class IncrementalCompiler {
     byTenant.forEach(
         (key, own) -> {
           TenantState state = tenant(key);
-          parts.add(TenantUpdate.apply(state, own, chassisShards));
+          parts.add(TenantUpdate.apply(state, own, chassis));
           forgetIfEmpty(state);
         });
     HeldParts held = writeOrHold(parts, out);
@@ -85,7 +86,7 @@ final class IncrementalCompiler {
       if (cost <= (long) promptRules * (tiny ? TINY : 1)) {
         part.write(out, groups);
       } else {
-        held = held == null ? new HeldParts(chassisShards, groups) : held;
+        held = held == null ? new HeldParts(chassis, groups) : held;
         held.add(part, out);
       }
     }
@@ -93,19 +94,20 @@ final class IncrementalCompiler {
   }
 
   /**
-   * The records that take a chassis shard from nothing to the present state. This call only copies
+   * The records that take a chassis node from nothing to the present state. This call only copies
    * references to resources; rules are built as the iterator is read, and later groups do not show.
    */
   Iterator<byte[]> snapshot(Shard destination) {
+    int node = destination.index();
     List<Supplier<Iterator<byte[]>>> parts = new ArrayList<>();
     if (self.owns(Resource.SYSTEM_TENANT)) {
-      Iterator<byte[]> records = system.snapshot(destination);
+      Iterator<byte[]> records = system.snapshot(key -> chassis.holds(node, key));
       parts.add(() -> records);
     }
     for (TenantState state : tenants.values()) {
-      if (state.reaches(destination.index())) {
+      if (state.reaches(node)) {
         TenantImage image = state.image();
-        parts.add(() -> encoded(image.records(destination::owns, groups)));
+        parts.add(() -> encoded(image.records(new int[] {node}, groups)));
       }
     }
     return new FlatIterator<>(parts.iterator(), Supplier::get);
@@ -120,7 +122,7 @@ final class IncrementalCompiler {
   }
 
   private TenantState tenant(int key) {
-    return tenants.computeIfAbsent(key, _ -> new TenantState(key, chassisShards));
+    return tenants.computeIfAbsent(key, _ -> new TenantState(key, chassis));
   }
 
   private void forgetIfEmpty(TenantState state) {

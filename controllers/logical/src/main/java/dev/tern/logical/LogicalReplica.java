@@ -6,6 +6,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
+import dev.tern.node.Placement;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
 import dev.tern.node.Tunable;
@@ -34,7 +35,7 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
 
   private final Loop loop;
   private final Shard shard;
-  private final int chassisShards;
+  private final Placement chassis;
   private final int promptRules;
   private final StreamSender sender;
   private final BulkBuilder bulk;
@@ -49,8 +50,8 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
     this.promptRules = promptRules;
     this.loop = loop;
     this.shard = replica.shard();
-    this.chassisShards = cluster.chassis().size();
-    this.compiler = new IncrementalCompiler(shard, chassisShards, promptRules);
+    this.chassis = cluster.placement(cluster.chassis());
+    this.compiler = new IncrementalCompiler(shard, chassis, promptRules);
     this.groupGauge = LogicalMetrics.GROUP.labelValues(Integer.toString(shard.index()));
     this.tenantsGauge = LogicalMetrics.TENANTS.labelValues(Integer.toString(shard.index()));
     List<Endpoint> inputs =
@@ -83,7 +84,7 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
   @Override
   public void reset() {
     sender.stop();
-    compiler = new IncrementalCompiler(shard, chassisShards, promptRules);
+    compiler = new IncrementalCompiler(shard, chassis, promptRules);
     position = null;
     groupGauge.set(0);
   }
@@ -124,8 +125,8 @@ final class LogicalReplica implements GroupConsumer, SnapshotSource {
 
   /** Output is divided for the chassis layer in this node's cluster file, and fits no other. */
   @Override
-  public boolean serves(Shard destination) {
-    return destination.count() == chassisShards;
+  public boolean serves(Shard destination, int layout) {
+    return destination.count() == chassis.nodes() && layout == chassis.fingerprint();
   }
 
   @Override

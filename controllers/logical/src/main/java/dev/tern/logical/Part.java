@@ -4,7 +4,7 @@ import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 
 import dev.tern.model.SecurityGroup;
 import dev.tern.node.Digests;
-import dev.tern.node.Shard;
+import dev.tern.node.Placement;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
@@ -27,18 +27,21 @@ import org.jspecify.annotations.Nullable;
  * turn it into records, at any time and any number of times.
  */
 final class Part {
-  /** A security group's rules, for shards that do not have them. */
-  private record Introduction(SecurityGroup group, int[] shards) {}
+  /** A security group's rules, for nodes that do not have them. */
+  private record Introduction(SecurityGroup group, int[] nodes) {}
 
-  /** A security group's new rules, for the switches of shards that have the old ones. */
-  private record GroupEdit(SecurityGroup before, SecurityGroup now, int[] hosts) {}
+  /**
+   * A security group's new rules, for the switches that enforce it and the nodes that have the old
+   * ones.
+   */
+  private record GroupEdit(SecurityGroup before, SecurityGroup now, int[] hosts, int[] nodes) {}
 
   private static final int MEMBERSHIP_BYTES = 32;
 
   final int tenant;
-  private final int shards;
+  private final Placement chassis;
 
-  /** The shards that have the tenant both before and after, in rising order. */
+  /** The nodes that have the tenant both before and after, in rising order. */
   private final int[] staying;
 
   private List<Placed> before = List.of();
@@ -51,9 +54,9 @@ final class Part {
   private final List<ChassisRecord> memberships = new ArrayList<>();
   private long cost;
 
-  Part(int tenant, int shards, int[] staying) {
+  Part(int tenant, Placement chassis, int[] staying) {
     this.tenant = tenant;
-    this.shards = shards;
+    this.chassis = chassis;
     this.staying = staying;
   }
 
@@ -71,7 +74,7 @@ final class Part {
     }
   }
 
-  /** The whole tenant, for the shards that its span has just reached. */
+  /** The whole tenant, for the nodes that its span has just reached. */
   void catchUp(TenantImage whole, int[] reached) {
     image = whole;
     fresh = reached;
@@ -85,9 +88,9 @@ final class Part {
     }
   }
 
-  void edit(SecurityGroup was, SecurityGroup now, int[] hosts) {
-    if (hosts.length > 0) {
-      edits.add(new GroupEdit(was, now, hosts));
+  void edit(SecurityGroup was, SecurityGroup now, int[] hosts, int[] nodes) {
+    if (nodes.length > 0) {
+      edits.add(new GroupEdit(was, now, hosts, nodes));
       cost += CompiledGroups.cost(was) + CompiledGroups.cost(now);
     }
   }
@@ -115,7 +118,7 @@ final class Part {
     return bytes + (long) MEMBERSHIP_BYTES * (after.size() + introductions.size());
   }
 
-  /** Writes the holds that stand in for the records, and returns the shards that got any. */
+  /** Writes the holds that stand in for the records, and returns the nodes that got any. */
   int[] announce(ShardedOutput out) {
     IntSortedSet switches = new IntAVLTreeSet();
     memberships.forEach(record -> switches.add(record.switchKey()));
@@ -124,8 +127,10 @@ final class Part {
       out.toSwitch(switchKey, new ChassisRecord.Hold(tenant, switchKey).encode());
     }
     int[] whole = rewritesSpan ? staying : new int[0];
-    out.toShards(whole, new ChassisRecord.Hold(tenant, WHOLE_SPAN).encode());
-    return IntStream.concat(IntStream.of(whole), switches.intStream().map(this::shardOf))
+    out.toNodes(whole, new ChassisRecord.Hold(tenant, WHOLE_SPAN).encode());
+    return IntStream.concat(
+            IntStream.of(whole),
+            switches.intStream().flatMap(key -> IntStream.of(chassis.nodesOf(key))))
         .distinct()
         .toArray();
   }
@@ -141,22 +146,23 @@ final class Part {
     writeRest(out, groups);
   }
 
-  /** What follows the rewrites. Memberships come last, since a shard applies them all at once. */
+  /** What follows the rewrites. Memberships come last, since a node applies them all at once. */
   void writeRest(ShardedOutput out, CompiledGroups groups) {
     for (Introduction each : introductions) {
-      if (each.shards.length > 0) {
-        groups.of(each.group).forEach(record -> out.toShards(each.shards, record));
+      if (each.nodes.length > 0) {
+        groups.of(each.group).forEach(record -> out.toNodes(each.nodes, record));
       }
     }
     edits.forEach(edit -> write(edit, out, groups));
     if (image != null) {
-      var records = image.records(key -> Arrays.binarySearch(fresh, shardOf(key)) >= 0, groups);
-      records.forEachRemaining(each -> out.route(each.switchKey(), fresh, each.record()));
+      image
+          .records(fresh, groups)
+          .forEachRemaining(each -> out.toNodes(each.nodes(), each.record()));
     }
     for (ChassisRecord record : memberships) {
-      if (Arrays.binarySearch(fresh, shardOf(record.switchKey())) < 0) {
-        out.toSwitch(record.switchKey(), record.encode());
-      }
+      out.toNodes(
+          chassis.where(record.switchKey(), node -> Arrays.binarySearch(fresh, node) < 0),
+          record.encode());
     }
   }
 
@@ -183,24 +189,26 @@ final class Part {
         var add = new ChassisRecord.RuleAdd(rule);
         // A switch that leaves the span loses its local rules with the leave.
         if (!left.contains(add.switchKey())) {
-          removals.route(add.switchKey(), staying, ChassisRecord.removalOf(add.encode()));
+          removals.toNodes(stayingFor(add), ChassisRecord.removalOf(add.encode()));
         }
       }
     }
     for (UniversalRule rule : added) {
       var add = new ChassisRecord.RuleAdd(rule);
-      if (add.switchKey() == WHOLE_SPAN || stays(shardOf(add.switchKey()))) {
-        additions.route(add.switchKey(), staying, add.encode());
-      }
+      additions.toNodes(stayingFor(add), add.encode());
     }
   }
 
-  private void write(GroupEdit edit, ShardedOutput out, CompiledGroups groups) {
-    int[] to = IntStream.of(edit.hosts).map(this::shardOf).distinct().toArray();
+  private int[] stayingFor(ChassisRecord record) {
+    return record.switchKey() == WHOLE_SPAN ? staying : chassis.among(staying, record.switchKey());
+  }
+
+  private static void write(GroupEdit edit, ShardedOutput out, CompiledGroups groups) {
+    int[] to = edit.nodes;
     List<byte[]> were = groups.of(edit.before);
     List<byte[]> are = groups.of(edit.now);
-    without(were, are).forEach(record -> out.toShards(to, ChassisRecord.removalOf(record)));
-    without(are, were).forEach(record -> out.toShards(to, record));
+    without(were, are).forEach(record -> out.toNodes(to, ChassisRecord.removalOf(record)));
+    without(are, were).forEach(record -> out.toNodes(to, record));
   }
 
   private static List<byte[]> without(List<byte[]> records, List<byte[]> others) {
@@ -209,11 +217,7 @@ final class Part {
     return records.stream().filter(record -> !ids.contains(Digests.of(record))).toList();
   }
 
-  private boolean stays(int shard) {
-    return Arrays.binarySearch(staying, shard) >= 0;
-  }
-
-  private int shardOf(int switchKey) {
-    return Shard.of(switchKey, shards);
+  private boolean stays(int node) {
+    return Arrays.binarySearch(staying, node) >= 0;
   }
 }

@@ -5,22 +5,22 @@ import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.model.SwitchAddress;
 import dev.tern.node.Endpoint;
-import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.universal.ChassisRecord;
 import java.util.Iterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
- * The switches, which are passed on to their chassis shards, and the base rules. Those never
- * change, so they travel only in snapshots, with which every chassis replica begins.
+ * The switches, which are passed on to their chassis nodes, and the base rules. Those never change,
+ * so they travel only in snapshots, with which every chassis node begins.
  */
 final class SystemTenant {
   private final SortedMap<Integer, byte[]> switches = new TreeMap<>();
 
-  /** Stores a record about a switch, and returns what its chassis shard is to be told. */
+  /** Stores a record about a switch, and returns what its chassis nodes are to be told. */
   byte[] store(ConfigRecord record) {
     if (record instanceof ConfigRecord.Put(Resource resource)) {
       byte[] put = describe((Switch) resource).encode();
@@ -47,11 +47,11 @@ final class SystemTenant {
     return new Endpoint(address.host(), address.port(), address.tls());
   }
 
-  Iterator<byte[]> snapshot(Shard destination) {
+  Iterator<byte[]> snapshot(IntPredicate held) {
     return Stream.concat(
             Pipeline.BASE.stream().map(rule -> new ChassisRecord.RuleAdd(rule).encode()),
             switches.entrySet().stream()
-                .filter(entry -> destination.owns(entry.getKey()))
+                .filter(entry -> held.test(entry.getKey()))
                 .map(entry -> entry.getValue()))
         .toList()
         .iterator();

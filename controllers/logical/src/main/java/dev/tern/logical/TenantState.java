@@ -3,7 +3,7 @@ package dev.tern.logical;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Extent.Site;
 import dev.tern.model.Resource;
-import dev.tern.node.Shard;
+import dev.tern.node.Placement;
 import dev.tern.pipeline.Facts;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
@@ -30,26 +30,28 @@ final class TenantState implements Facts {
 
     default void host(int group, int switchKey) {}
 
-    default void hostShard(int group, int shard) {}
+    default void hostNode(int group, int node) {}
   }
 
-  /** Where a security group is enforced: members by switch, and such switches by chassis shard. */
-  record Hosts(Tally switches, Tally shards) {
+  /** Where a security group is enforced: members by switch, and such switches by chassis node. */
+  record Hosts(Tally switches, Tally nodes) {
     Hosts() {
       this(new Tally(), new Tally());
     }
   }
 
   private final int key;
+  private final Placement chassis;
   private final Long2ObjectMap<Resource> resources = new Long2ObjectOpenHashMap<>();
   private final Long2ObjectMap<LongSet> readers = new Long2ObjectOpenHashMap<>(2);
   private final Int2ObjectMap<Hosts> hostsOfGroup = new Int2ObjectOpenHashMap<>(2);
   private final Tally span = new Tally();
-  private final int[] sitesInShard;
+  private final int[] sitesOnNode;
 
-  TenantState(int key, int chassisShards) {
+  TenantState(int key, Placement chassis) {
     this.key = key;
-    this.sitesInShard = new int[chassisShards];
+    this.chassis = chassis;
+    this.sitesOnNode = new int[chassis.nodes()];
   }
 
   int key() {
@@ -88,8 +90,10 @@ final class TenantState implements Facts {
 
   private void count(Site site, int step, Flips flips) {
     int home = site.switchKey();
-    int shard = Shard.of(home, sitesInShard.length);
-    sitesInShard[shard] += step;
+    int[] nodes = chassis.nodesOf(home);
+    for (int node : nodes) {
+      sitesOnNode[node] += step;
+    }
     if (span.add(home, step)) {
       flips.span(home);
     }
@@ -97,8 +101,10 @@ final class TenantState implements Facts {
       Hosts hosts = hostsOfGroup.computeIfAbsent(group, _ -> new Hosts());
       if (hosts.switches.add(home, step)) {
         flips.host(group, home);
-        if (hosts.shards.add(shard, step)) {
-          flips.hostShard(group, shard);
+        for (int node : nodes) {
+          if (hosts.nodes.add(node, step)) {
+            flips.hostNode(group, node);
+          }
         }
       }
       if (hosts.switches.isEmpty()) {
@@ -135,12 +141,12 @@ final class TenantState implements Facts {
     return span.has(switchKey);
   }
 
-  boolean reaches(int chassisShard) {
-    return sitesInShard[chassisShard] > 0;
+  boolean reaches(int chassisNode) {
+    return sitesOnNode[chassisNode] > 0;
   }
 
   /** Copies references and nothing more, so it is quick. */
   TenantImage image() {
-    return new TenantImage(key, sitesInShard.length, resources.values().toArray(new Resource[0]));
+    return new TenantImage(key, chassis, resources.values().toArray(new Resource[0]));
   }
 }

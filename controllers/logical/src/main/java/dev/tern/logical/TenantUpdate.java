@@ -4,7 +4,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
-import dev.tern.node.Shard;
+import dev.tern.node.Placement;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Recipe;
 import dev.tern.pipeline.Recipe.Source;
@@ -28,16 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies one group's records to one tenant, and works out its {@link Part} without building a
- * rule. A chassis shard that the span stays in gets the difference, one that it first reaches gets
+ * rule. A chassis node that the span stays in gets the difference, one that it first reaches gets
  * everything, and one that it leaves gets only the leaves. Which of these it is follows from the
  * log alone, never from what a receiver holds. Everything is visited in key order, so the result
  * does not depend on how the state came to be.
  */
 final class TenantUpdate implements TenantState.Flips {
   /** Where a security group gained its first member or lost its last. */
-  private record GroupFlips(IntSortedSet switches, IntSortedSet shards) {}
+  private record GroupFlips(IntSortedSet switches, IntSortedSet nodes) {}
 
   private final TenantState state;
+  private final Placement chassis;
   private final boolean[] reachedBefore;
   private final LongSet touched = new LongOpenHashSet(2);
 
@@ -47,16 +48,17 @@ final class TenantUpdate implements TenantState.Flips {
   private final IntSortedSet spanFlips = new IntAVLTreeSet();
   private final SortedMap<Integer, GroupFlips> groupFlips = new TreeMap<>();
 
-  private TenantUpdate(TenantState state, int chassisShards) {
+  private TenantUpdate(TenantState state, Placement chassis) {
     this.state = state;
-    this.reachedBefore = new boolean[chassisShards];
-    for (int shard = 0; shard < chassisShards; shard++) {
-      reachedBefore[shard] = state.reaches(shard);
+    this.chassis = chassis;
+    this.reachedBefore = new boolean[chassis.nodes()];
+    for (int node = 0; node < chassis.nodes(); node++) {
+      reachedBefore[node] = state.reaches(node);
     }
   }
 
-  static Part apply(TenantState state, List<ConfigRecord> records, int chassisShards) {
-    return new TenantUpdate(state, chassisShards).apply(records);
+  static Part apply(TenantState state, List<ConfigRecord> records, Placement chassis) {
+    return new TenantUpdate(state, chassis).apply(records);
   }
 
   private Part apply(List<ConfigRecord> records) {
@@ -65,9 +67,9 @@ final class TenantUpdate implements TenantState.Flips {
     Arrays.sort(ids);
     List<Placed> before = place(ids);
     records.forEach(record -> state.store(record, this));
-    var part = new Part(state.key(), reachedBefore.length, shards(this::stays));
+    var part = new Part(state.key(), chassis, nodes(this::stays));
     part.rewrite(before, place(ids));
-    int[] fresh = shards(shard -> !reachedBefore[shard] && state.reaches(shard));
+    int[] fresh = nodes(node -> !reachedBefore[node] && state.reaches(node));
     if (fresh.length > 0) {
       LogicalMetrics.CATCH_UPS.inc(fresh.length);
       part.catchUp(state.image(), fresh);
@@ -115,16 +117,15 @@ final class TenantUpdate implements TenantState.Flips {
   private void compareGroup(int key, GroupFlips flips, Part part) {
     TenantState.Hosts hosts = state.hostsOf(key);
     if (state.get(Source.id(Kind.SECURITY_GROUP, key)) instanceof SecurityGroup now) {
-      int[] first = flips.shards.intStream().filter(hosts.shards()::has).toArray();
+      int[] first = flips.nodes.intStream().filter(hosts.nodes()::has).toArray();
       part.introduce(now, first);
       if (groupsBefore.get(key) instanceof SecurityGroup before
           && !before.rules().equals(now.rules())) {
-        part.edit(
-            before,
-            now,
-            IntStream.of(hosts.switches().keys())
-                .filter(host -> !flips.shards.contains(shardOf(host)))
-                .toArray());
+        int[] kept =
+            IntStream.of(hosts.nodes().keys())
+                .filter(node -> !flips.nodes.contains(node))
+                .toArray();
+        part.edit(before, now, hosts.switches().keys(), kept);
       }
     }
     for (int host : flips.switches) {
@@ -136,19 +137,15 @@ final class TenantUpdate implements TenantState.Flips {
     }
   }
 
-  private boolean stays(int shard) {
-    return reachedBefore[shard] && state.reaches(shard);
+  private boolean stays(int node) {
+    return reachedBefore[node] && state.reaches(node);
   }
 
-  private int shardOf(int switchKey) {
-    return Shard.of(switchKey, reachedBefore.length);
-  }
-
-  private int[] shards(IntPredicate which) {
+  private int[] nodes(IntPredicate which) {
     var chosen = new IntArrayList(reachedBefore.length);
-    for (int shard = 0; shard < reachedBefore.length; shard++) {
-      if (which.test(shard)) {
-        chosen.add(shard);
+    for (int node = 0; node < reachedBefore.length; node++) {
+      if (which.test(node)) {
+        chosen.add(node);
       }
     }
     return chosen.toIntArray();
@@ -165,8 +162,8 @@ final class TenantUpdate implements TenantState.Flips {
   }
 
   @Override
-  public void hostShard(int group, int shard) {
-    toggle(flipsOf(group).shards, shard);
+  public void hostNode(int group, int node) {
+    toggle(flipsOf(group).nodes, node);
   }
 
   private GroupFlips flipsOf(int group) {

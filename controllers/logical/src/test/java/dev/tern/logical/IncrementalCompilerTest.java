@@ -12,6 +12,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Switch;
 import dev.tern.node.Json;
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.node.sim.Seeds;
 import dev.tern.openflow.EncodedRule;
@@ -90,8 +91,8 @@ class IncrementalCompilerTest {
     for (List<JsonNode> batch : batches(changes(seed), random, 4)) {
       Group group = run.saved.offer(batch).group();
       if (group != null) {
-        Lanes replayed = Lanes.of(run.compiler, group.records(), run.shards.size());
-        Lanes other = Lanes.of(restored, group.records(), run.shards.size());
+        Lanes replayed = Lanes.of(run.compiler, group.records(), run.placement);
+        Lanes other = Lanes.of(restored, group.records(), run.placement);
         for (Shard shard : run.shards) {
           assertThat(bytes(other.both(shard).iterator()))
               .isEqualTo(bytes(replayed.both(shard).iterator()));
@@ -119,7 +120,7 @@ class IncrementalCompilerTest {
 
     Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
     for (Shard shard : run.shards) {
-      var cold = new StrictChassis(shard);
+      var cold = run.cold(shard);
       cold.apply(list(snapshots.get(shard.index())), List.of());
       tables.putAll(cold.tables());
     }
@@ -230,6 +231,7 @@ class IncrementalCompilerTest {
   /** The state machine, one compiler and a chassis layer, joined without streams. */
   private static final class Run {
     final Saved saved = new Saved();
+    final Placement placement;
     final List<Shard> shards;
     final IncrementalCompiler compiler;
     final List<StrictChassis> chassis;
@@ -238,10 +240,15 @@ class IncrementalCompilerTest {
 
     Run(int count, int seed) {
       promptRules = List.of(0, 16, 48, LogicalController.PROMPT_RULES).get(seed / 2 % 4);
+      placement = Placement.spread(Collections.nCopies(count, "host"));
       shards = IntStream.range(0, count).mapToObj(index -> new Shard(index, count)).toList();
-      compiler = new IncrementalCompiler(WHOLE, count, promptRules);
-      chassis = shards.stream().map(StrictChassis::new).toList();
+      compiler = new IncrementalCompiler(WHOLE, placement, promptRules);
+      chassis = shards.stream().map(this::cold).toList();
       shards.forEach(s -> chassis.get(s.index()).apply(list(compiler.snapshot(s)), List.of()));
+    }
+
+    StrictChassis cold(Shard node) {
+      return new StrictChassis(key -> placement.holds(node.index(), key));
     }
 
     void apply(List<JsonNode> changes) {
@@ -253,7 +260,7 @@ class IncrementalCompilerTest {
 
     void compile(Group group) {
       accepted++;
-      Lanes output = Lanes.of(compiler, group.records(), shards.size());
+      Lanes output = Lanes.of(compiler, group.records(), placement);
       for (Shard shard : shards) {
         chassis
             .get(shard.index())
@@ -264,14 +271,21 @@ class IncrementalCompilerTest {
     IncrementalCompiler restore(Random random) {
       var records = new ArrayList<>(saved.machine.capture().records(WHOLE));
       Collections.shuffle(records, random);
-      var restored = new IncrementalCompiler(WHOLE, shards.size(), promptRules);
+      var restored = new IncrementalCompiler(WHOLE, placement, promptRules);
       records.forEach(record -> restored.load(ConfigRecord.decode(record)));
       return restored;
     }
 
     Map<Integer, Set<EncodedRule>> tables() {
       Map<Integer, Set<EncodedRule>> tables = new HashMap<>();
-      chassis.forEach(shard -> tables.putAll(shard.tables()));
+      for (StrictChassis node : chassis) {
+        node.tables()
+            .forEach(
+                (key, table) ->
+                    assertThat(tables.computeIfAbsent(key, _ -> table))
+                        .as("the twin's")
+                        .isEqualTo(table));
+      }
       return tables;
     }
   }

@@ -1,6 +1,7 @@
 package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.stream.GroupOutput;
 import java.util.ArrayList;
@@ -9,9 +10,9 @@ import java.util.concurrent.Executor;
 
 /** One group's output in both lanes, with its held parts built. */
 record Lanes(GroupOutput prompt, GroupOutput bulk) {
-  static Lanes of(IncrementalCompiler compiler, List<ConfigRecord> records, int shards) {
+  static Lanes of(IncrementalCompiler compiler, List<ConfigRecord> records, Placement chassis) {
     IncrementalCompiler.Compiled compiled = compiler.apply(records);
-    var bulk = new ShardedOutput(shards);
+    var bulk = new ShardedOutput(chassis);
     if (compiled.held() != null) {
       // In reverse, since the order in which the builders get to their tasks must not matter.
       var tasks = new ArrayList<Runnable>();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Group;
 import dev.tern.node.Digests;
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Saved;
 import dev.tern.universal.ChassisRecord;
@@ -45,11 +46,12 @@ class RulesVersionTest {
   @Test
   void theOutputIsThatOfTheDeclaredVersion() {
     var saved = new Saved();
-    var compiler = new IncrementalCompiler(WHOLE, 1, LogicalController.PROMPT_RULES);
+    var compiler =
+        new IncrementalCompiler(WHOLE, Placement.ring(1), LogicalController.PROMPT_RULES);
     List<byte[]> records = new ArrayList<>();
     for (Group group :
         List.of(saved.accept(Saved.putSwitches(3)), saved.accept(TENANT), saved.accept(EDITS))) {
-      records.addAll(Lanes.of(compiler, group.records(), 1).both(WHOLE));
+      records.addAll(Lanes.of(compiler, group.records(), Placement.ring(1)).both(WHOLE));
     }
     compiler.snapshot(WHOLE).forEachRemaining(records::add);
     long digest = 0;

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Group;
+import dev.tern.node.Placement;
 import dev.tern.node.Shard;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.Saved;
@@ -26,8 +27,8 @@ class StreamCostTest {
 
   private final Saved saved = new Saved();
   private final IncrementalCompiler compiler =
-      new IncrementalCompiler(WHOLE, 1, LogicalController.PROMPT_RULES);
-  private final StrictChassis chassis = new StrictChassis(WHOLE);
+      new IncrementalCompiler(WHOLE, Placement.ring(1), LogicalController.PROMPT_RULES);
+  private final StrictChassis chassis = new StrictChassis(_ -> true);
 
   @BeforeEach
   void fill() {
@@ -88,7 +89,7 @@ class StreamCostTest {
                 "{'op':'patch','kind':'port','tenant':'t','name':'p%d','ip':'%s','mac':'%s'}"
                     .formatted(i, ip(i), mac(PORTS - 1 - i))));
 
-    var cold = new StrictChassis(WHOLE);
+    var cold = new StrictChassis(_ -> true);
     var snapshot = new ArrayList<byte[]>();
     compiler.snapshot(WHOLE).forEachRemaining(snapshot::add);
     cold.apply(snapshot.subList(Pipeline.BASE.size(), snapshot.size()), List.of());
@@ -133,7 +134,7 @@ class StreamCostTest {
   }
 
   private Lanes compile(Group group) {
-    Lanes lanes = Lanes.of(compiler, group.records(), 1);
+    Lanes lanes = Lanes.of(compiler, group.records(), Placement.ring(1));
     chassis.apply(lanes.prompt().recordsFor(WHOLE), lanes.bulk().recordsFor(WHOLE));
     return lanes;
   }

@@ -3,7 +3,6 @@ package dev.tern.logical;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.Digests;
-import dev.tern.node.Shard;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
@@ -13,17 +12,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A chassis shard that fails on any record that is repeated, misdirected or about nothing, and on a
+ * A chassis node that fails on any record that is repeated, misdirected or about nothing, and on a
  * held part that writes a switch which it did not hold.
  */
 final class StrictChassis {
   private record GroupId(int tenant, int group) {}
 
-  private final Shard self;
+  private final IntPredicate self;
   private final Map<Integer, Map<Long, UniversalRule>> rules = new HashMap<>();
   private final Map<Integer, Set<Integer>> spans = new HashMap<>();
   private final Map<GroupId, Map<Long, EncodedRule>> groups = new HashMap<>();
@@ -31,7 +31,7 @@ final class StrictChassis {
   private final Map<Integer, ChassisRecord.SwitchPut> switches = new HashMap<>();
   private final Map<Integer, Set<Integer>> holds = new HashMap<>();
 
-  StrictChassis(Shard self) {
+  StrictChassis(IntPredicate self) {
     this.self = self;
   }
 
@@ -63,7 +63,7 @@ final class StrictChassis {
 
   private void apply(byte[] record) {
     ChassisRecord decoded = ChassisRecord.decode(record);
-    assertThat(decoded.switchKey()).matches(key -> key == 0 || self.owns(key));
+    assertThat(decoded.switchKey()).matches(key -> key == 0 || self.test(key));
     switch (decoded) {
       case ChassisRecord.RuleAdd(UniversalRule rule) ->
           assertThat(rulesOf(rule.tenant()).put(Digests.of(record), rule)).isNull();

@@ -16,8 +16,7 @@ import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 
 /**
- * The description of a deployment, the same on every node. A layer of n nodes has n shards; shard i
- * lives on node i and the node after it.
+ * The description of a deployment, the same on every node.
  *
  * @param operatorTokenSha256 the operator token's SHA-256, in hex
  * @param tls the folder with {@code ca.pem} and each node's {@code NAME.pem} and {@code NAME.key}
@@ -115,13 +114,25 @@ public record ClusterFile(
     return new Endpoint(member.host(), member.port() + service.offset, tls != null);
   }
 
+  /** Where the shards of {@link #logical} or {@link #chassis} run. */
+  public Placement placement(List<Member> layer) {
+    return layer.equals(chassis)
+        ? Placement.spread(layer.stream().map(Member::host).toList())
+        : Placement.ring(layer.size());
+  }
+
   /** The replicas of one shard of {@link #logical} or {@link #chassis}, the first one first. */
   public List<Replica> replicas(List<Member> layer, int shardIndex) {
-    var shard = new Shard(shardIndex, layer.size());
-    return IntStream.range(0, Math.min(2, layer.size()))
+    return replicas(layer, placement(layer), shardIndex);
+  }
+
+  private List<Replica> replicas(List<Member> layer, Placement placement, int shardIndex) {
+    var shard = new Shard(shardIndex, placement.shards());
+    int[] nodes = placement.nodesOf(shardIndex);
+    return IntStream.range(0, nodes.length)
         .mapToObj(
             copy -> {
-              Member member = layer.get((shardIndex + copy) % layer.size());
+              Member member = layer.get(nodes[copy]);
               var service = copy == 0 ? Service.FIRST_REPLICA : Service.SECOND_REPLICA;
               return new Replica(member, shard, copy == 0, endpoint(member, service));
             })
@@ -131,8 +142,9 @@ public record ClusterFile(
   /** The replicas that one node of {@link #logical} or {@link #chassis} runs. */
   public List<Replica> replicasOn(List<Member> layer, String name) {
     require(layer.contains(member(name)), name + " belongs to another layer");
-    return IntStream.range(0, layer.size())
-        .mapToObj(shard -> replicas(layer, shard))
+    Placement placement = placement(layer);
+    return IntStream.range(0, placement.shards())
+        .mapToObj(shard -> replicas(layer, placement, shard))
         .flatMap(List::stream)
         .filter(replica -> replica.member().name().equals(name))
         .toList();

@@ -26,9 +26,9 @@ public record Member(String name, String host, int port) {
     CONFIRMATIONS(2),
     /** Input controllers: the log, forwarded changes and the restart gate. */
     RAFT(3),
-    /** Logical and chassis controllers: the shard of which this node is the first replica. */
+    /** Logical and chassis controllers: the shards of which this node is the first replica. */
     FIRST_REPLICA(1),
-    /** Logical and chassis controllers: the shard of which this node is the second replica. */
+    /** Logical controllers: the shard of which this node is the second replica. */
     SECOND_REPLICA(2);
 
     final int offset;

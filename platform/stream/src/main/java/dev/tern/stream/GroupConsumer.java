@@ -36,4 +36,9 @@ public interface GroupConsumer {
   default int consumedVersion() {
     return 0;
   }
+
+  /** Names how it expects records to be divided among receivers, or is 0 for division by key. */
+  default int layout() {
+    return 0;
+  }
 }

@@ -12,12 +12,16 @@ public sealed interface Message {
   /** The wire format. A receiver names it in each request, and a sender refuses any other. */
   int FORMAT = 2;
 
+  /** The same, with a layout in the request. Input controllers are never asked in it. */
+  int FORMAT_WITH_LAYOUT = 3;
+
   /**
    * Who asks.
    *
    * @param recordVersion the {@link GroupConsumer#consumedVersion}
+   * @param layout the {@link GroupConsumer#layout}
    */
-  record Receiver(Shard shard, int recordVersion) {}
+  record Receiver(Shard shard, int recordVersion, int layout) {}
 
   /** Receiver to sender: send every group of the lane after this position, and keep sending. */
   record Subscribe(Receiver receiver, Lane lane, Position after) implements Message {}
@@ -130,16 +134,19 @@ public sealed interface Message {
   }
 
   private static ByteBuf writeRequest(ByteBuf out, Receiver receiver) {
-    out.writeByte(FORMAT).writeShort(receiver.shard.index()).writeShort(receiver.shard.count());
-    return out.writeInt(receiver.recordVersion);
+    out.writeByte(receiver.layout == 0 ? FORMAT : FORMAT_WITH_LAYOUT);
+    out.writeShort(receiver.shard.index()).writeShort(receiver.shard.count());
+    out.writeInt(receiver.recordVersion);
+    return receiver.layout == 0 ? out : out.writeInt(receiver.layout);
   }
 
   private static Receiver readRequest(ByteBuf in) {
     int format = in.readByte();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != FORMAT_WITH_LAYOUT) {
       throw new ProtocolException("stream format " + format + " was asked for; this is " + FORMAT);
     }
-    return new Receiver(new Shard(in.readUnsignedShort(), in.readUnsignedShort()), in.readInt());
+    var shard = new Shard(in.readUnsignedShort(), in.readUnsignedShort());
+    return new Receiver(shard, in.readInt(), format == FORMAT ? 0 : in.readInt());
   }
 
   private static ByteBuf writePosition(ByteBuf out, Position position) {

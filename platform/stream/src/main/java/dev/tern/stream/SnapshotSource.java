@@ -24,8 +24,8 @@ public interface SnapshotSource {
     return true;
   }
 
-  /** False if this replica's output is routed for another number of shards. */
-  default boolean serves(Shard destination) {
+  /** False if this replica's output is routed for other receivers, or another layout of them. */
+  default boolean serves(Shard destination, int layout) {
     return true;
   }
 

@@ -60,7 +60,7 @@ public final class StreamReceiver {
     this.loop = loop;
     this.self = self;
     this.consumer = consumer;
-    var receiver = new Message.Receiver(self, consumer.consumedVersion());
+    var receiver = new Message.Receiver(self, consumer.consumedVersion(), consumer.layout());
     Function<Lane, List<Subscription>> subscribe =
         lane ->
             sendersByStream.stream()

@@ -80,7 +80,7 @@ final class Subscriber implements LinkHandler {
     if (!snapshots.readableAt(recordVersion)) {
       throw new ProtocolException(anotherRelease());
     }
-    if (!snapshots.serves(shard)) {
+    if (!snapshots.serves(shard, receiver.layout())) {
       throw new ProtocolException("shard " + shard + " belongs to another cluster file");
     }
     return shard;

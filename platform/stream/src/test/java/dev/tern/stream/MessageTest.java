@@ -22,11 +22,11 @@ import org.junit.jupiter.api.Test;
 class MessageTest {
   private static final Position START = new Position(7, 3, 99);
   private static final Message SUBSCRIBE =
-      new Message.Subscribe(new Message.Receiver(new Shard(1, 2), 0), Lane.PROMPT, START);
+      new Message.Subscribe(new Message.Receiver(new Shard(1, 2), 0, 0), Lane.PROMPT, START);
   private static final List<Message> SAMPLES =
       List.of(
           SUBSCRIBE,
-          new Message.SnapshotRequest(new Message.Receiver(new Shard(0, 1), 5)),
+          new Message.SnapshotRequest(new Message.Receiver(new Shard(0, 1), 5, -7)),
           new Message.Answer(Message.Verdict.TOO_OLD, 12),
           new Message.Records(false, 7, 4, 300, List.of(new byte[200], new byte[] {1, 2})),
           new Message.Marker(true, START, 2, 5, -1));

@@ -54,7 +54,7 @@ final class Story {
                 0L));
     cluster =
         new SimulatedCluster(
-            world, 2 + random.nextInt(2), 2 + random.nextInt(2), SHAPE.switches(), tuning);
+            world, 2 + random.nextInt(2), 2 + random.nextInt(3), SHAPE.switches(), tuning);
     commit(1);
   }
 

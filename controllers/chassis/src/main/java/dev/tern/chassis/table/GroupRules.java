@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 
-/** One security group's rules, kept once for all the shard's switches that enforce it. */
+/** One security group's rules, kept once for all the node's switches that enforce it. */
 final class GroupRules {
   final int key;
   final RuleSet rules = new RuleSet();

@@ -4,7 +4,6 @@ import static dev.tern.universal.ChassisRecord.WHOLE_SPAN;
 import static dev.tern.universal.UniversalRule.SYSTEM_TENANT;
 
 import dev.tern.node.Digests;
-import dev.tern.node.Shard;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.ChassisRecord.Enforce;
@@ -27,10 +26,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chassis shard's rules, spans and switches: a pure function of the records it is given. Records
+ * A chassis node's rules, spans and switches: a pure function of the records it is given. Records
  * that contradict what it holds are a broken invariant.
  *
  * <p>Tenants move on separately. A held part stops only its own tenant, and the switches that it
@@ -48,14 +48,15 @@ public final class RuleStore {
     void updated(int switchKey, Update update);
   }
 
-  private final Shard shard;
+  private final IntPredicate holds;
   private final Int2ObjectMap<TenantRules> tenants = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
   private final Set<TenantRules> changed = new LinkedHashSet<>();
   private final WaitingLines waiting = new WaitingLines();
 
-  public RuleStore(Shard shard) {
-    this.shard = shard;
+  /** For the switches whose keys pass the test. */
+  public RuleStore(IntPredicate holds) {
+    this.holds = holds;
   }
 
   public WaitingLines waiting() {
@@ -252,14 +253,14 @@ public final class RuleStore {
   }
 
   private TenantRules changing(int tenant) {
-    TenantRules rules = tenants.computeIfAbsent(tenant, _ -> new TenantRules(tenant, shard));
+    TenantRules rules = tenants.computeIfAbsent(tenant, _ -> new TenantRules(tenant, holds));
     changed.add(rules);
     return rules;
   }
 
   private DesiredTable table(int switchKey) {
-    if (!shard.owns(switchKey)) {
-      throw new IllegalStateException("switch " + switchKey + " is not in shard " + shard);
+    if (!holds.test(switchKey)) {
+      throw new IllegalStateException("switch " + switchKey + " is not on this node");
     }
     return tables.computeIfAbsent(switchKey, DesiredTable::new);
   }

@@ -2,7 +2,6 @@ package dev.tern.chassis.table;
 
 import static dev.tern.chassis.table.DesiredTable.digestOf;
 
-import dev.tern.node.Shard;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import dev.tern.universal.UniversalRule.Local;
@@ -15,9 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 
 /**
- * One tenant's rules in one chassis shard, and its span there. Changes gather until {@link #flush},
+ * One tenant's rules on one chassis node, and its span there. Changes gather until {@link #flush},
  * which gives an update to exactly those switches whose table they change or that joined.
  */
 final class TenantRules {
@@ -30,7 +30,7 @@ final class TenantRules {
   }
 
   final int key;
-  private final Shard shard;
+  private final IntPredicate holds;
   private final RuleSet shared = new RuleSet();
   private final Int2ObjectMap<Share> shares = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<GroupRules> groups = new Int2ObjectOpenHashMap<>(2);
@@ -39,9 +39,9 @@ final class TenantRules {
   private long sharedDigest;
   private int span;
 
-  TenantRules(int key, Shard shard) {
+  TenantRules(int key, IntPredicate holds) {
     this.key = key;
-    this.shard = shard;
+    this.holds = holds;
   }
 
   void add(long id, UniversalRule rule) {
@@ -77,7 +77,7 @@ final class TenantRules {
       case Located located -> {
         long elsewhere = digestOf(located.elsewhere());
         sharedDigest += sign * elsewhere;
-        if (shard.owns(located.homeSwitch())) {
+        if (holds.test(located.homeSwitch())) {
           changing(located.homeSwitch()).homeDigest +=
               sign * (digestOf(located.atHome()) - elsewhere);
         }

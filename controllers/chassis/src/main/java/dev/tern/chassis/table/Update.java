@@ -9,7 +9,7 @@ import java.util.List;
  * @param edits that of the span-wide rules, then that of the switch's local rules, then those of
  *     security groups. Any may be left out from the end, and other switches may share them
  * @param size the rules in all edits, noted while their lists are still in the cache
- * @param width about how many of the shard's switches get an update for this tenant and group
+ * @param width about how many of the node's switches get an update for this tenant and group
  * @param leaves whether the switch no longer carries the tenant after this
  */
 public record Update(

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a shard has taken from its streams and not yet passed to switches: each tenant's line of
+ * What a node has taken from its streams and not yet passed to switches: each tenant's line of
  * parts, and a count of the changes that are parked. Tenants whose next part is at hand take turns.
  */
 public final class WaitingLines {

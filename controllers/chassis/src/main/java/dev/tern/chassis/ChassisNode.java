@@ -1,0 +1,198 @@
+package dev.tern.chassis;
+
+import dev.tern.chassis.ChassisController.ShardStatus;
+import dev.tern.chassis.session.Driver;
+import dev.tern.chassis.session.Stage;
+import dev.tern.chassis.table.RuleStore;
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Loop;
+import dev.tern.node.Placement;
+import dev.tern.node.Replica;
+import dev.tern.node.Shard;
+import dev.tern.stream.BulkConsumer;
+import dev.tern.stream.Position;
+import dev.tern.stream.StreamReceiver;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A chassis controller's compute loop. It takes one stream from each logical shard into one store,
+ * for all the switches that its replicas drive or stand by for.
+ */
+final class ChassisNode implements BulkConsumer {
+  private static final Logger LOG = LoggerFactory.getLogger(ChassisNode.class);
+
+  /** The records of held parts that are applied between two looks at the sockets. */
+  private static final int SLICE_RECORDS = 500;
+
+  private final Loop loop;
+  private final int rulesVersion;
+  private final Placement placement;
+  private final IntPredicate holds;
+  private final List<ChassisReplica> replicas;
+  private final StreamReceiver receiver;
+  private RuleStore store;
+  private @Nullable Fleets fleets;
+  private boolean sliceQueued;
+
+  /**
+   * Makes a node that does nothing until it is started.
+   *
+   * @param background for slow work that no change waits for
+   */
+  ChassisNode(
+      Loop loop,
+      List<Driver.Loops> driverLoops,
+      Loop background,
+      ClusterFile cluster,
+      String name,
+      int rulesVersion) {
+    this.loop = loop;
+    this.rulesVersion = rulesVersion;
+    placement = cluster.placement(cluster.chassis());
+    Pace pace = Pace.of(cluster.tuning(), placement.nodes());
+    int places = Math.ceilDiv(pace.bundles(), driverLoops.size());
+    var drivers =
+        driverLoops.stream()
+            .map(each -> new Driver(each, loop, places, pace.gatherNanos(), this::idle))
+            .toList();
+    replicas =
+        cluster.replicasOn(cluster.chassis(), name).stream()
+            .map(
+                replica ->
+                    new ChassisReplica(
+                        loop, drivers, background, pace, replica, rulesVersion, this::idle))
+            .toList();
+    var self = new Shard(cluster.chassis().indexOf(cluster.member(name)), placement.nodes());
+    holds = switchKey -> placement.holds(self.index(), switchKey);
+    store = new RuleStore(holds);
+    List<List<Endpoint>> senders =
+        IntStream.range(0, cluster.logical().size())
+            .mapToObj(shard -> cluster.replicas(cluster.logical(), shard))
+            .map(copies -> copies.stream().map(Replica::endpoint).toList())
+            .toList();
+    receiver = new StreamReceiver(loop, self, senders, this, cluster.tuning());
+  }
+
+  void start(ClusterFile cluster) {
+    loop.execute(
+        () -> {
+          var twins = new TwinPort(loop);
+          replicas.forEach(replica -> replica.start(cluster, twins));
+          loop.every(Pace.TICK_NANOS, this::tick);
+        });
+    receiver.start();
+  }
+
+  /** A logical shard to neither of whose replicas there is a link. Any thread may call this. */
+  OptionalInt unheardStream() {
+    List<Integer> links = receiver.status().sendersConnected();
+    return IntStream.range(0, links.size()).filter(stream -> links.get(stream) == 0).findFirst();
+  }
+
+  /** Any thread may call this. */
+  List<ShardStatus> status() {
+    return replicas.stream().map(ChassisReplica::status).toList();
+  }
+
+  @Override
+  public int consumedVersion() {
+    return rulesVersion;
+  }
+
+  @Override
+  public int layout() {
+    return placement.fingerprint();
+  }
+
+  @Override
+  public void reset() {
+    if (fleets != null) {
+      fleets.close();
+    }
+    fleets = null;
+    store = new RuleStore(holds);
+    replicas.forEach(ChassisReplica::reset);
+  }
+
+  @Override
+  public void load(List<byte[]> records) {
+    store.load(records);
+  }
+
+  @Override
+  public void loaded(Position position) {
+    var loaded =
+        new Fleets(replicas.stream().map(ChassisReplica::context).toList(), store, position);
+    fleets = loaded;
+    replicas.forEach(replica -> replica.loaded(loaded));
+    LOG.info("{} shards are loaded at group {}", replicas.size(), position.group());
+  }
+
+  @Override
+  public void group(Position position, List<byte[]> records) {
+    long began = loop.nanoTime();
+    Objects.requireNonNull(fleets).apply(position, records);
+    if (!records.isEmpty()) {
+      Stage.COMPUTE.observe(loop.nanoTime() - began);
+    }
+  }
+
+  @Override
+  public boolean bulk(Position position, List<byte[]> records) {
+    queueSlice();
+    return store.deliver(position, records);
+  }
+
+  @Override
+  public boolean takesBulk() {
+    return store.waiting().takesBulk();
+  }
+
+  @Override
+  public boolean takesGroups() {
+    return store.waiting().takesGroups();
+  }
+
+  /** As a timer, since the loop would run a plain task before it looked at its sockets again. */
+  private void queueSlice() {
+    if (!sliceQueued) {
+      sliceQueued = true;
+      loop.schedule(1, this::slice);
+    }
+  }
+
+  private void slice() {
+    sliceQueued = false;
+    if (fleets != null) {
+      fleets.work(SLICE_RECORDS);
+      idle();
+      receiver.queueDrain();
+      if (store.waiting().hasWork()) {
+        queueSlice();
+      }
+    }
+  }
+
+  @Override
+  public void idle() {
+    if (fleets != null) {
+      fleets.decide();
+      replicas.forEach(ChassisReplica::reportNews);
+    }
+  }
+
+  private void tick() {
+    if (fleets != null) {
+      fleets.tick();
+    }
+    replicas.forEach(ChassisReplica::tick);
+  }
+}
