@@ -77,7 +77,10 @@ With one controller of each layer killed, `bully` has run only at scale 0.25 on 
 But the worst was 1.0 s on other switches and 8.3 s on the same. A guess: a switch that is being taken over reads as unreachable, so its
 load is forgotten and further moves get in.
 
-In a flood, a client with a fixed number of connections now falls behind sooner, since each refusal takes 500 ms. `OverloadTest` takes minutes for that.
+In a flood, a client with a fixed number of connections now falls behind sooner, since each refusal takes 500 ms. 
+**`OverloadTest` fails on 8 cores.** The checker passes in both cases, but a 429 took 3.7 and 2.8 s at p99, against the test's 1 s. The
+cause was not found. The controllers were short of CPU, with thousands of 503s. A flood is now parsed before it is refused, so the first thing to
+try is refusing unparsed while the queues hold more than can drain. Turns were not run on those cores; on 12 they had failed with 1.1 and 1.3 s.
 
 ## What I got wrong
 
