@@ -6,6 +6,7 @@ import com.google.protobuf.Message;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
+import dev.tern.consensus.net.Pong;
 import dev.tern.launcher.Authority;
 import dev.tern.launcher.Ports;
 import dev.tern.launcher.Waiting;
@@ -185,6 +186,14 @@ class LogCertificatesTest {
               public void pinged(String peer) {
                 admitted.complete(true);
               }
+
+              @Override
+              public Pong pong(String peer) {
+                return new Pong(false, 0);
+              }
+
+              @Override
+              public void answered(PeerLink from, long roundTripNanos, Pong pong) {}
 
               @Override
               public void relinked(String peer) {
