@@ -65,7 +65,7 @@ static enum error check_header(const uint8_t *message)
     if (command != ADD && (get32(message + 36) != ANY || get32(message + 40) != ANY)) {
         return REQUEST_BAD_PORT;
     }
-    return refusing_rules && table != VERSION_TABLE ? FLOW_FORBIDDEN : OK;
+    return OK;
 }
 
 /* Whether the instructions are just one group action. */
@@ -220,6 +220,10 @@ static void select_rules(const struct step *step, struct buffer *selected)
 static enum error apply(struct step *step, struct buffer *texts)
 {
     static struct buffer selected;
+    /* Like a full table. Open vSwitch never begins to reject a kind of add that it has taken. */
+    if (refusing_rules && step->rule->table < VERSION_TABLE) {
+        return FLOW_FORBIDDEN;
+    }
     if (step->command == ADD) {
         return add(step);
     }

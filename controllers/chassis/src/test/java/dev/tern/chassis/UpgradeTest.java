@@ -11,7 +11,6 @@ import dev.tern.node.sim.SimHost;
 import dev.tern.openflow.EncodedRule;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -101,14 +100,13 @@ class UpgradeTest {
     slow.converge();
     slow.startNewerTier("new", 2);
     slow.until(() -> slow.machines.stream().filter(UpgradeTest::takenOver).count() >= 8);
-    int key =
-        IntStream.iterate(SWITCHES, each -> each - 1)
-            .filter(each -> !takenOver(slow.machine(each)))
-            .findFirst()
-            .orElseThrow();
+    slow.machines.forEach(each -> each.host().pause());
+    int key = SWITCHES + 1;
+    do { // A switch whose turn it is passes the room on to a paused one.
+      slow.machine(--key).host().resume();
+      slow.world.run(ofMillis(100));
+    } while (takenOver(slow.machine(key)));
     ModelSwitch last = slow.machine(key);
-    slow.machines.stream().filter(each -> !each.equals(last)).forEach(each -> each.host().pause());
-    slow.world.run(ofMillis(100));
     Version old = last.version();
     assertThat(old.rules()).isEqualTo(Bed.RULES);
     last.replaceByHand(

@@ -15,13 +15,13 @@ import java.util.List;
 final class ActionCodec {
   static final int NICIRA = 0x2320;
 
-  private static final int OUTPUT = 0;
-  private static final int DEC_TTL = 24;
-  private static final int SET_FIELD = 25;
-  private static final int COPY_FIELD = 28;
-  private static final int EXTENSION = 0xffff;
+  static final int OUTPUT = 0;
+  static final int DEC_TTL = 24;
+  static final int SET_FIELD = 25;
+  static final int COPY_FIELD = 28;
+  static final int EXTENSION = 0xffff;
 
-  private static final int RESUBMIT = 14;
+  static final int RESUBMIT = 14;
   private static final int OUTPUT_FIELD = 15;
   private static final int PUSH = 27;
   private static final int POP = 28;

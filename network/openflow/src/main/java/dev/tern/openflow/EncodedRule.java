@@ -21,14 +21,19 @@ public final class EncodedRule {
   /** What is left of a message's 65,535 bytes by the headers of a bundle or of a dump. */
   public static final int MAX_BYTES = 65_000;
 
+  public static final int NO_SHAPE = -1;
+
+  static final int MATCH = 16;
   private static final int KEY = 12;
-  private static final int MATCH = 16;
 
   /** The instruction to apply {@code group:0xffffff01}, which is past the last id of a group. */
   private static final byte[] TO_IMPOSSIBLE_GROUP =
       HexFormat.of().parseHex("0004001000000000" + "00160008ffffff01");
 
   private final byte[] bytes;
+
+  /** 0 until it is first needed. Threads that race work out the same number. */
+  private int shape;
 
   EncodedRule(byte[] bytes) {
     this.bytes = bytes;
@@ -65,6 +70,19 @@ public final class EncodedRule {
     return new Key(this);
   }
 
+  /**
+   * The same small number for rules of which a running Open vSwitch accepts all or none, or {@link
+   * #NO_SHAPE}. It has a meaning only in this process.
+   */
+  public int shape() {
+    int known = shape;
+    if (known == 0) {
+      known = Shapes.numberOf(bytes);
+      shape = known;
+    }
+    return known;
+  }
+
   /** The rule, unless it is a foreign one that {@link Rule} cannot express. */
   public Optional<Rule> decode() {
     try {
@@ -81,10 +99,11 @@ public final class EncodedRule {
         switch (command) {
           case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT -> view.getLong(0);
           case ADD_KEEPING_COOKIE -> FlowCommand.NO_COOKIE;
-          case DELETE_STRICT -> 0;
+          case DELETE_STRICT, DELETE_IF_COOKIE_EVEN -> 0;
         };
     long timeouts = command.adds() ? Integer.toUnsignedLong(view.getInt(8)) : 0;
-    out.writeLong(cookie).writeLong(command.adds() || cookie == 0 ? 0 : -1);
+    long cookieMask = command.adds() || cookie == 0 ? 0 : -1;
+    out.writeLong(cookie).writeLong(command == FlowCommand.DELETE_IF_COOKIE_EVEN ? 1 : cookieMask);
     out.writeLong((long) table() << 56 | (long) command.code << 48 | timeouts << 16 | priority());
     out.writeLong(-1); // No buffer, any port.
     out.writeLong(-1L << 32 | (long) command.flags << 16); // Any group, no importance.

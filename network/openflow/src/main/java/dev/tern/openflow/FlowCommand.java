@@ -11,6 +11,8 @@ public enum FlowCommand {
   ADD_CHECKING_OVERLAP(0, 2),
   /** Deletes the rule with this key, if there is one. */
   DELETE_STRICT(4, 0),
+  /** The same, but it spares a rule whose cookie is odd, as {@link #NO_COOKIE} is. */
+  DELETE_IF_COOKIE_EVEN(4, 0),
   /**
    * Like {@link #ADD}, but the rule keeps the cookie of the one that it replaces. If it replaces
    * none, its cookie is {@link #NO_COOKIE}.

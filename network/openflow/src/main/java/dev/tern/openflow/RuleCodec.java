@@ -12,9 +12,9 @@ import java.util.List;
 
 /** Converts between a {@link Rule}, the layout of an {@link EncodedRule}, and a dump's entries. */
 final class RuleCodec {
+  static final int GOTO_TABLE = 1;
+  static final int APPLY_ACTIONS = 4;
   private static final int OXM_MATCH = 1;
-  private static final int GOTO_TABLE = 1;
-  private static final int APPLY_ACTIONS = 4;
 
   private RuleCodec() {}
 

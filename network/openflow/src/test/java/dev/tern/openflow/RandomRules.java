@@ -61,6 +61,12 @@ public final class RandomRules {
     random = new Random(seed);
   }
 
+  /** Compares shapes without numbering them, since a process has only so many numbers. */
+  public static boolean sameShape(EncodedRule one, EncodedRule other) {
+    EncodedRule shape = Shapes.of(one.bytes());
+    return shape != null && shape.equals(Shapes.of(other.bytes()));
+  }
+
   /** So many rules with distinct keys, in tables 0 to 99. */
   public List<Rule> next(int count) {
     var rules = new LinkedHashMap<Rule.Key, Rule>();

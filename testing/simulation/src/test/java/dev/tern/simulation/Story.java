@@ -179,7 +179,10 @@ final class Story {
       case 7 -> world.cutOneWay(node, SimulatedCluster.SWITCH_HOST);
       case 8 -> world.cutOneWay(SimulatedCluster.SWITCH_HOST, node);
       case 9 -> machine.restart();
-      case 10 -> machine.host().pause();
+      case 10 -> {
+        machine.host().pause();
+        machine.stallAfter((int) (world.nanoTime() % 16));
+      }
       case 11 -> world.resetAnyLink();
       case 12 -> {
         int kind = random.nextInt(4);

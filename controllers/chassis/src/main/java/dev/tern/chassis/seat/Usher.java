@@ -153,6 +153,11 @@ public final class Usher {
     }
   }
 
+  /** Whether the bundle that is being sent may have to wait before it commits. */
+  public boolean handingOver() {
+    return handover != null;
+  }
+
   /** Runs the bundle's commit as soon as it is safe, unless the handover ends first. */
   public void whenSafe(Runnable commitBundle) {
     if (handover == null) {

@@ -46,6 +46,7 @@ public final class Driver {
 
   // The driver's.
   private final BulkWork bulk;
+  private final Nudges nudges;
   private final BundleWindow smallBundles;
   private final BundleWindow bulkyBundles;
   private final Set<Session> sessions = new LinkedHashSet<>();
@@ -68,6 +69,7 @@ public final class Driver {
     this.loops = loops;
     this.compute = compute;
     this.bulk = new BulkWork(loop);
+    this.nudges = new Nudges(loop);
     this.smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS);
     this.bulkyBundles =
         new BundleWindow(loop, Math.ceilDiv(places, PLACES_PER_BULKY_PLACE), BULKY_PERIOD_NANOS);
@@ -161,6 +163,10 @@ public final class Driver {
 
   BulkWork bulk() {
     return bulk;
+  }
+
+  Nudges nudges() {
+    return nudges;
   }
 
   Loop loop() {

@@ -25,6 +25,8 @@ final class JobQueue implements BundleWindow.Holder {
   private final int switchKey;
   private final Session.Listener listener;
   private final Consumer<Runnable> toCompute;
+  private final Accepted accepted = new Accepted();
+  private final Nudges.Wait answer;
 
   private @Nullable JobRun run;
   private Job.@Nullable Advance waiting;
@@ -48,6 +50,7 @@ final class JobQueue implements BundleWindow.Holder {
       Consumer<Runnable> toCompute) {
     this.driver = driver;
     this.link = link;
+    this.answer = driver.nudges().new Wait(link);
     this.usher = usher;
     this.switchKey = switchKey;
     this.listener = listener;
@@ -130,11 +133,13 @@ final class JobQueue implements BundleWindow.Holder {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
     driver.countJobs(1);
+    answer.begin();
     run =
         new JobRun(
             driver.loop(),
             link,
             usher,
+            accepted,
             switchKey,
             job,
             nextXid,
@@ -198,6 +203,7 @@ final class JobQueue implements BundleWindow.Holder {
     if (run != null) {
       run = null;
       driver.countJobs(-1);
+      answer.end();
     }
   }
 

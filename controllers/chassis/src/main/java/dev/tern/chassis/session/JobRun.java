@@ -2,6 +2,7 @@ package dev.tern.chassis.session;
 
 import dev.tern.chassis.seat.SeatChanges;
 import dev.tern.chassis.seat.Usher;
+import dev.tern.chassis.session.BundleWriter.Form;
 import dev.tern.chassis.session.Job.Outcome;
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.RuleEdit;
@@ -26,16 +27,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Read:     READING
  * Preview:  DUMPING
- * Advance:             STAGING -> COMMITTING
+ * Advance:            [STAGING] -> COMMITTING
  * Resync:   DUMPING -> STAGING -> COMMITTING
  * any error in a bundle:  -> DISCARDING -> READING
  * </pre>
  *
  * A large delta is worked out on another loop first, in the phase MERGING.
  *
- * <p>The commit is sent only after a barrier with no error before it. Open vSwitch leaves a
- * rejected message out of a bundle, and reopens an expired bundle at the next add; it reports both,
- * and would commit the rest.
+ * <p>Open vSwitch leaves a rejected message out of a bundle, and reopens an expired bundle at the
+ * next add; it reports both, and would commit the rest. So the commit is sent only after a barrier
+ * with no error before it, unless the bundle has a {@link BundleSeal} and holds only what the
+ * switch has {@link Accepted} before.
  */
 final class JobRun {
   /** Runs slow work off the driver's loop, and then goes on with the job if that still runs. */
@@ -48,6 +50,7 @@ final class JobRun {
 
   private static final int MAX_DUMPED_RULES = 4 << 20;
   private static final int TIMED_ONE_IN = 16;
+  private static final Delta NOTHING = new Delta(List.of(), List.of());
 
   private enum Phase {
     READING,
@@ -61,6 +64,7 @@ final class JobRun {
   private final Loop loop;
   private final Link link;
   private final @Nullable Usher usher;
+  private final Accepted accepted;
   private final int switchKey;
   private final Job job;
   private final Aside aside;
@@ -76,16 +80,26 @@ final class JobRun {
   private @Nullable ErrorCode failure;
   private @Nullable Delta difference;
   private boolean rejected;
-  private int size;
+  private boolean torn;
+  private Delta delta = NOTHING;
+  private Form form = Form.PLAIN;
   private long phaseBegan;
 
   /** Uses the xid and the one after it. */
   JobRun(
-      Loop loop, Link link, @Nullable Usher usher, int switchKey, Job job, int xid, Aside aside) {
+      Loop loop,
+      Link link,
+      @Nullable Usher usher,
+      Accepted accepted,
+      int switchKey,
+      Job job,
+      int xid,
+      Aside aside) {
     this.aside = aside;
     this.loop = loop;
     this.link = link;
     this.usher = usher;
+    this.accepted = accepted;
     this.switchKey = switchKey;
     this.job = job;
     this.xid = xid;
@@ -128,7 +142,7 @@ final class JobRun {
 
   /** The flow-mods in the bundle, if there is one. */
   int size() {
-    return size;
+    return delta.size();
   }
 
   /** Whether a further chunk of the bundle could be sent now. */
@@ -149,6 +163,9 @@ final class JobRun {
     } else if (phase == Phase.DISCARDING) {
       if (reply instanceof Reply.Barrier && reply.xid() == xid + 1) {
         dump(Phase.READING, Version.TABLE);
+      } else if (reply instanceof Reply.Bundle && reply.xid() == xid) {
+        // The end of a seal commits alone after an expiry. Anything else breaks the rule of shapes.
+        torn = !ErrorCode.BUNDLE_TIMEOUT.equals(failure);
       }
     } else if (reply.xid() == xid) {
       return answered(reply);
@@ -157,8 +174,13 @@ final class JobRun {
   }
 
   private @Nullable Outcome answered(Reply reply) {
-    if (reply instanceof Reply.Barrier && writer != null && writer.finished()) {
+    if (reply instanceof Reply.Barrier
+        && phase == Phase.STAGING
+        && writer != null
+        && writer.finished()) {
       writer = null;
+      accepted.learn(delta, form == Form.SEALED);
+      SessionMetrics.BARRIERS.inc();
       if (usher == null) {
         commit();
       } else {
@@ -172,7 +194,7 @@ final class JobRun {
         // Rules version 2 left a meter for each port that the switch ever had.
         link.send(Messages.deleteMeters(link.buffer(16), xid));
       }
-      SessionMetrics.committed(job, size);
+      SessionMetrics.committed(job, size());
       return new Outcome(to, null, difference, job instanceof Job.Resync);
     } else if (reply instanceof Reply.Flows flows
         && (phase == Phase.READING || phase == Phase.DUMPING)) {
@@ -236,8 +258,12 @@ final class JobRun {
     if (failure == null) {
       return Outcome.holding(held);
     }
-    boolean refused = rejected || Objects.equals(held, from);
+    boolean refused = rejected || torn || Objects.equals(held, from);
     (refused ? SessionMetrics.REFUSED : SessionMetrics.OVERTAKEN).inc();
+    if (torn) {
+      accepted.forget();
+      return new Outcome(held, failure.toString(), delta, false);
+    }
     return new Outcome(
         held, refused ? failure.toString() : null, refused ? difference : null, false);
   }
@@ -291,13 +317,17 @@ final class JobRun {
     return null;
   }
 
-  private void stage(@Nullable Version base, Version target, Delta delta) {
+  private void stage(@Nullable Version base, Version target, Delta changes) {
     from = base;
     to = target;
-    size = delta.size();
-    phase = Phase.STAGING;
+    delta = changes;
+    if (job instanceof Job.Advance advance && advance.from().rules() == target.rules()) {
+      boolean waits = usher != null && usher.handingOver();
+      form = !waits && accepted.covers(delta) ? Form.COMMITTED : Form.SEALED;
+    }
+    phase = form == Form.COMMITTED ? Phase.COMMITTING : Phase.STAGING;
     phaseBegan = loop.nanoTime();
-    writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, xid);
+    writer = new BundleWriter(base == null ? null : base.rule(), target.rule(), delta, form, xid);
     writer.pump(link);
   }
 

@@ -26,6 +26,20 @@ final class SessionMetrics {
           .withoutExemplars()
           .register();
 
+  static final Counter BARRIERS =
+      Counter.builder()
+          .name("tern_chassis_barriers_total")
+          .help("Bundles that took two round trips, since the switch might have rejected a rule")
+          .withoutExemplars()
+          .register();
+
+  static final Counter NUDGES =
+      Counter.builder()
+          .name("tern_chassis_nudges_total")
+          .help("Echo requests sent because a switch's answer was late, as after a lost packet")
+          .withoutExemplars()
+          .register();
+
   static final Counter CLEAN_AUDITS =
       Counter.builder()
           .name("tern_chassis_clean_audits_total")

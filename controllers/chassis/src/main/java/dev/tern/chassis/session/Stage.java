@@ -24,7 +24,7 @@ public final class Stage {
   /** From a bundle's first byte to the barrier's reply. */
   static final Stage BARRIER = new Stage("barrier");
 
-  /** From the commit to its reply. */
+  /** From the commit, or from the first byte of a bundle with no barrier, to the reply. */
   static final Stage COMMIT = new Stage("commit");
 
   /** From computing a tenant's part of a group until this replica's last switch confirms it. */

@@ -23,6 +23,7 @@ public final class Swap {
   private static final Rule ALL = Rule.of(Version.TABLE, Version.PRIORITY, Match.ANY);
   private static final EncodedRule ANY_RULE = ALL.encode();
   private static final EncodedRule WITH_NO_COOKIE = ALL.withCookie(FlowCommand.NO_COOKIE).encode();
+  private static final FlowEvent SEALED = new FlowEvent(FlowEvent.Kind.ADDED, BundleSeal.TABLE);
   private static final List<FlowEvent> FIRST_EVENTS =
       List.of(
           new FlowEvent(FlowEvent.Kind.ADDED, Version.TABLE),
@@ -53,6 +54,7 @@ public final class Swap {
 
   /** Whether a commit whose events begin so is a swap, and thus the work of another replica. */
   public static boolean begins(List<FlowEvent> events) {
-    return events.size() >= 2 && events.subList(0, 2).equals(FIRST_EVENTS);
+    int first = !events.isEmpty() && events.getFirst().equals(SEALED) ? 1 : 0;
+    return events.size() >= first + 2 && events.subList(first, first + 2).equals(FIRST_EVENTS);
   }
 }

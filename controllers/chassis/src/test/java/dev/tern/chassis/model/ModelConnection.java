@@ -1,19 +1,26 @@
 package dev.tern.chassis.model;
 
 import dev.tern.chassis.model.ModelSwitch.FlowMod;
+import dev.tern.chassis.session.BundleSeal;
+import dev.tern.chassis.session.Version;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Wire;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.ErrorCode;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.Rule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +42,11 @@ final class ModelConnection implements LinkHandler {
 
   private final ModelSwitch model;
   private final Loop loop;
+  private final Set<List<Object>> kindsTaken = new HashSet<>();
   private Link link;
   private @Nullable List<FlowMod> bundle;
   private long bundleUsedAt;
+  private boolean refusing;
 
   ModelConnection(ModelSwitch model, Loop loop) {
     this.model = model;
@@ -54,11 +63,15 @@ final class ModelConnection implements LinkHandler {
   public void frame(ByteBuf in) {
     int type = in.skipBytes(1).readUnsignedByte();
     int xid = in.skipBytes(2).readInt();
-    if (bundle != null && loop.nanoTime() - bundleUsedAt > model.bundleIdleLimit.toNanos()) {
+    boolean idle = loop.nanoTime() - bundleUsedAt > model.bundleIdleLimit.toNanos();
+    if (bundle != null && (idle || model.addsUntilStall == 0)) {
+      model.addsUntilStall = -1;
       bundle = null;
       model.expiredBundles++;
       fail(0, ErrorCode.BUNDLE_TIMEOUT);
     }
+    model.barriers += type == BARRIER ? 1 : 0;
+    model.echoes += type == ECHO ? 1 : 0;
     switch (type) {
       case HELLO, METER_MOD -> {}
       case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
@@ -85,8 +98,8 @@ final class ModelConnection implements LinkHandler {
     if (staged == null) {
       fail(xid, ErrorCode.UNKNOWN_BUNDLE);
       return;
-    } else if (request == COMMIT && !model.commit(this, staged)) {
-      fail(xid, ErrorCode.UNKNOWN_GROUP);
+    } else if (request == COMMIT && (refusing || !model.commit(this, staged))) {
+      fail(xid, refusing ? BAD_ACTION : ErrorCode.UNKNOWN_GROUP);
       fail(xid, ErrorCode.BUNDLE_MESSAGE_FAILED);
       return;
     }
@@ -94,30 +107,49 @@ final class ModelConnection implements LinkHandler {
   }
 
   private void add(int xid, FlowMod mod) {
-    if (mod.command() != FlowCommand.DELETE_STRICT
-        && mod.command() != FlowCommand.ASSERT_ABSENT
-        && model.rejected.test(mod.rule())) {
+    boolean rejected = mod.adds() && model.rejected.test(mod.rule());
+    if (rejected && !kindsTaken.contains(kindOf(mod.rule()))) {
       fail(xid, BAD_ACTION);
       return;
+    } else if (mod.adds()) {
+      kindsTaken.add(kindOf(mod.rule()));
     }
     if (bundle == null) {
       bundle = new ArrayList<>();
-    } else if (mod.command() == FlowCommand.ADD_KEEPING_COOKIE) {
+      refusing = false;
+    } else if (mod.command() == FlowCommand.ADD_KEEPING_COOKIE
+        && mod.rule().table() == Version.TABLE
+        && (bundle.size() > 1 || bundle.getFirst().rule().table() != BundleSeal.TABLE)) {
       throw new AssertionError("a bundle was left open");
     }
+    refusing |= rejected;
     bundle.add(mod);
     bundleUsedAt = loop.nanoTime();
+    model.addsUntilStall -= model.addsUntilStall > 0 ? 1 : 0;
+  }
+
+  /** The table, fields and actions, worked out apart from the controller's own shapes. */
+  private static List<Object> kindOf(EncodedRule encoded) {
+    Rule rule = encoded.decode().orElseThrow();
+    return List.of(
+        rule.table(),
+        rule.match().terms().stream().map(Match.Term::field).toList(),
+        rule.actions().stream()
+            .map(each -> each instanceof Action.SetField set ? set.field() : each.getClass())
+            .toList());
   }
 
   private static FlowMod readFlowMod(ByteBuf in) {
     long cookie = in.readLong();
-    int table = in.skipBytes(8).readUnsignedByte();
+    long cookieMask = in.readLong();
+    int table = in.readUnsignedByte();
     FlowCommand command =
         switch (in.readUnsignedByte()) {
           case 0 ->
               cookie == FlowCommand.NO_COOKIE ? FlowCommand.ADD_KEEPING_COOKIE : FlowCommand.ADD;
           case 1 -> FlowCommand.ASSERT_ABSENT;
-          default -> FlowCommand.DELETE_STRICT;
+          default ->
+              cookieMask == 1 ? FlowCommand.DELETE_IF_COOKIE_EVEN : FlowCommand.DELETE_STRICT;
         };
     int timeouts = in.readInt();
     int priority = in.readUnsignedShort();

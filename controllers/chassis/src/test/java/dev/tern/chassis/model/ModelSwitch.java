@@ -1,5 +1,6 @@
 package dev.tern.chassis.model;
 
+import dev.tern.chassis.session.BundleSeal;
 import dev.tern.chassis.session.Version;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
@@ -38,7 +39,11 @@ public final class ModelSwitch {
   public record Commit(@Nullable Version from, @Nullable Version to, int changed) {}
 
   /** The rule's cookie is the one in the message. */
-  record FlowMod(FlowCommand command, EncodedRule rule) {}
+  record FlowMod(FlowCommand command, EncodedRule rule) {
+    boolean adds() {
+      return command == FlowCommand.ADD || command == FlowCommand.ADD_KEEPING_COOKIE;
+    }
+  }
 
   private final SimWorld world;
   private final Endpoint address;
@@ -50,7 +55,10 @@ public final class ModelSwitch {
   private SimHost host;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
+  int addsUntilStall = -1;
   int expiredBundles;
+  int barriers;
+  int echoes;
   int fullDumps;
 
   /** Starts an empty switch on the machine that the address names. */
@@ -100,13 +108,30 @@ public final class ModelSwitch {
     afterCommit = listener;
   }
 
-  /** Rejects these rules when they are put in a bundle, as a switch without some feature would. */
+  /**
+   * Rejects these rules when they are put in a bundle, as a switch without some feature would. A
+   * build does not change while it runs, so a connection that has taken a rule with the same fields
+   * and actions takes these too, and then refuses the commit, as a switch with a full table would.
+   */
   public void reject(Predicate<EncodedRule> which) {
     rejected = which;
   }
 
   public void bundleIdleLimit(Duration limit) {
     bundleIdleLimit = limit;
+  }
+
+  /** After so many more messages for a bundle, stalls for long enough that the bundle expires. */
+  public void stallAfter(int adds) {
+    addsUntilStall = adds;
+  }
+
+  public int echoes() {
+    return echoes;
+  }
+
+  public int barriers() {
+    return barriers;
   }
 
   public int expiredBundles() {
@@ -160,38 +185,47 @@ public final class ModelSwitch {
     return all;
   }
 
-  /** Applies all, or nothing if an assertion fails. Only the version's table knows those. */
+  /** Applies all, or nothing if an assertion fails. Only the tables of swap and seal know those. */
   boolean commit(ModelConnection writer, List<FlowMod> bundle) {
     var versions = new LinkedHashMap<>(versionTable);
+    var seals = new LinkedHashMap<EncodedRule.Key, EncodedRule>();
     var others = new ArrayList<FlowMod>();
     var events = new ArrayList<FlowEvent>();
     for (FlowMod mod : bundle) {
+      var table = mod.rule.table() == BundleSeal.TABLE ? seals : versions;
       if (mod.command == FlowCommand.ASSERT_ABSENT) {
         long cookie = cookie(mod.rule);
-        if (versions.values().stream().anyMatch(held -> cookie == 0 || cookie(held) == cookie)) {
+        if (table.values().stream().anyMatch(held -> cookie == 0 || cookie(held) == cookie)) {
           return false;
         }
         continue;
       }
-      boolean deletes = mod.command == FlowCommand.DELETE_STRICT;
-      events.add(new FlowEvent(deletes ? Kind.REMOVED : Kind.ADDED, mod.rule.table()));
-      if (mod.rule.table() == Version.TABLE) {
-        apply(mod, versions);
+      if (mod.command == FlowCommand.DELETE_IF_COOKIE_EVEN && !table.containsKey(mod.rule.key())) {
+        continue;
+      }
+      events.add(new FlowEvent(mod.adds() ? Kind.ADDED : Kind.REMOVED, mod.rule.table()));
+      if (mod.rule.table() >= Version.TABLE) {
+        apply(mod, table);
       } else {
         others.add(mod);
       }
     }
     Version from = version();
     versionTable = versions;
+    rules.putAll(seals);
     others.forEach(mod -> apply(mod, rules));
-    announce(writer, events);
-    afterCommit.accept(new Commit(from, version(), others.size()));
+    if (!events.isEmpty()) {
+      announce(writer, events);
+      afterCommit.accept(new Commit(from, version(), others.size()));
+    }
     return true;
   }
 
   private static void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
     if (mod.command == FlowCommand.DELETE_STRICT) {
       table.remove(mod.rule.key());
+    } else if (mod.command == FlowCommand.DELETE_IF_COOKIE_EVEN) {
+      table.computeIfPresent(mod.rule.key(), (_, held) -> cookie(held) % 2 == 0 ? null : held);
     } else if (cookie(mod.rule) == FlowCommand.NO_COOKIE) {
       table.putIfAbsent(mod.rule.key(), mod.rule);
     } else {
