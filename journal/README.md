@@ -27,6 +27,8 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
+| [one-trip](one-trip.md) | No barrier for shapes that a connection has accepted; a seal against expiry; echoes against lost packets |
+| [ruled-out](ruled-out.md) | Twenty prototypes for a cheaper install, of which three gained |
 | [switch-control](switch-control.md) | One loop decides for a shard's switches; takeover without roles |
 | [chassis-cost](chassis-cost.md) | Where a bundle's CPU time goes; large bundles beside small ones |
 | [bundle-window](bundle-window.md) | Switches wait where their updates still merge |

@@ -30,7 +30,7 @@ not kept.
 
 **One round trip would halve the cost**, by sending the commit with the adds. A marker rule at the head,
 checked at the tail, would catch a bundle that expired halfway. Nothing catches a message that the switch
-rejects, since a check for that rule would be rejected with it. The barrier stays.
+rejects, since a check for that rule would be rejected with it. The barrier stayed, until [a later design](one-trip.md).
 
 ## A second look
 

@@ -264,7 +264,7 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 | `Usher` | a driver loop | [Seats](#seats) a real switch's interfaces |
 | `JobQueue`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
 
-A bundle costs two writes: everything up to a barrier, and the commit. The compute loop hands each
+A bundle is [usually one write](one-trip.md), commit included. The compute loop hands each
 update to the switch's driver at once. Updates that arrive while the switch waits, or while a bundle is
 out, are merged into its next bundle, so a slow switch gets fewer bundles and delays no other.
 
@@ -319,9 +319,9 @@ add            <new>
 A first fill expects no version. In place of the first three it adds and deletes one rule, by which its twin knows it.
 
 An assertion is a modify that names a group which cannot exist, so it fails if any rule matches. A foreign rule
-in table 250 therefore stops bundles until it is removed, and never lets a stale one through. The commit is sent
-only after a barrier with no error before it, because Open vSwitch would commit a bundle that lost a rejected
-message or expired halfway.
+in table 250 therefore stops bundles until it is removed, and never lets a stale one through. Open vSwitch would
+commit a bundle that lost a rejected message or expired halfway. So the commit waits for a barrier with no error before it, unless
+the connection has accepted every rule's shape and the bundle is [sealed](one-trip.md#the-argument).
 
 | The switch holds | The driving replica |
 | --- | --- |
