@@ -59,7 +59,7 @@ class Client:
             resources = reply.body["resources"]
             answer = {"group": reply.body["group"], "installed": reply.body["installed"],
                       "revision": max(resource.get("revision", 0) for resource in resources),
-                      "digest": digest(resources)}
+                      "digest": digest(resources), "waited": "wait=" in query, "pending": reply.body.get("pending_switches")}
         elif reply.status not in TRY_AGAIN and reply.status != 200:
             answer["detail"] = reply.body["detail"]
         self.record.add("send", number=change.number, **reply.fields(), **answer)
@@ -104,4 +104,5 @@ class Client:
     def ask_installed(self, change, group, node):
         reply = self.api.call(node, "GET", f"/v1/groups/{group}?wait=installed&timeout=300ms")
         self.record.add("ask", number=change.number, **reply.fields(),
-                        installed=reply.status == 200 and reply.body["installed"])
+                        installed=reply.status == 200 and reply.body["installed"], waited=True,
+                        pending=reply.body.get("pending_switches") if reply.status == 200 else None)

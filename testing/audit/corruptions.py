@@ -287,6 +287,68 @@ def trace_rules_that_no_switch_has(history, arrivals):
     arrivals[view.change.places[view.tenant][0]][view.change.group] = view.end + 1
 
 
+@breaks("pending", OF_RECORD)
+def omit_a_pending_switch(history, arrivals):
+    send = middle(send for send in history.lines["send"] if send.group and isinstance(send.pending, list)
+                  and history.changes[send.number].affected)
+    switch = min(history.changes[send.number].affected)
+    send.pending, arrivals[switch][send.group] = [name for name in send.pending if name != switch], send.end + 1
+
+
+def sure_status(history):
+    return middle(line for line in history.lines["status"] if line.status == 200 and not line.at_least)
+
+
+@breaks("figures", OF_RECORD)
+def give_an_old_group_as_the_newest(history, arrivals):
+    sure_status(history).committed = 1
+
+
+@breaks("figures", OF_RECORD)
+def count_an_unsent_change_as_saved(history, arrivals):
+    sure_status(history).committed = max(history.groups)
+
+
+@breaks("figures", OF_RECORD)
+def leave_a_figure_out_unmarked(history, arrivals):
+    sure_status(history).installed = None
+
+
+@breaks("figures", OF_RECORD)
+def claim_an_outage_in_a_calm(history, arrivals):
+    [line for line in history.lines["status"] if line.status == 200][0].at_least = True
+
+
+@breaks("figures", OF_RECORD)
+def say_a_switch_is_not_behind(history, arrivals):
+    line, switch = sure_status(history), min(history.order["still0"][0].affected)
+    line.lags[switch], arrivals[switch] = 0, {}
+
+
+def bullied(history, register):
+    window = middle(history.windows("bullied"))
+    return [change for change in history.order[register] if change.acks and window.start < change.sends[0].start < window.end]
+
+
+@breaks("fair", OF_RECORD)
+def hold_up_a_tenant_on_other_switches(history, arrivals):
+    change = middle(bullied(history, "apart"))
+    arrivals[min(change.affected)][change.group] = change.sends[0].start + SECOND + 1
+
+
+@breaks("fair", OF_RECORD)
+def refuse_a_modest_tenant(history, arrivals):
+    send = copy.copy(middle(bullied(history, "beside")).sends[0])
+    send.status, send.group, send.detail, send.retry_after = 429, None, "", "1"
+    history.lines["send"].append(send)
+
+
+@breaks("fair", OF_RECORD)
+def starve_a_bully(history, arrivals):
+    for change in bullied(history, "bully0"):
+        change.acks[0].end = history.lines["end"][0].time
+
+
 def edit_a_bundle(lines, edit):
     index = middle(i for i, line in enumerate(lines) if "eth_dst=0a:00:" in line.partition('"add"')[2]
                    and "eth_dst=0a:00:" in line.partition('"add"')[0])

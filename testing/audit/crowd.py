@@ -39,10 +39,14 @@ class Crew:
                 except Exception:
                     self.record.add("trouble", text=traceback.format_exc())
 
-        for i, (turn, pause) in enumerate(turns):
-            threading.Thread(target=loop, args=(random.Random(f"{self.seed} {index} {i}"), turn, pause)).start()
+        threads = [threading.Thread(target=loop, args=(random.Random(f"{self.seed} {index} {i}"), turn, pause))
+                   for i, (turn, pause) in enumerate(turns)]
+        for thread in threads:
+            thread.start()
         self.stopping.wait()
         stopping.set()
+        for thread in threads:
+            thread.join()  # A process that is ending lets no turn start a thread.
 
     def stop(self):
         self.stopping.set()
@@ -69,9 +73,14 @@ class Crowd:
         self.obedient = Register("obedient", 1, 4, some(4), patient=True)
         self.limited = Register("limited", 1, 4, some(4))
         self.roaming = Register("roaming", 3, 3, some(4))
+        shared = some(2)
+        self.bullies = [Register(f"bully{i}", 1, 2, shared, ballasts=(500,)) for i in range(3)]
+        apart = self.rng.sample([name for name in self.untouched if name not in {*shared, *self.bulky.switches}], 2)
+        self.modest = [Register("beside", 1, 2, shared), Register("apart", 1, 2, apart)]
         # These give every switch some rules that must never move.
         self.still = [Register(f"still{i}", 1, 12, switches[i:i + 12]) for i in range(0, len(switches), 12)]
-        self.all = [*self.busy, self.wide, self.bulky, self.roaming, self.limited, self.obedient, *self.still]
+        self.all = [*self.busy, self.wide, self.bulky, self.roaming, self.limited, self.obedient,
+                    *self.bullies, *self.modest, *self.still]
 
     def found(self):
         order = Order(self.client.api.inputs)
@@ -112,11 +121,21 @@ class Crowd:
                                      token=self.token_of(self.obedient)[0]), 0.4)])
         self.writers.add([(partial(views.look, choices=busy, node=node), 0.05) for node in inputs]
                          + [(dry_runs.Rehearser().turn, 0.2)])
+        self.writers.add([(partial(views.write_and_read_rules, choices=busy[2:4], crowded=set(self.bulky.switches)), 0.5)]
+                         + [(partial(users.write_modestly, register=register, token=self.token_of(register)[0]), 0.1)
+                            for register in self.modest])
         self.writers.add([(locks.race, 0.1), (locks.write, 0.05), (locks.write, 0.05)]
                          + [(partial(locks.read, node=node), 0.05) for node in inputs])
         self.writers.add([(partial(self.editor.turn, switch=name), 1.5) for name in self.edited[2:]])
         self.writers.add([(users.cycle_token, 0.1)]
                          + [(partial(users.use_revoked, node=node), 0.05) for node in inputs])
+
+    def unleash_bullies(self):
+        """They differ only in how many requests each keeps open. The caller stops them."""
+        crew = Crew(self.writers.manifest, self.client.record, self.rng.random())
+        for register, connections in zip(self.bullies, (6, 12, 48)):
+            crew.add([(partial(users.bully, register=register, token=self.token_of(register)[0]), 0.001)] * connections)
+        return crew
 
     def read_everything(self):
         for register in self.all:

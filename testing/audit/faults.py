@@ -7,6 +7,7 @@
     silent      these switches are paused or dead, from the window's start to its end
     spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
+    bullied     bullies are at work, and nothing has failed
 """
 
 import signal
@@ -45,6 +46,7 @@ class Faults:
             (self.each_layer, "slow", "leader", 5),
             (self.pause_each_layer, "leader"), (self.pause_each_layer, "follower"),
             *[(self.lose_roles, *roles) for roles in zip(*(self.rng.sample(lost, 3) for lost in LOST_ROLES))],
+            (self.bully,), (self.spoil_paths,),
             (self.edit_unseen,), (self.refuse_repair,),
             (self.isolate_leader,), (self.lose_majority,), (self.kill_all, "input"),
             (self.kill_all, "input", "logical", "chassis"),
@@ -55,6 +57,9 @@ class Faults:
             (self.stall_switches,), (self.register_again, "at once"), (self.register_again, "in steps"),
         ]
         self.rng.shuffle(cards)
+        # Cards are drawn from the end. If time runs out, these have been played, and no promise is left untried.
+        cards.sort(key=lambda card: card[0] in (self.bully, self.spoil_paths, self.refuse_repair, self.stall_switches,
+                                                self.isolate_leader, self.lose_data))
         named = [(" ".join([card[0].__name__, *map(str, card[1:])]), partial(*card)) for card in cards]
         return [card for card in named if not only or any(word in card[0] for word in only)]
 
@@ -130,6 +135,28 @@ class Faults:
             self.chaos("kill", *names, "--for", "1ms")
         time.sleep(PAST_THE_BOUND)
         self.chaos("mend", *nodes)
+
+    def bully(self):
+        """Three tenants send large changes to two switches without pause. Then a controller of each layer dies."""
+        bullies = self.crowd.unleash_bullies()
+        try:
+            with self.window("bullied"):
+                time.sleep(9)
+            self.chaos("kill", *self.one_of_each("leader"), "--for", "1s")
+        finally:
+            bullies.stop()
+
+    def spoil_paths(self):
+        """Paths that are only slow, so that replicas race. Then the leader loses one peer in each layer."""
+        leader, follower, _ = self.inputs()
+        far, stuttering = self.rng.sample(self.cluster.names("chassis"), 2)
+        logical = self.rng.choice(self.cluster.names("logical"))
+        self.chaos("delay", far, self.rng.choice([leader, follower]))
+        self.chaos("stutter", stuttering, logical, "--for", "5s")
+        self.chaos("lose", "controllers", "--loss", 1)
+        self.chaos("cut", leader, *[f"--from={node}" for node in (follower, logical, stuttering)])
+        time.sleep(5)
+        self.chaos("mend", "controllers")
 
     def edit_unseen(self):
         """Switches are edited while no controller reaches them."""

@@ -37,9 +37,10 @@ def poll_status(client, rng, node):
     reply, said = client.api.call(node, "GET", "/v1/status"), {}
     if reply.status == 200:
         listed = "".join(f"<{switch['name']}>" for switch in reply.body["lagging_switches"])  # Thousands, at times.
+        some = rng.sample(reply.body["lagging_switches"], min(len(reply.body["lagging_switches"]), 10))
         own = next(each for each in reply.body["nodes"] if each["name"] == reply.body["node"])
-        said = {"listed": listed, "committed": reply.body.get("committed", own.get("group", 0)),
-                "installed": reply.body.get("installed", 0), "switches": reply.body["switches"]}
+        said = {"listed": listed, "own": own.get("group", 0), "lags": {each["name"]: each.get("lag") for each in some},
+                **{name: reply.body.get(name) for name in ("committed", "installed", "at_least", "switches")}}
     client.record.add("status", **reply.fields(), **said)
 
 

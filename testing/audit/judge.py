@@ -8,6 +8,8 @@ from collections import defaultdict
 import corruptions
 import judge_answers
 import judge_conditions
+import judge_fairness
+import judge_figures
 import judge_status
 import judge_tables
 import judge_timing
@@ -36,7 +38,8 @@ def with_arrivals(part):
 
 
 PARTS = [*judge_answers.PARTS, *judge_views.PARTS, judge_conditions.judge,
-         *map(with_arrivals, [judge_timing.delays, judge_timing.claims, judge_status.judge])]
+         *map(with_arrivals, [judge_timing.delays, judge_timing.claims, judge_status.judge,
+                              judge_figures.judge, judge_fairness.judge])]
 
 
 def judge_record(history, verdicts, parts):

@@ -22,7 +22,7 @@ def judge(history, arrivals, verdicts):
     def overdue(bad):
         """The answers that must list it."""
         return [line for line in answers[bisect_left(starts, bad.start + NOTICE):bisect_left(starts, bad.end)]
-                if line.end < bad.end and line.committed >= bad.group]
+                if line.end < bad.end and (line.committed or line.own) >= bad.group]
 
     repairs(history, overdue, verdicts)
     bad_switches = [bad for bad in badness(history, arrivals) if bad.end - bad.start > NOTICE]
@@ -83,7 +83,7 @@ def progress(history, arrivals, answers, verdicts):
                                  for switch in change.affected - {history.setup.spare}), default=(0,))
                             for change in changes), max))
     for line in answers:
-        if count := bisect_right(groups, line.installed):
+        if count := bisect_right(groups, line.installed or 0):
             verdicts.check("status", "groups called installed", last[count - 1][0] <= line.end,
                            line.node, "said", line.installed, "at", line.end, "before", last[count - 1])
 

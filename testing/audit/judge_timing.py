@@ -3,7 +3,7 @@
 from bisect import bisect_right
 
 from record import SECOND
-from registers import BALLAST_GROUPS
+from registers import BALLAST_GROUPS, span
 
 BOUND = 10 * SECOND
 NEVER = float("inf")
@@ -88,6 +88,13 @@ def claims(history, arrivals, verdicts):
                                              for w in spoilt):
             verdicts.check("installed", "denied for an old change to a table that is known to be wrong",
                            not installed, line, history.during(line.end))
+        if not installed and getattr(line, "waited", False):
+            named = isinstance(line.pending, list)
+            complete = lacking <= set(line.pending) if named else line.pending is not None and len(lacking) <= line.pending
+            left = lacking - span(change.places)
+            verdicts.check("pending", ("names" if named else "counts") + (
+                ", with a switch that the change leaves" if left else "" if lacking else ", with no switch lacking it"),
+                complete, sorted(lacking), "lacked group", change.group, line, history.during(line.end))
         if installed:
             source += beside.get(change.number, "")
             verdicts.check("installed", "said so: " + source, not lacking, sorted(lacking), "lacked change",

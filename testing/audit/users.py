@@ -96,6 +96,17 @@ def write_obediently(client, rng, register, token):
     client.save(change._replace(body=change.body + " " * rng.choice([0, 80_000, 80_000, 600_000])), rng, token=token)
 
 
+def write_modestly(client, rng, register, token):
+    """The only client of its tenant: one small change at a time, and it waits for each."""
+    client.save(client.draft(register, [register.switches], "insistent", bind=False), rng, WAIT, token)
+
+
+def bully(client, rng, register, token):
+    """A large change, with no regard for earlier answers."""
+    change = client.draft(register, [register.switches], "once", bind=False)
+    client.send(change, client.api.pick(rng), token=token, timeout=12)
+
+
 def use_token(client, rng, token, node, expect):
     network = json.dumps({"ops": [{"op": "put", "kind": "network", "tenant": "audit-tokens", "name": "x"}]})
     call = rng.choice([("GET", "/v1/tenants/audit-tokens"), ("POST", "/v1/changes", network)])

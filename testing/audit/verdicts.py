@@ -22,8 +22,11 @@ PROMISES = {
     "delivered": "every saved change reaches every affected switch",
     "bounded-delay": "within 10 s of the first sending",
     "installed": "never said before every affected switch has logged the change",
+    "pending": "a wait that ran out names every switch that lacks the change",
     "repairs": "an edited or emptied table is repaired or reported within 2 s, and repaired within 10 s",
     "status": "the status and traces call no switch good that is not",
+    "figures": "a figure in the status is true, or is marked as a bound, or is left out",
+    "fair": "beside bullies, a modest tenant is prompt and never refused, and equal bullies get equal shares",
     "events": "one event for each change, and only a tenant's own",
     "evidence": "the record is complete, and no controller died unasked",
 }

@@ -17,7 +17,19 @@ def port_fields(port):
 
 def look(client, rng, choices, node):
     register, how = rng.choice(choices), rng.choices(list(WEIGHTS), WEIGHTS.values())[0]
-    index, switch = rng.randrange(register.tenants), rng.choice(register.switches)
+    view(client, node, how, register, rng.randrange(register.tenants), rng.choice(register.switches))
+
+
+def write_and_read_rules(client, rng, choices, crowded):
+    """Asks for a switch's rules the moment that a change is saved. Large changes may hold a crowded switch back."""
+    register = rng.choice(choices)
+    places = register.scatter(rng)
+    if client.save(client.draft(register, places, "insistent"), rng).status == 200:
+        reached = registers.span(places)
+        view(client, client.api.pick(rng), "a switch's rules", register, 0, rng.choice(sorted(reached & crowded or reached)))
+
+
+def view(client, node, how, register, index, switch):
     tenant = registers.tenant_name(register.name, index)
     port = f"/v1/tenants/{tenant}/ports/p00"
     own = lambda body: [item for item in body["items"] if item["tenant"].startswith(f"audit-{register.name}-")]
