@@ -177,9 +177,13 @@ record StatusRoutes(
                 byKey.put(
                     node.key(),
                     new Lagging(node.name(), lag(committed, installed), unknown, true, null)));
+    long written =
+        heard.reporters().stream()
+            .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
+            .reduce(installed, Math::max);
     heard.lagging().stream()
         .filter(entry -> !entry.gone())
-        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed, installed)));
+        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed, installed, written)));
     return List.copyOf(byKey.values());
   }
 
@@ -200,12 +204,17 @@ record StatusRoutes(
         report.path("detail").stringValue(null));
   }
 
-  /** A replica that has started since a switch went away cannot tell what that switch holds. */
-  private Lagging lagging(LaggingSwitch entry, @Nullable Long committed, long installed) {
+  /**
+   * A replica that has started since a switch went away cannot tell what that switch holds. One
+   * that finds nothing lacking speaks only for the groups that have reached the chassis layer.
+   */
+  private Lagging lagging(
+      LaggingSwitch entry, @Nullable Long committed, long installed, long written) {
     boolean unknown = entry.firstLacking() == 0;
+    long reached = entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
     return new Lagging(
         entry.name(),
-        lag(committed, unknown ? installed : entry.firstLacking() - 1),
+        lag(committed, unknown ? installed : reached),
         entry.reason(),
         unknown,
         entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()));

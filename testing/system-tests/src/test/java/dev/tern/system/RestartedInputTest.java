@@ -121,6 +121,15 @@ class RestartedInputTest {
   }
 
   @Test
+  void aSwitchIsBehindByWhatHasNotReachedTheChassisLayer() {
+    changes(0, 1);
+    kill("logical-0", "hv-0");
+    api(0).change("", put("port", "t/unseen", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    JsonNode status = awaitStatus(0, it -> it.get("lagging_switches").size() == 2);
+    assertThat(status.get("lagging_switches")).allMatch(each -> each.get("lag").asLong() > 0);
+  }
+
+  @Test
   void whatOnlyItsPeersRememberIsStillCalledInstalled() {
     restart("chassis-0");
     restart("input-0");
