@@ -33,3 +33,67 @@ All on a shared machine, with 50 to 200 runnable threads for 32 cores. Later run
   The monitor then reports it, and the repair took 16 ms.
 - I counted a late retry's 429 as part of the first attempt's wait, which would have hidden slow installs of large changes.
 - The audit ran `./tern` for each fault, so a change to the sources rebuilt the product in mid-run. It now builds once.
+
+# The check of 0.3.0
+
+Fair queues, one round trip and cheap takeovers were checked by someone who had written none of them.
+
+## What the audit now tries too
+
+| Promise | How |
+| --- | --- |
+| A wait that ran out names every switch that lacks the change | Each `pending_switches` is compared with the switches' logs, names for an operator and the count for a tenant |
+| `/rules` is fresh | A client asks for it the moment that its change is saved, on switches that large changes hold back |
+| The status gives no false figure | `committed` must lie between what was acknowledged 5 s before and what had been sent. A figure may be absent only with `at_least`, and that only in a fault. A lag may overlook no change older than 2 s |
+| Fair queues | Three tenants, with 6, 12 and 48 connections, rewrite 1,500 rules on the same two switches without pause. Their shares must be within a factor of two. A modest tenant gets no 429, and takes at most 3 s there and 1 s elsewhere. Then a controller of each layer dies |
+| Slow paths and single links | `delay` and `stutter` together; then 1% loss everywhere, while the leader loses one peer in each layer |
+
+Each has a corruption that the judge must notice. The faults that alone try some promise are now played first, since a run at full size
+does not reach the end of the deck.
+
+Still not tried here: `up` and seats, since simulated switches have no interfaces, and a forced recovery, which may lose what the judge counts on.
+`PortsUpTest`, `PluggingTest` and `NewHistoryTest` have those.
+
+## What it found
+
+| Finding | How it showed |
+| --- | --- |
+| After all controllers had died, a replica vouched for a table that had been edited meanwhile, without reading it | The status left the switch out, and a new version was committed over 438 missing rules. Only the next edit got it repaired |
+| With a logical shard down, a switch that was listed for some trouble was "0 groups behind" | It lacked 400 groups, for seconds. Its lag now counts from what has reached the chassis layer |
+
+I first demanded that a lag overlook nothing at all. Changes that are a few milliseconds on their way broke that, and mislead nobody.
+
+## Trying to tear a table
+
+I read [the argument](one-trip.md) against `handle_bundle_add`, `add_flow_init`, `check_mask`, `check_actions`, `do_bundle_commit` and
+`bundle_remove_expired`, and found no way to a rejection that it misses. `max_ports` is a constant, since nothing calls `ofproto_init_max_ports`.
+A resubmit by the original tuple has its own subtype, and so no shape.
+
+`TearingTest` then puts a relay between a running cluster and Open vSwitch 3.1.0. It dumps the table after every commit, before the controller
+hears of it, and compares it with `/rules` for the group that the table names. No table was torn by:
+
+- an expiry at seven places in a bundle that came with its commit, three of them with the table flushed meanwhile;
+- a flush, or the end of the connection, in mid-bundle;
+- a switch that comes back and rejects what it took before; `ct_state` or `ct_zone` turned off; a flow limit that refuses or evicts;
+- replicas that are paused in mid-bundle, and wake after their twin has gone on.
+
+Without the seal's check, four of the seven expiries tear the table. With every shape taken as proved, the switch that comes back does.
+My first version of that case missed the mutant: the first write after a reconnection is a resync, which has a barrier anyway.
+
+## Fault tests that changed with their code
+
+| Test | Verdict |
+| --- | --- |
+| `LargeChangeTest` | Back at 2 s |
+| The audit's `wide` and `bulky` | Timed from the first sending again, with no excuse for a 429 |
+| The audit's 429 client, and `arrive_late` | Right. Budgets are gone, so a full queue is what a tenant can earn. The corruption now picks a change that no outage excuses |
+| The audit's status reader | **Too lax:** it took an absent `committed` or `installed` at any time. Mended, as above |
+| `BenchTest`'s bullies | Right, since a bully is now held for 5 s before a 429. It is stricter for bystanders, and the audit sees the 429s |
+| `SeatingTest`, with a paused replica | As strict: both cases fail once the fence is ignored |
+| `PluggingTest`, with a tap's name reused | **Laxer:** it waited for the guard before the next machine started. A new case does not wait, and passes |
+| `PortsUpTest`, `SeatReportsTest` | Right. Silence no longer takes a port down, as the manual says, and a replica that lacks the switch does |
+| `NoisyNeighbourTest` | Weaker, as the product is. Without meters, a flood of ARP or pings on the kernel's datapath spares only other tenants' cached flows |
+| `ModelMember` | Right. A refused vote carries the voter's term exactly when `RaftCalls` sends one |
+| `ReplicatedLogTest` | Stricter. The same entries, and now the place of the break too |
+| `SnapshotScheduleTest` | The same threshold of 20 MB, from the new ratio |
+| The deleted tests of turns and budgets | They went with their code. **Nothing replaces** those that held that an election, a cold shard or slow layers that keep up refuse nothing. The audit prints the modest tenants' 429s by fault |

@@ -257,6 +257,22 @@ class PluggingTest {
     database.awaitDown();
   }
 
+  /** A hypervisor does not wait for the guard before it starts the next machine. */
+  @Test
+  void aTapThatIsReusedAtOnceGetsNothingOfItsLast() {
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
+    Vm vm = guarded();
+    site.killControllers();
+    vm.crash();
+    vm.startNamesake();
+    vm.plugWith(labelled(twin.label()));
+    assertApart(vm, app);
+
+    site.startControllers();
+    twin.awaitUp();
+    assertApart(vm, app);
+  }
+
   /** The switch never sees the device missing, so its database keeps the number. */
   @Test
   void aTapThatWasReplacedWhileTheSwitchWasDownGetsNothing() {
