@@ -42,6 +42,7 @@ import picocli.CommandLine.Option;
       "  delay           one chassis controller is 25 ms away for the whole run; needs root",
       "  lose            every controller's link loses 0.1%% for the whole run; needs root",
       "  stutter         a logical and a chassis controller stutter for the whole run",
+      "  tight           each chassis controller has one core; any --targets are killed halfway",
       "  lower           kill, sparing the input layer",
       "  cold            a logical and a chassis controller restart and load under traffic",
       "  roll            every controller restarts in turn",

@@ -12,20 +12,15 @@ final class Allowance {
   /** Chores are the reads and version-only bundles that no update is waiting for. */
   private static final int CHORES_PER_TICK = 128;
 
-  /** Checking a table holds up its updates, so tables of more rules are checked one at a time. */
-  private static final int LARGE_TABLE = 10_000;
+  private static final int HAND_BACKS_PER_TICK = 16;
 
-  private static final int HAND_BACKS_PER_TICK = 8;
-
-  /** While small bundles take longer than this, resyncs get a quarter of their room. */
+  /** While small bundles take this much longer than their path, audits wait and resyncs yield. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
-
   private final Pace pace;
+  private final Pulse pulse;
   private final SequencedSet<SwitchControl> waiting = new LinkedHashSet<>();
   private final SequencedSet<SwitchControl> takeovers = new LinkedHashSet<>();
-  private final SequencedSet<SwitchControl> unchecked = new LinkedHashSet<>();
 
   /** Every switch of the node, starting with the one whose audit is due first. */
   final SequencedSet<SwitchControl> auditOrder = new LinkedHashSet<>();
@@ -39,14 +34,17 @@ final class Allowance {
   private int promptBundles;
   private boolean yielding;
 
-  /** A moving average over the last few hundred small bundles. */
-  private long usualNanos;
-
   Allowance(Pace pace) {
     this.pace = pace;
+    this.pulse = new Pulse(pace.takeoverTicks());
   }
 
-  void tick() {
+  Pulse pulse() {
+    return pulse;
+  }
+
+  void tick(long now) {
+    pulse.tick(now);
     chores = CHORES_PER_TICK;
     handBacks = HAND_BACKS_PER_TICK;
     double earned = (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(1);
@@ -56,17 +54,9 @@ final class Allowance {
     promptBundles = 0;
   }
 
-  /**
-   * How long a switch may take over a small job before the twin is asked to step in. When all
-   * answers are slow the cause is load, and a second driver would only add to it.
-   */
-  int patienceTicks() {
-    return pace.takeoverTicks() + 1 + (int) (8 * usualNanos / Pace.TICK_NANOS);
-  }
-
   void liveBundleTook(long nanos) {
-    usualNanos += (Math.min(nanos, SLOWEST_COUNTED_NANOS) - usualNanos) / 256;
-    if (nanos > SLOW_NANOS) {
+    pulse.took(nanos);
+    if (nanos > SLOW_NANOS + 2 * pulse.pathNanos()) {
       slowBundles++;
     } else {
       promptBundles++;
@@ -94,14 +84,6 @@ final class Allowance {
   /** Takes room for a resync, or puts the switch in line for it. */
   boolean takeResync(SwitchControl control) {
     return take(control, hasRoom(), waiting);
-  }
-
-  /** The same for an audit after a takeover. No change waits for those, so they get little room. */
-  boolean takeCheck(SwitchControl control) {
-    if (resyncs > 0 && control.table().size() > LARGE_TABLE) {
-      return false;
-    }
-    return take(control, hasRoomForCheck(), unchecked);
   }
 
   /** The same for a switch of an older release, which goes on serving it meanwhile. */
@@ -145,14 +127,7 @@ final class Allowance {
     if (!waiting.isEmpty()) {
       return hasRoom() ? waiting.removeFirst() : null;
     }
-    if (!takeovers.isEmpty() && hasRoomForTakeover()) {
-      return takeovers.removeFirst();
-    }
-    return !unchecked.isEmpty() && hasRoomForCheck() ? unchecked.removeFirst() : null;
-  }
-
-  private boolean hasRoomForCheck() {
-    return waiting.isEmpty() && resyncs < (yielding ? 1 : Math.ceilDiv(pace.resyncs(), 4));
+    return !takeovers.isEmpty() && hasRoomForTakeover() ? takeovers.removeFirst() : null;
   }
 
   private boolean hasRoom() {

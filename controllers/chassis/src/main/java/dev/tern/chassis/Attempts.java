@@ -26,7 +26,6 @@ final class Attempts {
   private int rules;
   private int ticks;
   private boolean stuck;
-  private boolean waitingForDriver;
   private boolean holdsResyncRoom;
   private String refusal = "";
   private long backoffNanos;
@@ -42,6 +41,11 @@ final class Attempts {
 
   boolean reading() {
     return job instanceof Job.Read;
+  }
+
+  /** The rules that the running job writes or compares. */
+  int rules() {
+    return job == null ? 0 : rules;
   }
 
   boolean stuck() {
@@ -61,6 +65,11 @@ final class Attempts {
     return backoffNanos != 0;
   }
 
+  /** Whether it took the one before. */
+  boolean refusedOnce() {
+    return backoffNanos == FIRST_BACKOFF_NANOS;
+  }
+
   String refusal() {
     return refusal;
   }
@@ -77,7 +86,6 @@ final class Attempts {
     startedAt = now;
     ticks = 0;
     stuck = false;
-    waitingForDriver = false;
   }
 
   /** Where the running job will leave the switch, if it is an advance that may be extended. */
@@ -92,15 +100,11 @@ final class Attempts {
     rules += next.rules();
   }
 
-  void waitingForDriver(boolean waiting) {
-    waitingForDriver = waiting;
-  }
-
+  /** Counts a tick in which the job waited for the switch, and not for its turn here. */
   void tick() {
     if (job != null
-        && !waitingForDriver
         && !stuck
-        && ++ticks >= allowance.patienceTicks() + rules / RULES_PER_TICK) {
+        && ++ticks >= allowance.pulse().switchTicks() + rules / RULES_PER_TICK) {
       stuck = true;
       releaseResyncRoom();
     }

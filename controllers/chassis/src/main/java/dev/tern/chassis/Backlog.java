@@ -63,6 +63,11 @@ final class Backlog {
     return firstGroup != Long.MAX_VALUE;
   }
 
+  /** Whether every update that the switch may lack is here, so that it needs no resync. */
+  boolean complete() {
+    return unlistedThrough == 0;
+  }
+
   boolean lagging() {
     return lacks != null;
   }

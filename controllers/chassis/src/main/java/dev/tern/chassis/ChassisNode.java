@@ -191,7 +191,7 @@ final class ChassisNode implements BulkConsumer {
 
   private void tick() {
     if (fleets != null) {
-      fleets.tick();
+      fleets.tick(loop.nanoTime());
     }
     replicas.forEach(ChassisReplica::tick);
   }

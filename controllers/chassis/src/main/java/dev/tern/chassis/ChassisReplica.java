@@ -72,7 +72,7 @@ final class ChassisReplica implements InputLinks.Reporter {
     this.background = background;
     this.replica = replica;
     this.afterTakeover = afterTakeover;
-    twin = new Twin(replica.shard(), pace, lagging, this::twinLost);
+    twin = new Twin(replica.shard(), replica.first(), lagging, this::twinLost);
     inputs = new InputLinks(loop, replica.member().name(), replica.shard(), this);
     reports = new Reports(loop, inputs, pace.reportNanos());
     context =

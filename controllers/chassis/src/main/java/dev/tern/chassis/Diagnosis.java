@@ -7,13 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what {@link Trouble} one switch has, and remembers what was last reported. */
 final class Diagnosis {
-  private final Fleet fleet;
   private final SwitchState known;
   private final SeatKeeper seats;
   private Trouble reported = Trouble.NONE;
 
-  Diagnosis(Fleet fleet, SwitchState known, SeatKeeper seats) {
-    this.fleet = fleet;
+  Diagnosis(SwitchState known, SeatKeeper seats) {
     this.known = known;
     this.seats = seats;
   }
@@ -47,7 +45,7 @@ final class Diagnosis {
       case US ->
           known.trust.wrong()
               ? Trouble.EDITED
-              : known.trust.overdue(fleet.now())
+              : !known.trust.vouches()
                   ? Trouble.UNCHECKED
                   : seats.bridgeTrouble() != null ? Trouble.BRIDGE : Trouble.NONE;
     };

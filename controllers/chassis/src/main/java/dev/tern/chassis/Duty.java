@@ -1,27 +1,26 @@
 package dev.tern.chassis;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.function.BooleanSupplier;
 
 /**
  * Whether this replica drives one switch. Either replica drives any switch that its twin does not
- * serve. When both serve it the second yields, so to get a switch back the first just starts again.
- * Two drivers at once cost refused bundles and nothing else.
+ * serve. When both serve it, the one with the {@link Lead} keeps it. Two drivers at once cost
+ * refused bundles and nothing else.
  */
 final class Duty {
-  /** The second replica gives a fit first one this long to connect and claim a switch. */
-  private static final int HEAD_START_TICKS = 4;
+  /** The leading replica has this long to connect and claim a switch. */
+  private static final long HEAD_START_NANOS = MILLISECONDS.toNanos(40);
 
-  /** The first replica must be well for this long before it takes a switch back. */
-  private static final int HAND_BACK_TICKS = 100;
+  /** It must be able for this long before it takes a switch back from a good twin. */
+  private static final long HAND_BACK_NANOS = SECONDS.toNanos(1);
 
-  private final boolean first;
   private boolean driving;
-  private boolean twinServes;
-  private int wellTicks;
-
-  Duty(boolean first) {
-    this.first = first;
-  }
+  private boolean standsBy;
+  private boolean wasAble;
+  private long ableSince;
 
   boolean driving() {
     return driving;
@@ -29,25 +28,26 @@ final class Duty {
 
   /** Whether nothing here will change until the twin does. */
   boolean standsBy() {
-    return !first && twinServes;
+    return standsBy;
   }
 
   /**
    * Decides again, about once a tick.
    *
    * @param able whether this replica has all that it needs to move the switch forward
-   * @param handBack asked last, whether the switch may change hands now
+   * @param handBack asked last, whether the switch may change hands now for no pressing reason
    */
-  void review(int switchKey, boolean able, Twin twin, BooleanSupplier handBack) {
-    boolean well = able && (!first || twin.findsUsFit());
-    wellTicks = well ? Math.min(wellTicks + 1, HAND_BACK_TICKS) : 0;
-    twinServes = twin.serves(switchKey);
+  void review(int switchKey, boolean able, Twin twin, long now, BooleanSupplier handBack) {
+    ableSince = able && wasAble ? ableSince : now;
+    wasAble = able;
+    boolean twinServes = twin.claim(switchKey) != Claim.NONE;
+    standsBy = twinServes && !twin.follows();
     if (!twinServes) {
-      driving = first || !twin.fit() || driving || wellTicks >= HEAD_START_TICKS;
-    } else if (!first || !well) {
+      driving |= twin.follows() || now - ableSince >= HEAD_START_NANOS;
+    } else if (standsBy || !able) {
       driving = false;
-    } else if (!driving && wellTicks == HAND_BACK_TICKS) {
-      driving = handBack.getAsBoolean();
+    } else if (!driving) {
+      driving = !twin.fit() || (now - ableSince >= HAND_BACK_NANOS && handBack.getAsBoolean());
     }
   }
 }

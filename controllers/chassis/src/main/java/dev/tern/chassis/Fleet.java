@@ -59,8 +59,11 @@ final class Fleet {
   private long head;
   private long forgotAt;
 
-  /** As of the last tick, the oldest group that most switches are waiting to be sent. */
-  private long commonlyUnwritten = Long.MAX_VALUE;
+  /**
+   * As of the last tick, the oldest group that waits for its turn on any switch, or that most
+   * switches have yet to write.
+   */
+  private long oldestUnwritten = Long.MAX_VALUE;
 
   private long now;
   private int queuedBeforeStep;
@@ -79,7 +82,7 @@ final class Fleet {
   /** Ends the loading, once the store has named every switch. */
   void startCold() {
     switches.values().forEach(control -> control.startCold(head));
-    context.twin.judge(cluster, head, head);
+    context.twin.judge(cluster, head, head, allowance.pulse());
   }
 
   /** The store is about to take this group, or a slice of the parts that were held. */
@@ -95,9 +98,12 @@ final class Fleet {
   }
 
   void put(SwitchPut record, DesiredTable table) {
-    SwitchControl control =
-        switches.computeIfAbsent(
-            record.key(), _ -> new SwitchControl(this, record, table, context.replica.first()));
+    SwitchControl control = switches.get(record.key());
+    if (control == null) {
+      control = new SwitchControl(this, record, table);
+      switches.put(record.key(), control);
+      allowance.pulse().add(control);
+    }
     control.put(record);
     allowance.auditOrder.add(control);
   }
@@ -118,6 +124,7 @@ final class Fleet {
   /** Lets go of every switch. */
   void close() {
     switches.values().forEach(SwitchControl::drop);
+    allowance.pulse().forgetDropped();
     publish();
   }
 
@@ -135,16 +142,19 @@ final class Fleet {
   void tick() {
     now = context.loop.nanoTime();
     long whole = Math.min(head, store.waiting().firstGroup() - 1);
-    context.twin.judge(cluster, head, whole);
+    context.twin.judge(cluster, head, whole, allowance.pulse());
     context.twin.takeChanges(switches.keySet(), this::stir);
     long servedThrough = whole;
+    long oldest = Long.MAX_VALUE;
     var unwritten = new LongArrayList();
     for (SwitchControl control : toTick.snapshot()) {
       control.tick();
-      unwritten.add(control.oldestUnwritten());
+      long group = control.oldestUnwritten();
+      unwritten.add(group);
+      oldest = group < oldest && control.waitsForItsTurn() ? group : oldest;
       servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
     }
-    commonlyUnwritten = median(unwritten);
+    oldestUnwritten = Math.min(oldest, median(unwritten));
     if (allowance.mayAudit()
         && !allowance.auditOrder.isEmpty()
         && allowance.auditOrder.getFirst().jobs().offerAudit()) {
@@ -173,6 +183,7 @@ final class Fleet {
 
   /** Takes over at once, without waiting for a tick. */
   void twinLost() {
+    now = context.loop.nanoTime();
     switches.values().forEach(SwitchControl::review);
   }
 
@@ -188,8 +199,7 @@ final class Fleet {
     publish();
     Int2LongMap unconfirmed = inFlight.firstGroups();
     store.waiting().addFirstGroups(unconfirmed);
-    return new Progress(
-        cluster, head, Math.min(head, commonlyUnwritten - 1), unconfirmed, forgotAt);
+    return new Progress(cluster, head, Math.min(head, oldestUnwritten - 1), unconfirmed, forgotAt);
   }
 
   private void publish() {
@@ -248,6 +258,10 @@ final class Fleet {
       control.queuedToReport = true;
       toReport.add(control);
     }
+  }
+
+  void pinged(int stamp) {
+    allowance.pulse().answered(stamp, context.loop.nanoTime());
   }
 
   void countConnected(int change) {

@@ -85,8 +85,8 @@ final class Fleets implements RuleStore.Listener {
     drivers.forEach(Driver::flush);
   }
 
-  void tick() {
-    allowance.tick();
+  void tick(long now) {
+    allowance.tick(now);
     all.forEach(Fleet::tick);
     decide();
   }

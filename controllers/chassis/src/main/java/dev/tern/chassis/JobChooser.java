@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Chooses what to do next with one switch. By the version that the switch holds:
  *
  * <pre>
- * not known                       read it
+ * not known, or not watched       watch the table, and read the version
  * another cluster's               nothing, unless adopted; then as for none
  * a newer release's               nothing
  * an older release's              resync; if that release is faster, first stop it with a claim
@@ -64,7 +64,7 @@ final class JobChooser {
   }
 
   private void act() {
-    switch (known.author) {
+    switch (known.watching || known.author.anotherRelease() ? known.author : Author.UNKNOWN) {
       case UNKNOWN -> {
         if (known.backlog.hasUpdates() || fleet.allowance().takeChore()) {
           read();
@@ -116,14 +116,12 @@ final class JobChooser {
       resync(false);
     } else if (!known.trust.vouches() || (known.backlog.isEmpty() && known.attempts.refused())) {
       resync(known.backlog.isEmpty());
+    } else if (known.attempts.refusedOnce()) {
+      resync(false); // The cause may be a rule beside the version that no monitor saw.
     } else if (known.backlog.hasUpdates()
         || (!known.backlog.isEmpty() && fleet.allowance().takeChore())) {
       Job.Advance advance = Objects.requireNonNull(known.backlog.advance(held, target()));
       start(advance, advance.rules(), false);
-    } else if (known.backlog.isEmpty()
-        && !known.trust.checked()
-        && fleet.allowance().takeCheck(control)) {
-      compareTable(true);
     }
   }
 
@@ -207,6 +205,7 @@ final class JobChooser {
   }
 
   private void read() {
+    control.watch(!known.author.anotherRelease());
     confirmedAtRead = known.backlog.lastConfirmed();
     start(READ, 0, false);
   }

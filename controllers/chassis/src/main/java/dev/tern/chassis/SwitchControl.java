@@ -21,7 +21,12 @@ import org.slf4j.LoggerFactory;
  */
 final class SwitchControl implements Session.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
-  private static final long WATCH_LONGER_NANOS = SECONDS.toNanos(10);
+
+  /** A version that took this long to read leaves too long a time with nobody watching. */
+  private static final long BLIND_NANOS = SECONDS.toNanos(2);
+
+  /** A switch with so many rules to write is slow by its own tenants' doing. */
+  private static final int HEAVY_RULES = 1000;
 
   final int key;
   private final Fleet fleet;
@@ -29,8 +34,7 @@ final class SwitchControl implements Session.Listener {
   private final JobChooser jobs;
   private final SeatKeeper seats;
   private final Diagnosis diagnosis;
-  private boolean watching;
-  private long dutyChangedAt;
+  private Claim claim = Claim.NONE;
 
   /** Whether the fleet has this in its list to decide for, and in its list to report. */
   boolean queuedToDecide;
@@ -40,13 +44,13 @@ final class SwitchControl implements Session.Listener {
   /** Its place in {@link SwitchesToTick}, or -1. */
   int tickIndex = -1;
 
-  SwitchControl(Fleet fleet, SwitchPut record, DesiredTable table, boolean first) {
+  SwitchControl(Fleet fleet, SwitchPut record, DesiredTable table) {
     this.key = record.key();
     this.fleet = fleet;
-    this.known = new SwitchState(fleet, record, table, first);
+    this.known = new SwitchState(fleet, record, table);
     this.jobs = new JobChooser(fleet, this, known);
     this.seats = new SeatKeeper(fleet, known);
-    this.diagnosis = new Diagnosis(fleet, known, seats);
+    this.diagnosis = new Diagnosis(known, seats);
   }
 
   JobChooser jobs() {
@@ -65,6 +69,10 @@ final class SwitchControl implements Session.Listener {
     return known.record.deleted();
   }
 
+  boolean dropped() {
+    return known.dropped;
+  }
+
   /** The first group that is in flight from this replica, or {@link Long#MAX_VALUE}. */
   long firstInFlight() {
     return known.serving ? known.backlog.firstInFlight() : Long.MAX_VALUE;
@@ -75,6 +83,33 @@ final class SwitchControl implements Session.Listener {
     Trouble trouble = diagnosis.trouble();
     boolean writable = known.connected && (trouble.harmless() || trouble == Trouble.SILENT);
     return writable ? known.backlog.oldestGroup() : Long.MAX_VALUE;
+  }
+
+  /**
+   * Whether only a controller's own load keeps its updates waiting: the switch answers, takes its
+   * bundles, and has little to write.
+   */
+  boolean waitsForItsTurn() {
+    boolean well =
+        known.duty.driving()
+            ? claim == Claim.VOUCHES && diagnosis.trouble().harmless()
+            : fleet.twin().claim(key) == Claim.VOUCHES && !fleet.twin().findsDoubtful(key);
+    return well
+        && known.backlog.complete()
+        && Math.max(known.backlog.rules(), known.attempts.rules()) < HEAVY_RULES;
+  }
+
+  /** Returns false if the switch is known not to answer. */
+  boolean ping(int stamp) {
+    if (known.answers()) {
+      Objects.requireNonNull(known.session).ping(stamp);
+    }
+    return known.answers();
+  }
+
+  @Override
+  public void pinged(int stamp) {
+    fleet.pinged(stamp);
   }
 
   void startCold(long group) {
@@ -145,7 +180,8 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void edited() {
-    if (watching) {
+    // Until the version is read, the writer may be another release.
+    if (known.watching && (known.author != Author.UNKNOWN || known.trust.vouches())) {
       if (!known.trust.wrong()) {
         LOG.warn("something else has written to switch {}", known.record.name());
       }
@@ -156,7 +192,7 @@ final class SwitchControl implements Session.Listener {
 
   @Override
   public void missedEdits() {
-    known.trust.blinked(fleet.now());
+    known.author = Author.UNKNOWN;
     changed();
   }
 
@@ -173,17 +209,12 @@ final class SwitchControl implements Session.Listener {
   }
 
   @Override
-  public void waitingForDriver(boolean waiting) {
-    known.attempts.waitingForDriver(waiting);
-  }
-
-  @Override
   public void disconnected(String reason) {
     fleet.countConnected(known.connected ? -1 : 0);
     known.connected = false;
     known.disconnection = reason;
     known.silent = false;
-    watching = false;
+    known.watching = false;
     known.author = Author.UNKNOWN;
     known.version = null;
     jobs.disconnected();
@@ -205,6 +236,9 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void done(Job.Outcome outcome) {
     boolean onlyRead = known.attempts.reading();
+    if (onlyRead && fleet.now() - known.attempts.startedAt() > BLIND_NANOS) {
+      known.trust.lostSight();
+    }
     known.attempts.finish(outcome.refusal(), fleet.now());
     if (jobs.answerPreview(outcome)) {
       holds(outcome.held());
@@ -223,8 +257,8 @@ final class SwitchControl implements Session.Listener {
       }
     } else if (outcome.difference() != null) {
       known.trust.foundWrong();
-    } else if (after != null && after.group() > (before == null ? known.head() : before.group())) {
-      known.trust.overtaken(fleet.now());
+    } else if (before != null && after != null && after.group() > before.group()) {
+      known.trust.leftToOthers(true); // Whoever writes has checked the table, and watches it.
     }
     if (known.trust.wrong() != wasWrong) {
       fleet.toReport(this);
@@ -251,17 +285,17 @@ final class SwitchControl implements Session.Listener {
   }
 
   void tick() {
-    known.attempts.tick();
+    if (known.session != null && known.session.awaitsSwitch()) {
+      known.attempts.tick();
+    }
     if (!known.backlog.isEmpty()) {
       long head = known.head();
       known.backlog.confirm(
           Math.min(fleet.twin().confirmedThrough(fleet.cluster(), head, key), head));
       long age = known.backlog.age(fleet.now());
-      // A standby hears of confirmations only as fast as the twin's slowest prompt switch.
-      boolean late = age > (known.duty.driving() ? 1 : 4) * Pace.LAGGING_NANOS;
       if (age > Pace.HISTORY_NANOS) {
         known.backlog.dropUpdates();
-      } else if (!known.backlog.isEmpty() && (late || !diagnosis.trouble().harmless())) {
+      } else if (!known.backlog.isEmpty() && (late(age) || !diagnosis.trouble().harmless())) {
         known.backlog.lag();
       }
     }
@@ -269,16 +303,26 @@ final class SwitchControl implements Session.Listener {
     decide();
   }
 
+  /** A standby hears of confirmations only as fast as the twin's slowest prompt switch. */
+  private boolean late(long age) {
+    return known.duty.driving()
+        ? age > fleet.allowance().pulse().laggingNanos()
+        : age > 4 * Pace.LAGGING_NANOS
+            && (!known.duty.standsBy() || fleet.twin().findsLagging(key));
+  }
+
   void review() {
     boolean able = known.answers() && !known.floor.overdue();
     boolean spoke = known.speaks();
     boolean before = known.duty.driving();
-    known.duty.review(key, able, fleet.twin(), this::mayHandBack);
+    known.duty.review(key, able, fleet.twin(), fleet.now(), this::mayHandBack);
     if (known.duty.driving() != before) {
-      dutyChangedAt = fleet.now();
       // The twin has written since, or will.
       known.author = Author.UNKNOWN;
       known.floor.askAfresh();
+      if (before && known.attempts.running()) {
+        Objects.requireNonNull(known.session).withdraw();
+      }
       if (known.duty.driving() && fleet.twin().findsSpoiled(key)) {
         known.trust.foundWrong();
       }
@@ -288,30 +332,28 @@ final class SwitchControl implements Session.Listener {
     if (known.speaks() != spoke && diagnosis.reportedTrouble()) {
       fleet.toReport(this);
     }
-    if (!known.duty.driving() && fleet.twin().serves(key)) {
-      known.trust.leftToOthers(known.connected);
+    Claim twins = fleet.twin().claim(key);
+    boolean checked = twins == Claim.VOUCHES && known.connected;
+    if (known.duty.driving()
+        ? checked && !known.trust.vouches() && !known.trust.wrong()
+        : twins != Claim.NONE) {
+      known.trust.leftToOthers(checked);
     }
     setServing(able && known.duty.driving());
-    known.trust.served(known.serving || fleet.twin().serves(key), fleet.now());
   }
 
   /**
-   * Only the driver watches, since a switch tells any other connection each rule of each bundle. It
-   * goes on for a while after, so that twins which trade a switch need not check it each time.
+   * Only the driver watches, since a switch tells any other connection each rule of each bundle.
    */
-  private void watch() {
-    boolean keeps = known.duty.driving() || fleet.now() - dutyChangedAt < WATCH_LONGER_NANOS;
-    boolean starts = known.duty.driving() && known.author != Author.UNKNOWN;
-    boolean wanted = (watching ? keeps : starts) && !known.author.anotherRelease();
-    if (known.connected && watching != wanted) {
-      watching = wanted;
-      known.trust.blinked(fleet.now());
+  void watch(boolean wanted) {
+    if (known.watching != wanted) {
+      known.watching = wanted;
       Objects.requireNonNull(known.session).watch(wanted);
     }
   }
 
   private boolean mayHandBack() {
-    return !fleet.twin().findsLagging(key) && fleet.allowance().takeHandBack();
+    return known.backlog.complete() && fleet.allowance().takeHandBack();
   }
 
   private void setServing(boolean now) {
@@ -320,12 +362,21 @@ final class SwitchControl implements Session.Listener {
       if (diagnosis.reportedTrouble() || known.backlog.lagging()) {
         fleet.toReport(this);
       }
-      fleet.twin().serving(key, now);
+    }
+    updateClaim();
+  }
+
+  private void updateClaim() {
+    Claim next = !known.serving ? Claim.NONE : known.trust.vouches() ? Claim.VOUCHES : Claim.SERVES;
+    if (claim != next) {
+      claim = next;
+      fleet.twin().tell(key, next);
     }
   }
 
   void decide() {
-    watch();
+    watch(known.watching && known.duty.driving() && !known.author.anotherRelease());
+    updateClaim();
     Version held = known.ours();
     if (held != null && known.trust.vouches() && !known.backlog.isEmpty()) {
       long computedAt = known.backlog.confirm(Math.min(held.group(), known.head()));

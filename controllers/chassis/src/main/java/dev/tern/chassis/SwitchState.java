@@ -29,17 +29,20 @@ final class SwitchState {
   Author author = Author.UNKNOWN;
   @Nullable Version version;
 
+  /** Whether the switch reports edits. It has done so since before its version was read. */
+  boolean watching;
+
   boolean serving;
   boolean dropped;
 
-  SwitchState(Fleet fleet, SwitchPut record, DesiredTable table, boolean first) {
+  SwitchState(Fleet fleet, SwitchPut record, DesiredTable table) {
     this.fleet = fleet;
     this.record = record;
     this.table = table;
     this.backlog = new Backlog(table::size);
     this.floor = new FillFloor(fleet.inputs());
-    this.trust = new Trust(record.key());
-    this.duty = new Duty(first);
+    this.trust = new Trust();
+    this.duty = new Duty();
     this.attempts = new Attempts(fleet.allowance());
   }
 
@@ -75,7 +78,8 @@ final class SwitchState {
   boolean level() {
     Version held = ours();
     return serving
-        && trust.checked()
+        && watching
+        && trust.vouches()
         && !attempts.running()
         && !attempts.refused()
         && backlog.isEmpty()

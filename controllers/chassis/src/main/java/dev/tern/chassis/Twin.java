@@ -1,5 +1,6 @@
 package dev.tern.chassis;
 
+import dev.tern.chassis.Lead.Flaw;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
 import dev.tern.confirm.ReplicaView;
@@ -11,6 +12,7 @@ import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntConsumer;
@@ -18,17 +20,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's other replica, as this one hears it. On each tick the two trade the report that input
- * controllers get, and say which switches they are serving. The twin is <em>fit</em> while it is
- * heard and keeps up with the groups and their large parts; only then does its claim to a switch
- * count. Time is counted in ticks, so a replica that was itself paused does not blame its twin.
+ * controllers get, their {@link Claim}s and their delays. From those this replica judges whether it
+ * would do better, and so takes the {@link Lead}. Time is counted in ticks, so a replica that was
+ * itself paused does not blame its twin.
  */
 final class Twin {
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   // Frame types, beside those of a report.
   private static final int HELLO = 64;
-  private static final int SERVING = 65;
-  private static final int VERDICT = 66;
+  private static final int VERDICT = 65;
 
   /**
    * How far apart two healthy replicas may finish a large part. Short of CPU they drift further, so
@@ -38,66 +39,72 @@ final class Twin {
 
   private static final int MOST_BULK_TICKS = 300;
 
+  /** A twin that loads this soon after this replica is not counted absent. */
+  private static final int LOADING_TICKS = 4;
+
   /** A group that this replica had reached, at each of the last ticks. */
   private static final class Past {
-    private final long[] groups;
+    private final long[] groups = new long[MOST_BULK_TICKS];
     private int oldest;
 
-    Past(int ticks) {
-      groups = new long[ticks];
-    }
-
-    /** Notes this tick's, and returns the oldest. */
-    long shift(long group) {
-      long before = Math.min(group, groups[oldest]);
+    void add(long group) {
       groups[oldest] = group;
       oldest = (oldest + 1) % groups.length;
-      return before;
     }
 
     long ago(int ticks) {
-      return groups[Math.floorMod(oldest - ticks, groups.length)];
+      return groups[Math.floorMod(oldest - Math.min(ticks, groups.length), groups.length)];
     }
   }
 
   private final Shard shard;
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private final Runnable afterClose;
-  private final IntSet served = new IntOpenHashSet();
-
-  private final int takeoverTicks;
-  private final Past ownHeads;
-  private final Past ownWholes = new Past(MOST_BULK_TICKS);
+  private final Int2ObjectMap<Claim> ownClaims = new Int2ObjectOpenHashMap<>();
+  private final Lead lead;
+  private final Past ownHeads = new Past();
+  private final Past ownWholes = new Past();
 
   /** The group through which this replica has applied every part. */
   private long whole;
 
   private int bulkTicks = BULK_TICKS;
   private @Nullable Connection connection;
-  private boolean fit;
+  private Flaw flaw = Flaw.ABSENT;
+  private boolean behind;
+  private long ownDelayNanos;
+  private boolean ownSwamped;
+  private int loadedTicks;
 
   // What has changed since it was last taken.
   private IntSet changedClaims = new IntOpenHashSet();
   private boolean allChanged;
 
-  Twin(Shard shard, Pace pace, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterClose) {
+  Twin(Shard shard, boolean first, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterClose) {
     this.shard = shard;
     this.lagging = lagging;
     this.afterClose = afterClose;
-    this.takeoverTicks = pace.takeoverTicks();
-    this.ownHeads = new Past(takeoverTicks);
+    this.lead = new Lead(first);
   }
 
   LinkHandler newHandler() {
     return new Connection();
   }
 
+  /** Whether this replica would do no better than the twin. */
   boolean fit() {
-    return fit;
+    return flaw == Flaw.NONE;
   }
 
-  boolean serves(int switchKey) {
-    return fit && connection != null && connection.serving.contains(switchKey);
+  /** Whether the twin leaves to this replica every switch that it can serve. */
+  boolean follows() {
+    return flaw == Flaw.ABSENT || lead.ours();
+  }
+
+  Claim claim(int switchKey) {
+    return flaw == Flaw.ABSENT || connection == null
+        ? Claim.NONE
+        : connection.claims.getOrDefault(switchKey, Claim.NONE);
   }
 
   /**
@@ -105,15 +112,16 @@ final class Twin {
    * needs word from every shard, so a twin that misses a tick is spoken for long before a takeover.
    */
   boolean servesAll() {
-    return fit
-        && served.isEmpty()
+    return fit()
+        && ownClaims.isEmpty()
         && connection != null
         && connection.silentTicks <= 1
-        && !connection.serving.isEmpty();
+        && !connection.claims.isEmpty();
   }
 
-  boolean findsUsFit() {
-    return connection != null && connection.findsUsFit;
+  boolean findsDoubtful(int switchKey) {
+    LaggingSwitch entry = connection == null ? null : connection.view.lagging(switchKey);
+    return entry != null && entry.condition() != LaggingSwitch.Condition.SOUND;
   }
 
   boolean findsSpoiled(int switchKey) {
@@ -136,16 +144,21 @@ final class Twin {
     }
     // The report's own frontier would not do when the replicas share the switches: each would wait
     // for the other's.
-    return connection.serving.contains(switchKey) && !findsLagging(switchKey)
+    return connection.claims.containsKey(switchKey) && !findsLagging(switchKey)
         ? connection.servedThrough
         : connection.view.confirmedThrough(switchKey);
   }
 
-  /** Tells the twin, with the next report, whether this replica serves the switch. */
-  void serving(int switchKey, boolean serving) {
-    if ((serving ? served.add(switchKey) : served.remove(switchKey)) && connection != null) {
-      connection.servingSent = false;
+  /** Tells the twin, with the next report. */
+  void tell(int switchKey, Claim own) {
+    set(ownClaims, switchKey, own);
+    if (connection != null) {
+      connection.untold.add(switchKey);
     }
+  }
+
+  private static void set(Int2ObjectMap<Claim> claims, int switchKey, Claim claim) {
+    var _ = claim == Claim.NONE ? claims.remove(switchKey) : claims.put(switchKey, claim);
   }
 
   void laggingChanged(int switchKey) {
@@ -155,7 +168,7 @@ final class Twin {
   }
 
   int ownServed() {
-    return served.size();
+    return ownClaims.size();
   }
 
   /** Names each switch about which the twin's word may have changed since the last call. */
@@ -172,24 +185,38 @@ final class Twin {
    *
    * @param wholeThrough the group through which no part is held here
    */
-  void judge(long cluster, long head, long wholeThrough) {
+  void judge(long cluster, long head, long wholeThrough, Pulse pulse) {
     whole = wholeThrough;
-    long headBefore = ownHeads.shift(head);
+    ownDelayNanos = pulse.delayNanos();
+    ownSwamped = pulse.swamped();
+    int patience = pulse.twinTicks();
+    long headBefore = Math.min(head, ownHeads.ago(patience));
+    ownHeads.add(head);
     if (whole < head) {
       bulkTicks = Math.min(bulkTicks + 2, MOST_BULK_TICKS);
     } else if (connection != null && connection.whole >= headBefore) {
       bulkTicks = BULK_TICKS;
     }
     long wholeBefore = Math.min(whole, ownWholes.ago(bulkTicks));
-    var _ = ownWholes.shift(whole);
-    boolean wasFit = fit;
-    fit =
-        connection != null
-            && ++connection.silentTicks <= takeoverTicks
-            && connection.view.cluster() == cluster
-            && connection.view.head() >= headBefore
-            && connection.whole >= wholeBefore;
-    allChanged |= fit != wasFit;
+    ownWholes.add(whole);
+
+    boolean wasAbsent = flaw == Flaw.ABSENT;
+    boolean led = lead.ours();
+    Connection twin = connection;
+    if (twin == null
+        || ++twin.silentTicks > patience
+        || (twin.view.cluster() != cluster && loadedTicks == LOADING_TICKS)) {
+      flaw = Flaw.ABSENT;
+      behind = false;
+      lead.tick(flaw, true);
+    } else {
+      behind = twin.view.head() < headBefore || twin.whole < wholeBefore;
+      boolean slow = !twin.swamped && pulse.beats(twin.delayNanos);
+      // If each finds the other behind, it is only the word between them that is late.
+      flaw = twin.findsUsBehind ? Flaw.NONE : behind ? Flaw.BEHIND : slow ? Flaw.SLOW : Flaw.NONE;
+      lead.tick(flaw, !twin.findsUsBehind && pulse.matches(twin.delayNanos));
+    }
+    allChanged |= wasAbsent != (flaw == Flaw.ABSENT) || led != lead.ours();
   }
 
   /**
@@ -198,6 +225,7 @@ final class Twin {
    * @param servedThrough every switch that is served and not lagging has confirmed this group
    */
   void report(Progress progress, long servedThrough) {
+    loadedTicks = progress.cluster() == 0 ? 0 : Math.min(loadedTicks + 1, LOADING_TICKS);
     if (connection != null) {
       connection.report(progress, servedThrough);
     }
@@ -212,15 +240,13 @@ final class Twin {
     @SuppressWarnings("NullAway.Init")
     private Link link;
 
-    IntSet serving = IntSet.of();
+    final Int2ObjectMap<Claim> claims = new Int2ObjectOpenHashMap<>();
+    IntSet untold = IntSet.of();
     long servedThrough;
     long whole;
-
-    /** Takes effect with the verdict that follows it, which has the matching group. */
-    private @Nullable IntSet nextServing;
-
-    boolean servingSent;
-    boolean findsUsFit;
+    long delayNanos;
+    boolean swamped;
+    boolean findsUsBehind;
     int silentTicks;
 
     @Override
@@ -235,19 +261,18 @@ final class Twin {
         return;
       }
       ByteBuf out = writer.write(link.buffer(256), progress);
-      if (!servingSent) {
-        servingSent = true;
-        Wire.frame(
-            out,
-            SERVING,
-            body -> Wire.writeList(body, served, (to, key) -> Wire.writeVarLong(to, key)));
+      link.send(Wire.frame(out, VERDICT, body -> writeVerdict(body, ownServedThrough)));
+    }
+
+    /** The claims come with the group that holds for them. */
+    private void writeVerdict(ByteBuf out, long ownServedThrough) {
+      out.writeLong(lead.term()).writeBoolean(lead.relieves());
+      out.writeBoolean(behind).writeBoolean(ownSwamped).writeLong(ownDelayNanos);
+      out.writeLong(ownServedThrough).writeLong(Twin.this.whole);
+      if (!untold.isEmpty()) {
+        untold.forEach(key -> ownClaims.getOrDefault(key, Claim.NONE).write(out.writeInt(key)));
+        untold = new IntOpenHashSet();
       }
-      link.send(
-          Wire.frame(
-              out,
-              VERDICT,
-              body ->
-                  body.writeBoolean(fit).writeLong(ownServedThrough).writeLong(Twin.this.whole)));
     }
 
     @Override
@@ -259,23 +284,24 @@ final class Twin {
       silentTicks = 0;
       switch (type) {
         case HELLO -> hello(frame);
-        case SERVING -> nextServing = new IntOpenHashSet(Wire.readList(frame, Wire::readVarInt));
-        case VERDICT -> verdict(frame.readBoolean(), frame.readLong(), frame.readLong());
+        case VERDICT -> readVerdict(frame);
         default -> view.read(type, frame);
       }
     }
 
-    private void verdict(boolean usFit, long through, long wholeThrough) {
-      whole = wholeThrough;
-      allChanged |= usFit != findsUsFit;
-      findsUsFit = usFit;
-      servedThrough = through;
-      IntSet next = nextServing;
-      if (next != null) {
-        serving.intStream().filter(key -> !next.contains(key)).forEach(changedClaims::add);
-        next.intStream().filter(key -> !serving.contains(key)).forEach(changedClaims::add);
-        serving = next;
-        nextServing = null;
+    private void readVerdict(ByteBuf in) {
+      boolean led = lead.ours();
+      lead.heard(in.readLong(), in.readBoolean());
+      allChanged |= led != lead.ours();
+      findsUsBehind = in.readBoolean();
+      swamped = in.readBoolean();
+      delayNanos = in.readLong();
+      servedThrough = in.readLong();
+      whole = in.readLong();
+      while (in.isReadable()) {
+        int key = in.readInt();
+        set(claims, key, Claim.read(in));
+        changedClaims.add(key);
       }
     }
 
@@ -287,6 +313,7 @@ final class Twin {
         connection.link.close("the twin has dialed again");
       }
       writer = new ReportWriter(lagging);
+      untold = new IntOpenHashSet(ownClaims.keySet());
       connection = this;
       allChanged = true;
     }
@@ -295,7 +322,7 @@ final class Twin {
     public void closed(String reason) {
       if (equals(connection)) {
         connection = null;
-        fit = false;
+        flaw = Flaw.ABSENT;
         allChanged = true;
         afterClose.run();
       }

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
-/** What input controllers refuse changes by: how far each shard has written its median switch. */
+/** What input controllers refuse changes by: the oldest update that waits for its turn. */
 class OverloadSignalTest {
   private static final int SWITCHES = 10;
 
@@ -28,6 +28,30 @@ class OverloadSignalTest {
   @Test
   void deadSwitchesDoNotHoldItBack() {
     assertThat(groupsBehindAfter(SWITCHES, ModelSwitch::kill)).isZero();
+  }
+
+  @Test
+  void refusingSwitchesDoNotHoldItBack() {
+    assertThat(groupsBehindAfter(SWITCHES, machine -> machine.reject(_ -> true))).isZero();
+  }
+
+  @Test
+  void itWaitsForAMinorityOfSwitchesThatStandInLine() {
+    var busy = new Bed(1, 400, Map.of("chassis_bundles", 1L));
+    for (int key = 1; key <= 100; key++) {
+      busy.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    busy.commit();
+    busy.converge();
+    busy.world.run(Duration.ofSeconds(2));
+    busy.machines.forEach(machine -> machine.host().delay(Duration.ofMillis(10)));
+    busy.cloud.policies.put(1, 3);
+    long group = busy.commit();
+    busy.world.run(Duration.ofMillis(30));
+    busy.commit();
+    busy.world.run(Duration.ofMillis(30));
+    assertThat(busy.machines.subList(0, 100)).anyMatch(each -> each.version().group() < group);
+    assertThat(busy.status().reporters()).allMatch(reporter -> reporter.written() < group);
   }
 
   private long groupsBehindAfter(int faulty, Consumer<ModelSwitch> fault) {

@@ -38,16 +38,26 @@ class RandomFaultsTest {
     Seeds.play(30, seed -> new Story(seed, 5, Twist.UPGRADE).run());
   }
 
-  /** With no routine audits, only monitors and the checks after their gaps can find these. */
   @Test
   void everyEditByHandIsRepairedOnceFaultsStop() {
     Seeds.play(40, seed -> new Story(seed, 5, Twist.EDITS).run());
   }
 
+  /** With no routine audits, only monitors and the version read after their gaps can find these. */
+  @Test
+  void everyFlushIsRepairedOnceFaultsStop() {
+    Seeds.play(40, seed -> new Story(seed, 5, Twist.FLUSHES).run());
+  }
+
   private enum Twist {
     NONE,
     UPGRADE,
-    EDITS
+    EDITS,
+    FLUSHES;
+
+    boolean byHand() {
+      return this == EDITS || this == FLUSHES;
+    }
   }
 
   private static final class Story {
@@ -68,11 +78,11 @@ class RandomFaultsTest {
               5,
               Map.of(
                   "chassis_audit_period_ms",
-                  twist == Twist.EDITS ? 86_400_000L : 500L,
+                  twist == Twist.FLUSHES ? 86_400_000L : 500L,
                   "chassis_bundles",
                   places));
       random = bed.world.random();
-      if (twist == Twist.EDITS) {
+      if (twist.byHand()) {
         bed.machines.forEach(
             machine -> machine.afterCommit(_ -> {})); // An edited table is no prefix.
       }
@@ -86,6 +96,8 @@ class RandomFaultsTest {
           fault();
         } else if (twist == Twist.EDITS && random.nextInt(8) == 0) {
           edit(pick(bed.cloud.liveSwitches()));
+        } else if (twist == Twist.FLUSHES && random.nextInt(8) == 0) {
+          bed.machine(pick(bed.cloud.liveSwitches())).replaceByHand(List.of());
         } else {
           change();
         }
@@ -122,7 +134,7 @@ class RandomFaultsTest {
       }
       long group = bed.commit();
       int[] tenant = {1 + random.nextInt(TENANTS)};
-      if (twist != Twist.EDITS) {
+      if (!twist.byHand()) {
         waits.add(bed.await(new AwaitedChange(group, tenant, written), Duration.ofMinutes(5)));
       }
     }

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Edits by hand to switch 2, which chassis-0 drives. There are no routine audits to find them. */
+/** Edits by hand to switch 2, which chassis-0 drives. Most have no routine audit to help. */
 class WrongSwitchTest {
   private static final EncodedRule STRAY = Rule.of(0, 9, Match.ANY, Action.output(1)).encode();
 
@@ -46,12 +46,18 @@ class WrongSwitchTest {
     }
   }
 
-  private final Bed bed = new Bed(3, 4, Map.of("chassis_audit_rules_per_second", 0L));
-  private final ModelSwitch machine = bed.machine(2);
+  private Bed bed;
+  private ModelSwitch machine;
   private List<EncodedRule> saved;
 
   @BeforeEach
   void plugIn() {
+    plugIn(Map.of("chassis_audit_rules_per_second", 0L));
+  }
+
+  private void plugIn(Map<String, Long> tuning) {
+    bed = new Bed(3, 4, tuning);
+    machine = bed.machine(2);
     bed.plug(1, 2, 1);
     bed.plug(2, 4, 1);
     bed.converge();
@@ -84,7 +90,7 @@ class WrongSwitchTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"FLUSH", "RESTORE"})
   void anEditThatOnlyAPausedPrimaryHearsIsRepairedByTheStandby(Edit edit) {
     bed.hosts.get("chassis-0").pause();
     expectRepair(edit, ofMillis(200));
@@ -92,6 +98,33 @@ class WrongSwitchTest {
 
   @ParameterizedTest
   @EnumSource
+  void anEditThatSparesTheVersionAsTheSwitchChangesHandsIsRepairedByTheNextAudit(Edit edit) {
+    plugIn(Map.of());
+    bed.hosts.get("chassis-0").pause();
+    expectRepair(edit, ofSeconds(10));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESTORE_ON_TOP", "ADD_BESIDE_THE_VERSION"})
+  void anEditAsTheSwitchChangesHandsHoldsUpNoChange(Edit edit) {
+    bed.hosts.get("chassis-0").pause();
+    edit.make.accept(this);
+    assertThat(bed.install(bed.plug(1, 2, 3), 1)).isLessThan(ofMillis(200));
+    assertThat(right()).isTrue();
+  }
+
+  @Test
+  void anEditThatTheDeadPrimaryHadFoundIsNotForgotten() {
+    machine.reject(rule -> rule.table() != Version.TABLE);
+    Edit.DELETE.make.accept(this);
+    bed.world.run(ofMillis(100));
+    bed.hosts.get("chassis-0").kill();
+    machine.reject(_ -> false);
+    assertThat(bed.world.runUntil(this::right, ofMillis(30))).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FLUSH", "RESTORE"})
   void anEditOfAnIdleSwitchThatThePrimaryCannotHearIsRepairedByTheStandby(Edit edit) {
     bed.world.cut("chassis-0", "machine-2");
     expectRepair(edit, ofSeconds(2));
@@ -110,10 +143,34 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
+  @Test
+  void aVersionAheadOfAColdReplicaIsNoProofThatAnybodyWatches() {
+    bed.hosts.get("chassis-1").kill();
+    bed.hosts.get("chassis-0").kill();
+    bed.world.cut("chassis-0", "machine-2");
+    bed.start("chassis-0");
+    bed.world.run(ofMillis(500));
+    bed.hosts.get("chassis-0").pause();
+    bed.world.cut("logical-0", "chassis-0");
+    bed.world.cut("logical-1", "chassis-0");
+    bed.start("chassis-1");
+    long group = bed.plug(1, 2, 3);
+    bed.until(() -> bed.versionOf(2) == group);
+    bed.hosts.get("chassis-1").kill();
+    Edit.DELETE.make.accept(this);
+    bed.world.heal();
+    bed.world.cut("logical-0", "chassis-0");
+    bed.world.cut("logical-1", "chassis-0");
+    bed.hosts.get("chassis-0").resume();
+    bed.world.run(ofSeconds(2));
+    bed.world.heal();
+    bed.install(group, 1);
+    assertThat(right()).isTrue();
+  }
+
   /** The cut is short enough for the connections to survive it. */
   @Test
   void aStandbyThatWasCutOffTooReadsTheTableBeforeItWrites() {
-    bed.world.run(ofSeconds(11)); // The standby may have driven it at the start.
     bed.world.cut("chassis-0", "machine-2");
     bed.world.cut("chassis-1", "machine-2");
     long group = bed.plug(1, 2, 3);
@@ -176,8 +233,7 @@ class WrongSwitchTest {
   }
 
   @Test
-  void twinsThatTradeASwitchCheckItOnceAndStillFindEveryEdit() {
-    bed.world.run(ofSeconds(11)); // The standby may have driven it at the start.
+  void twinsThatTradeASwitchReadNoTableAndStillFindEveryEdit() {
     bed.install(bed.plug(1, 2, 9), 1);
     bed.world.run(ofMillis(100));
     int dumps = machine.fullDumps();
@@ -189,12 +245,13 @@ class WrongSwitchTest {
       bed.world.run(ofSeconds(3));
       assertThat(bed.served("chassis-1", false)).isZero();
     }
-    assertThat(machine.fullDumps()).isEqualTo(dumps + 1);
+    assertThat(machine.fullDumps()).isEqualTo(dumps);
     for (int wait : new int[] {0, 11}) {
       bed.world.run(ofSeconds(wait));
       bed.install(bed.plug(1, 2, 10 + wait), 1);
       bed.hosts.get("chassis-0").pause();
-      expectRepair(Edit.MODIFY, ofMillis(200));
+      expectRepair(Edit.FLUSH, ofMillis(200));
+      expectRepair(Edit.MODIFY, ofMillis(30));
       bed.hosts.get("chassis-0").resume();
       bed.world.run(ofSeconds(3));
     }

@@ -6,6 +6,7 @@ import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.RandomFaults;
 import dev.tern.launcher.Resize;
+import dev.tern.launcher.Role;
 import dev.tern.launcher.Severity;
 import dev.tern.launcher.Targets;
 import dev.tern.node.Pause;
@@ -28,7 +29,10 @@ public record Disturbance(
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
-      case BULLY -> {
+      case BULLY, TIGHT -> {
+        if (scenario == Scenario.TIGHT) {
+          chaos.squeeze(cluster.nodes(Role.CHASSIS));
+        }
         if (!targets.isEmpty()) {
           Pause.sleep(measured.dividedBy(2));
           List<Node> nodes = choose(cluster);

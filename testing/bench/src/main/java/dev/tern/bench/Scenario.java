@@ -20,6 +20,8 @@ public enum Scenario {
   DELAY(Fault.DELAY),
   LOSE(Fault.LOSE),
   STUTTER(Fault.STUTTER),
+  /** Each chassis controller has one core. Nodes are killed only if some are named. */
+  TIGHT(null),
   /** As {@link #KILL}, sparing the input layer. */
   LOWER(Fault.KILL),
   /** A logical and a chassis controller restart at once, and load under traffic. */

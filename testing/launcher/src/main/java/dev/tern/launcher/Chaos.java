@@ -118,6 +118,12 @@ public final class Chaos {
     cluster.start(nodes);
   }
 
+  /** Keeps each node to one core, until it is started again. */
+  public void squeeze(List<Node> nodes) {
+    note("squeeze", nodes);
+    Cores.squeeze(Processes.running(nodes));
+  }
+
   /** Kills the nodes all at once, starts them, and waits until they are ready. */
   public void restart(List<Node> nodes) {
     inflict(Fault.KILL, nodes, Duration.ZERO);

@@ -19,13 +19,25 @@ record Cores(List<Integer> allowed) {
   private static final double CONTROLLERS_SHARE = 19.0 / 32;
 
   static Cores forSwitches(int switches) {
-    String status = Processes.read(ProcessHandle.current().pid(), "status");
-    String hex = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
-    var mask = new BigInteger(hex, 16);
-    List<Integer> allowed =
-        IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList();
+    List<Integer> allowed = of(ProcessHandle.current().pid());
     return new Cores(
         allowed.size() < FEWEST_CORES || switches < FEWEST_SWITCHES ? List.of() : allowed);
+  }
+
+  /** Keeps running nodes to one core each, until they are started again. */
+  static void squeeze(List<Node> nodes) {
+    for (int i = 0; i < nodes.size(); i++) {
+      List<Integer> own = of(nodes.get(i).pid());
+      String pin = "taskset -apc %d %d".formatted(own.get(i % own.size()), nodes.get(i).pid());
+      Shell.run(pin + " || " + pin); // It fails if a thread ends meanwhile.
+    }
+  }
+
+  private static List<Integer> of(long pid) {
+    String status = Processes.read(pid, "status");
+    String hex = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
+    var mask = new BigInteger(hex, 16);
+    return IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList();
   }
 
   /** The node, with a command that keeps it to its side's cores. */

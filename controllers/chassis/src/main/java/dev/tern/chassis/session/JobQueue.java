@@ -40,6 +40,7 @@ final class JobQueue implements BundleWindow.Holder {
   private boolean chunkQueued;
   private boolean started;
   private int nextXid;
+  private volatile boolean awaitsSwitch;
 
   JobQueue(
       Driver driver,
@@ -80,16 +81,22 @@ final class JobQueue implements BundleWindow.Holder {
     dueAt = sooner ? nextDueAt : dueAt;
     boolean grewBulky = waiting.bulky() && (before == null || !before.bulky());
     if (place == null && (sooner || grewBulky)) {
-      standInLine(waiting, grewBulky);
+      standInLine(waiting);
     }
   }
 
-  private void standInLine(Job.Advance advance, boolean announce) {
+  /** Ends an advance that still stands in line, with nothing sent. */
+  void withdraw() {
+    if (ticket != null) {
+      var outcome = Job.Outcome.holding(Objects.requireNonNull(waiting).from());
+      dropExtensions();
+      toCompute.accept(() -> listener.done(outcome));
+    }
+  }
+
+  private void standInLine(Job.Advance advance) {
     leaveLine();
     ticket = driver.window(advance.bulky()).join(this, dueAt);
-    if (announce) {
-      toCompute.accept(() -> listener.waitingForDriver(true));
-    }
   }
 
   private void leaveLine() {
@@ -118,7 +125,6 @@ final class JobQueue implements BundleWindow.Holder {
 
   private void startBulky() {
     if (!closed) {
-      toCompute.accept(() -> listener.waitingForDriver(false));
       start(takeWaiting());
     }
   }
@@ -132,6 +138,7 @@ final class JobQueue implements BundleWindow.Holder {
   private void start(Job job) {
     nextXid = nextXid % (1 << 30) + 2;
     started = true;
+    awaitsSwitch = true;
     driver.countJobs(1);
     answer.begin();
     run =
@@ -150,13 +157,13 @@ final class JobQueue implements BundleWindow.Holder {
 
   private void aside(Job job, Supplier<Delta> work, Function<Delta, Job.@Nullable Outcome> then) {
     JobRun asking = Objects.requireNonNull(run);
-    toCompute.accept(() -> listener.waitingForDriver(true));
+    awaitsSwitch = false;
     driver.aside(
         job,
         work,
         delta -> {
           if (asking.equals(run)) {
-            toCompute.accept(() -> listener.waitingForDriver(false));
+            awaitsSwitch = true;
             goOn(asking, then.apply(delta));
           }
         });
@@ -191,7 +198,7 @@ final class JobQueue implements BundleWindow.Holder {
     }
     Job.Advance next = waiting;
     if (next != null) {
-      standInLine(next, next.bulky());
+      standInLine(next);
     }
     givePlaceBack();
     if (next != null) {
@@ -202,6 +209,7 @@ final class JobQueue implements BundleWindow.Holder {
   private void endRun() {
     if (run != null) {
       run = null;
+      awaitsSwitch = false;
       driver.countJobs(-1);
       answer.end();
     }
@@ -235,6 +243,11 @@ final class JobQueue implements BundleWindow.Holder {
       run.sendChunk();
       queueChunk();
     }
+  }
+
+  /** Any thread may call this. */
+  boolean awaitsSwitch() {
+    return awaitsSwitch;
   }
 
   boolean running() {

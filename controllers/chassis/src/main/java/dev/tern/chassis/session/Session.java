@@ -43,8 +43,8 @@ public final class Session {
     /** The switch may have left out some edits. */
     void missedEdits();
 
-    /** A bulky bundle has begun or ended its wait for a turn, which is no fault of the switch. */
-    void waitingForDriver(boolean waiting);
+    /** The switch has answered a {@link #ping}. */
+    void pinged(int stamp);
 
     /** The switch has committed these advances, as one bundle. Any later ones go on. */
     void advanced(Job.Advance merged);
@@ -105,6 +105,23 @@ public final class Session {
   public void extend(Job.Advance next) {
     Connection target = announced();
     driver.toDriver(() -> target.jobs().extend(next));
+  }
+
+  /** Gives up the advance if its bundle has not begun. The session must be connected. */
+  public void withdraw() {
+    Connection target = announced();
+    driver.toDriver(() -> target.jobs().withdraw());
+  }
+
+  /** Asks for an echo, past any line of bundles. The stamp is not 0, and the session connected. */
+  public void ping(int stamp) {
+    Connection target = announced();
+    driver.toDriver(() -> target.echo(stamp));
+  }
+
+  /** Whether a job waits for the switch just now, and not for its turn at the driver. */
+  public boolean awaitsSwitch() {
+    return announced != null && announced.jobs().awaitsSwitch();
   }
 
   /** Starts or stops hearing of edits, before any later job. The session must be connected. */
@@ -211,6 +228,12 @@ public final class Session {
       return Objects.requireNonNull(jobs);
     }
 
+    void echo(int xid) {
+      if (link != null) {
+        link.send(Messages.echoRequest(link.buffer(8), xid));
+      }
+    }
+
     void watch(boolean on) {
       watched = on;
       if (link != null) {
@@ -229,6 +252,8 @@ public final class Session {
         if (link != null && link.writable()) {
           link.send(Messages.echoReply(link.buffer(16), probe));
         }
+      } else if (reply instanceof Reply.Echo(int stamp) && stamp != 0) {
+        tell(() -> listener.pinged(stamp));
       } else if (jobs == null) {
         handshake(reply);
       } else if (!watch.handle(reply)
@@ -288,7 +313,7 @@ public final class Session {
           && jobs != null
           && !jobs.running()) {
         probed = true;
-        link.send(Messages.echoRequest(link.buffer(8), 0));
+        echo(0);
       }
     }
 

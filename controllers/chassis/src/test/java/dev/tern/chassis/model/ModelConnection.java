@@ -71,7 +71,7 @@ final class ModelConnection implements LinkHandler {
       fail(0, ErrorCode.BUNDLE_TIMEOUT);
     }
     model.barriers += type == BARRIER ? 1 : 0;
-    model.echoes += type == ECHO ? 1 : 0;
+    model.echoes += type == ECHO && xid == 0 ? 1 : 0; // The others are pings.
     switch (type) {
       case HELLO, METER_MOD -> {}
       case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
@@ -99,6 +99,7 @@ final class ModelConnection implements LinkHandler {
       fail(xid, ErrorCode.UNKNOWN_BUNDLE);
       return;
     } else if (request == COMMIT && (refusing || !model.commit(this, staged))) {
+      model.failedCommits++;
       fail(xid, refusing ? BAD_ACTION : ErrorCode.UNKNOWN_GROUP);
       fail(xid, ErrorCode.BUNDLE_MESSAGE_FAILED);
       return;

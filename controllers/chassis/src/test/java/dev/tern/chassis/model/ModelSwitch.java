@@ -60,6 +60,7 @@ public final class ModelSwitch {
   int barriers;
   int echoes;
   int fullDumps;
+  int failedCommits;
 
   /** Starts an empty switch on the machine that the address names. */
   public ModelSwitch(SimWorld world, Endpoint address, long datapathId) {
@@ -136,6 +137,10 @@ public final class ModelSwitch {
 
   public int expiredBundles() {
     return expiredBundles;
+  }
+
+  public int failedCommits() {
+    return failedCommits;
   }
 
   public int fullDumps() {

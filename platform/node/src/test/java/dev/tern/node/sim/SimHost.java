@@ -2,6 +2,7 @@ package dev.tern.node.sim;
 
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,9 @@ public final class SimHost implements Host {
   private final List<SimLoop> loops = new ArrayList<>();
   private boolean paused;
   private boolean dead;
+  private long nanosPerStep;
+  private long busyUntil;
+  long sendDelayNanos;
 
   SimHost(SimWorld world, String name) {
     this.world = world;
@@ -27,6 +31,22 @@ public final class SimHost implements Host {
     var loop = new SimLoop(this);
     loops.add(loop);
     return loop;
+  }
+
+  /** Has its loops share one core, on which each task, timer or frame takes this long. */
+  public void cost(Duration perStep) {
+    nanosPerStep = perStep.toNanos();
+  }
+
+  /** Books the core for one step, and returns the time until that has run. */
+  long book() {
+    busyUntil = Math.max(busyUntil, world.nanoTime()) + nanosPerStep;
+    return busyUntil - world.nanoTime();
+  }
+
+  /** Makes all that it sends this much later. */
+  public void delay(Duration delay) {
+    sendDelayNanos = delay.toNanos();
   }
 
   /** Stops every loop. Frames and due timers wait. */

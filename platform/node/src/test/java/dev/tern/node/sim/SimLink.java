@@ -22,6 +22,7 @@ final class SimLink implements Link {
   private final Framing framing;
   private final Supplier<LinkHandler> handlers;
   private final ArrayDeque<byte[]> outgoing = new ArrayDeque<>();
+  private final ArrayDeque<ByteBuf> delayed = new ArrayDeque<>();
   private LinkHandler handler;
   private SimLink peer;
   private int unreadBytes;
@@ -59,6 +60,15 @@ final class SimLink implements Link {
 
   @Override
   public void send(ByteBuf frames) {
+    if (loop.host.sendDelayNanos == 0 && delayed.isEmpty()) {
+      enqueue(frames);
+    } else {
+      delayed.add(frames);
+      world.after(loop.host.sendDelayNanos, () -> enqueue(delayed.remove()));
+    }
+  }
+
+  private void enqueue(ByteBuf frames) {
     while (!closed && frames.isReadable()) {
       int length = framing.wholeFrame(frames);
       if (length == 0) {

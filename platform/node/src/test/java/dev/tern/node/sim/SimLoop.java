@@ -34,7 +34,7 @@ final class SimLoop implements Loop {
   void wake() {
     if (!awake && !tasks.isEmpty() && !host.paused()) {
       awake = true;
-      world.after(world.random().nextInt(20_000), this::step);
+      world.after(Math.max(host.book(), world.random().nextInt(20_000)), this::step);
     }
   }
 
