@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * none                            ask for the commit point, reach it, resync
  * ahead of this replica           nothing
  * the table has no {@link Trust}  resync
+ * the switch is deleted           resync
  * digest fits the backlog         send the merged backlog, even if it is only the version
  * digest does not fit             resync
  * </pre>
@@ -116,6 +117,8 @@ final class JobChooser {
       resync(false);
     } else if (!known.trust.vouches() || (known.backlog.isEmpty() && known.attempts.refused())) {
       resync(known.backlog.isEmpty());
+    } else if (known.record.deleted()) {
+      resync(false); // It will have no further audit.
     } else if (known.attempts.refusedOnce()) {
       resync(false); // The cause may be a rule beside the version that no monitor saw.
     } else if (known.backlog.hasUpdates()
@@ -141,7 +144,9 @@ final class JobChooser {
 
   /** Passes new updates on while a bundle waits or runs, so that the driver need not ask. */
   private void extend(@Nullable Version heading) {
-    if (heading != null && known.backlog.newestGroup() > heading.group()) {
+    if (heading != null
+        && !known.record.deleted()
+        && known.backlog.newestGroup() > heading.group()) {
       Job.Advance next = known.backlog.advance(heading, target());
       if (next != null) {
         known.attempts.extend(next);

@@ -42,6 +42,11 @@ final class Lead {
 
   Lead(boolean first) {
     this.first = first;
+    TAKEOVERS.initLabelValues(label(Flaw.ABSENT));
+  }
+
+  private static String label(Flaw flaw) {
+    return flaw.name().toLowerCase(Locale.ROOT);
   }
 
   long term() {
@@ -80,7 +85,7 @@ final class Lead {
           case NONE -> !staysOut && goodTicks >= LEAST_TRIAL_TICKS;
         };
     if (due && !ours()) {
-      TAKEOVERS.labelValues(flaw.name().toLowerCase(Locale.ROOT)).inc();
+      TAKEOVERS.labelValues(label(flaw)).inc();
       term++;
       relieves = flaw == Flaw.SLOW;
     }
