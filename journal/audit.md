@@ -34,11 +34,11 @@ All on a shared machine, with 50 to 200 runnable threads for 32 cores. Later run
 - I counted a late retry's 429 as part of the first attempt's wait, which would have hidden slow installs of large changes.
 - The audit ran `./tern` for each fault, so a change to the sources rebuilt the product in mid-run. It now builds once.
 
-# The check of 0.3.0
+## The check of 0.3.0
 
 Fair queues, one round trip and cheap takeovers were checked by someone who had written none of them.
 
-## What the audit now tries too
+### What the audit now tries too
 
 | Promise | How |
 | --- | --- |
@@ -46,6 +46,7 @@ Fair queues, one round trip and cheap takeovers were checked by someone who had 
 | `/rules` is fresh | A client asks for it the moment that its change is saved, on switches that large changes hold back |
 | The status gives no false figure | `committed` must lie between what was acknowledged 5 s before and what had been sent. A figure may be absent only with `at_least`, and that only in a fault. A lag may overlook no change older than 2 s |
 | Fair queues | Three tenants, with 6, 12 and 48 connections, rewrite 1,500 rules on the same two switches without pause. Their shares must be within a factor of two. A modest tenant gets no 429, and takes at most 3 s there and 1 s elsewhere. Then a controller of each layer dies |
+| An edit by hand may wait for an audit, but only in a takeover | It is excused if it spares the version rule, and `tern_chassis_takeovers_total` rose between 1.5 s before and 2.5 s after it. The time to repair then runs from the next edit that is not. An edit that is made while no controller reaches any switch is never excused |
 | Slow paths and single links | `delay` and `stutter` together; then 1% loss everywhere, while the leader loses one peer in each layer |
 
 Each has a corruption that the judge must notice. The faults that alone try some promise are now played first, since a run at full size
@@ -54,16 +55,17 @@ does not reach the end of the deck.
 Still not tried here: `up` and seats, since simulated switches have no interfaces, and a forced recovery, which may lose what the judge counts on.
 `PortsUpTest`, `PluggingTest` and `NewHistoryTest` have those.
 
-## What it found
+### What it found
 
 | Finding | How it showed |
 | --- | --- |
 | After all controllers had died, a replica vouched for a table that had been edited meanwhile, without reading it | The status left the switch out, and a new version was committed over 438 missing rules. Only the next edit got it repaired |
+| Once takeovers read no table: after both replicas had been cut from their switches for seconds, they went on writing to tables that had been edited meanwhile | 250 rules were missing for 11 s, and the status called the switch good |
 | With a logical shard down, a switch that was listed for some trouble was "0 groups behind" | It lacked 400 groups, for seconds. Its lag now counts from what has reached the chassis layer |
 
 I first demanded that a lag overlook nothing at all. Changes that are a few milliseconds on their way broke that, and mislead nobody.
 
-## Trying to tear a table
+### Trying to tear a table
 
 I read [the argument](one-trip.md) against `handle_bundle_add`, `add_flow_init`, `check_mask`, `check_actions`, `do_bundle_commit` and
 `bundle_remove_expired`, and found no way to a rejection that it misses. `max_ports` is a constant, since nothing calls `ofproto_init_max_ports`.
@@ -80,7 +82,7 @@ hears of it, and compares it with `/rules` for the group that the table names. N
 Without the seal's check, four of the seven expiries tear the table. With every shape taken as proved, the switch that comes back does.
 My first version of that case missed the mutant: the first write after a reconnection is a resync, which has a barrier anyway.
 
-## Fault tests that changed with their code
+### Fault tests that changed with their code
 
 | Test | Verdict |
 | --- | --- |
@@ -96,4 +98,6 @@ My first version of that case missed the mutant: the first write after a reconne
 | `ModelMember` | Right. A refused vote carries the voter's term exactly when `RaftCalls` sends one |
 | `ReplicatedLogTest` | Stricter. The same entries, and now the place of the break too |
 | `SnapshotScheduleTest` | The same threshold of 20 MB, from the new ratio |
+| `WrongSwitchTest`, `RandomFaultsTest` | Weaker as the guarantee is: an edit in a takeover may wait for an audit. A flush still may not |
+| The model and simulated switches | Right. They reject an add only where Open vSwitch can, and otherwise the commit |
 | The deleted tests of turns and budgets | They went with their code. **Nothing replaces** those that held that an election, a cold shard or slow layers that keep up refuse nothing. The audit prints the modest tenants' 429s by fault |

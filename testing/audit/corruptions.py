@@ -249,7 +249,7 @@ def forget_a_wrong_table(history, arrivals):
 
 
 def quick_repair(history):
-    return [wrong for wrong in history.lines["wrong"] if wrong.how != "restart" and wrong.end - wrong.start < SECOND][0]
+    return [wrong for wrong in history.lines["wrong"] if wrong.how != "restart" and 0 <= wrong.end - wrong.start < SECOND][0]
 
 
 @breaks("repairs", OF_RECORD)

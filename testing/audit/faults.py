@@ -7,6 +7,7 @@
     silent      these switches are paused or dead, from the window's start to its end
     spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
+    unwatched   no controller reaches any switch
     bullied     bullies are at work, and nothing has failed
 """
 
@@ -163,9 +164,10 @@ class Faults:
         chassis = self.cluster.names("chassis")
         with self.outage():
             self.chaos("cut-switches", *chassis)
-            for name in self.crowd.edited[:2]:
-                self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
-            time.sleep(3)
+            with self.window("unwatched"):
+                for name in self.crowd.edited[:2]:
+                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+                time.sleep(3)
             self.chaos("mend", *chassis)
 
     def refuse_repair(self):
@@ -206,7 +208,12 @@ class Faults:
 
     def kill_all(self, *roles):
         with self.outage():
-            self.chaos("kill", *self.cluster.names(*roles), "--for", "1s")
+            self.chaos("kill", *self.cluster.names(*roles))
+            with self.window("unwatched") if "chassis" in roles else nullcontext():
+                time.sleep(1)
+                for name in self.crowd.edited[:2] if "chassis" in roles else ():
+                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+            self.chaos("mend", *self.cluster.names(*roles))
 
     def both_replicas(self, role):
         nodes = self.cluster.names(role)
