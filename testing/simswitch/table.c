@@ -6,7 +6,8 @@ static struct rule **buckets;
 static size_t bucket_count; /* A power of two, once there has been a rule. */
 static size_t rule_count;
 
-/* Every bundle searches the version table, so that has a bucket of its own. */
+/* Every bundle searches the version table and the one after it, where Open vSwitch has an index.
+ * So the tables from there on have a bucket of their own. */
 static struct rule *versions;
 
 static uint32_t hash_key(const struct rule *rule)
@@ -65,7 +66,7 @@ static bool passes(const struct rule *rule, const struct filter *filter)
 
 static struct rule **bucket_of(const struct rule *rule)
 {
-    return rule->table == VERSION_TABLE ? &versions : &buckets[rule->hash & (bucket_count - 1)];
+    return rule->table >= VERSION_TABLE ? &versions : &buckets[rule->hash & (bucket_count - 1)];
 }
 
 struct rule *table_find(const struct rule *key)
@@ -128,10 +129,10 @@ void table_remove(struct rule *rule)
 static struct rule *next_in(const struct rule *rule, unsigned table)
 {
     struct rule *next = rule ? rule->next : versions;
-    if (next || table == VERSION_TABLE) {
+    if (next || (table >= VERSION_TABLE && table != ALL_TABLES)) {
         return next;
     }
-    bool begun = rule && rule->table != VERSION_TABLE;
+    bool begun = rule && rule->table < VERSION_TABLE;
     for (size_t i = begun ? (size_t) (bucket_of(rule) - buckets) + 1 : 0; i < bucket_count; i++) {
         if (buckets[i]) {
             return buckets[i];
