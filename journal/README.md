@@ -26,6 +26,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
+| [spread](spread.md) | Many twins and one stream for each chassis node, against pairs of neighbours |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
 | [one-trip](one-trip.md) | No barrier for shapes that a connection has accepted; a seal against expiry; echoes against lost packets |
 | [ruled-out](ruled-out.md) | Twenty prototypes for a cheaper install, of which three gained |

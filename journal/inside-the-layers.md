@@ -161,14 +161,14 @@ it is kept until none has come for five minutes.
 
 ## Group streams
 
-A stream is one shard's output for one shard of the next layer. Both hops use the same code. A
+A stream is one shard's output for one logical shard, or for one chassis node with all its shards. Both hops use the same code. A
 receiver listens to all of a stream's senders at once, so a dead, paused or cut-off sender costs no
 time.
 
 | Frame | Says |
 | --- | --- |
 | `SnapshotRequest` | Send the state for this shard. A cold receiver asks one sender, and leaves the others free. |
-| `Subscribe` | Send every group of one lane after this position. Both requests name the format, now 2, and the [rules version](../docs/operations.md#a-release-that-changes-the-rules). A sender refuses any other. Towards an input controller it names the receiver's top feature level, and one below the cluster's is cut off. |
+| `Subscribe` | Send every group of one lane after this position. Both requests name the format (2, or 3 with a chassis node's fingerprint of the placement), and the [rules version](../docs/operations.md#a-release-that-changes-the-rules). A sender refuses any other. Towards an input controller it names the receiver's top feature level, and one below the cluster's is cut off. |
 | `Answer` | Accepted, or why not: the sender is cold, its history starts later, or it follows another cluster or another chain. |
 | `Records` | Some records of a group or snapshot, and the first one's sequence number. |
 | `Marker` | The group's record count and digest, a hash chained over the log, and a group since which the stream was empty. One marker covers any run of empty groups. |
@@ -176,7 +176,7 @@ time.
 Records that contradict their marker or each other are never released. The receiver counts them in
 `tern_stream_mismatches_total`, logs an error and fetches the group again.
 
-A stream to a chassis shard has two **lanes**, each with its own connections, history and markers. Every
+A stream to a chassis node has two **lanes**, each with its own connections, history and markers. Every
 group goes through the prompt lane at once. A tenant's [large part](#large-parts) of a group is only
 announced there, and follows in the bulk lane. Meanwhile the switches that it may write stay at the
 group before, and [all others go on](#a-frontier-for-each-switch).
@@ -201,19 +201,19 @@ difference.
 | A change to | Rebuilds |
 | --- | --- |
 | a port | its own rules. A switch that gains a group's first member, or loses its last, costs one record |
-| a security group | its rules, and sends those that differ once to each chassis shard with a member |
+| a security group | its rules, and sends those that differ once to each chassis node with a member |
 | a router | its static routes |
 | a subnet | its own rules; its ports' too, if it moves to another network or range |
 
-What a chassis shard gets depends on the tenant's span before and after the group:
+What a chassis node gets depends on the tenant's span before and after the group:
 
-| The span | The shard gets |
+| The span | The node gets |
 | --- | --- |
-| stays in the shard | the difference: each span-wide rule once, and the rules local to its switches |
+| stays on the node | the difference: each span-wide rule once, and the rules local to its switches |
 | first reaches it | all the tenant's rules |
 | leaves it | only the switches that left |
 
-A chassis shard gets a security group's rules with its first member there, and forgets them with its
+A chassis node gets a security group's rules with its first member there, and forgets them with its
 last. Large groups stay compiled in a cache of 16 MB.
 
 Output depends only on the stored resources and the group, in key order. So both replicas send the
@@ -235,8 +235,8 @@ A starting replica only indexes the input layer's snapshot, and serves nothing u
 complete. A snapshot for a chassis replica copies references to resources, and its rules are built as
 the link takes them, between live groups. Shard 0 also sends the switches and the base rules.
 
-Output is divided for the number of chassis nodes in the cluster file. A chassis controller with
-another count is refused.
+Output is divided for the placement that the cluster file gives. A chassis controller with
+another is refused.
 
 ### Two compilers
 
@@ -247,8 +247,9 @@ and the checker. They share only the functions in `Pipeline`, which give one res
 ## Chassis controllers
 
 Chassis controllers turn universal rules into OpenFlow bundles, and tell the input controllers what
-the switches have confirmed. They keep nothing on disk. A layer of n nodes has n shards; a switch
-belongs to shard `key % n`, and each shard has a first and a second replica on different nodes. Both
+the switches have confirmed. They keep nothing on disk. A layer of n nodes has n × d shards, where d is
+n − 1 but at most 6. A switch belongs to the shard of its key modulo that number. Shard s has its first replica on node `s % n`, and its
+second on one of the next d nodes of other hosts (`Placement`). A node's replicas share one compute loop, one `RuleStore` and the drivers. Both
 compute every group and stay connected to every switch of the shard. Some times and bounds on this
 page are [tunable](../docs/tuning.md#chassis-controllers).
 
@@ -280,14 +281,14 @@ updates are reported as in flight. With 500,000 records and updates waiting, the
 
 ### Which switch goes first
 
-A shard has 32 places for small bundles and 16 for large ones (over 256 rules), divided among the
+A node has 32 places for small bundles and 16 for large ones (over 256 rules), divided among the
 drivers. A switch whose fastest bundle took *k* times 0.25 ms takes 1/*k* of a place, so the window
 grows with the round trip. A bundle that gets no answer gives up its place within 5 ms, or 20 ms if it
 is large. Other switches wait in line, and the one that is due first goes first:
 
 | An update | is due after |
 | --- | --- |
-| of a change to *n* of the shard's switches | *n* × 0.04 ms, at most 12 ms |
+| of a change to *n* of the node's switches | *n* × 0.04 ms, at most 12 ms |
 | with many rules for the switch | that time again for each 100 rules |
 | behind an earlier one of its tenant | at least as long as that one |
 
@@ -374,7 +375,7 @@ replicas write, and the slower ones' bundles are refused (`overtaken`).
 
 ### Resyncs, audits and bounds
 
-- At most 16 resyncs run at once in a shard, and 4 while small bundles take over 10 ms.
+- At most 16 resyncs run at once on a node, and 4 while small bundles take over 10 ms.
 - An audit is a resync that writes only if the table differs. It logs the switch's name and a rule.
   Routine audits also go round all switches, slowly.
 - A refused bundle changes nothing. It is tried again, with any later groups, after 50 ms, doubling
