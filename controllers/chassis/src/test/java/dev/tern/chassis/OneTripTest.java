@@ -57,6 +57,21 @@ class OneTripTest {
   }
 
   @Test
+  void aSwitchThatRejectsAnAcceptedShapeIsNotConfirmedButRepaired() {
+    int[] commits = {0};
+    machine.afterCommit(_ -> commits[0]++);
+    machine.beFickle();
+    machine.reject(rule -> rule.table() == 1);
+    long group = bed.plug(1, 1, 2);
+    assertThat(bed.waitFor(group, 1, ofSeconds(3)).installed()).isFalse();
+    bed.plug(1, 1, 3);
+    bed.world.run(ofSeconds(3));
+    assertThat(commits[0]).isOne();
+    machine.reject(_ -> false);
+    bed.converge();
+  }
+
+  @Test
   void aRestartedSwitchHasAcceptedNothing() {
     bed.install(policies(1), 1);
     bed.install(policies(0), 1);

@@ -109,7 +109,7 @@ final class ModelConnection implements LinkHandler {
 
   private void add(int xid, FlowMod mod) {
     boolean rejected = mod.adds() && model.rejected.test(mod.rule());
-    if (rejected && !kindsTaken.contains(kindOf(mod.rule()))) {
+    if (rejected && (model.fickle || !kindsTaken.contains(kindOf(mod.rule())))) {
       fail(xid, BAD_ACTION);
       return;
     } else if (mod.adds()) {

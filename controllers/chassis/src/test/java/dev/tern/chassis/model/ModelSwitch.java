@@ -55,6 +55,7 @@ public final class ModelSwitch {
   private SimHost host;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
+  boolean fickle;
   int addsUntilStall = -1;
   int expiredBundles;
   int barriers;
@@ -116,6 +117,11 @@ public final class ModelSwitch {
    */
   public void reject(Predicate<EncodedRule> which) {
     rejected = which;
+  }
+
+  /** Unlike Open vSwitch, rejects adds whatever it has taken before. */
+  public void beFickle() {
+    fickle = true;
   }
 
   public void bundleIdleLimit(Duration limit) {

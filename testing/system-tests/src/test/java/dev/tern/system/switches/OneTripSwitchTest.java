@@ -135,17 +135,37 @@ class OneTripSwitchTest {
     return Rule.of(table, 1, Match.ANY.with(MatchField.METADATA, number)).encode();
   }
 
-  /** A bundle that expires loses its first messages, however often that happens. */
-  @Test
-  void noTailOfASealedBundleChangesATable() throws IOException {
-    var messages = new ArrayList<Map.Entry<FlowCommand, EncodedRule>>();
-    BiConsumer<FlowCommand, EncodedRule> bundle = (how, rule) -> messages.add(Map.entry(how, rule));
+  private static void advance(BiConsumer<FlowCommand, EncodedRule> bundle) {
     BundleSeal.begin(bundle);
     Swap.begin(rule(250, 1), bundle);
     bundle.accept(DELETE_STRICT, rule(0, 1));
     bundle.accept(ADD, rule(0, 2));
     Swap.end(rule(250, 2), bundle);
     BundleSeal.end(bundle);
+  }
+
+  @Test
+  void aMonitorKnowsASealedBundleForAReplicasWork() throws IOException {
+    for (Node node : List.of(switches.real(), switches.simulated())) {
+      try (var watcher = new RawController(node);
+          var rival = new RawController(node)) {
+        rival.clear();
+        rival.alone(ADD, rule(250, 1)).sync();
+        watcher.monitor(true).sync();
+        advance(rival::bundled);
+        rival.bundle(COMMIT).sync();
+        assertThat(watcher.sync())
+            .singleElement()
+            .matches(reply -> Swap.begins(((Reply.Edits) reply).events()));
+      }
+    }
+  }
+
+  /** A bundle that expires loses its first messages, however often that happens. */
+  @Test
+  void noTailOfASealedBundleChangesATable() throws IOException {
+    var messages = new ArrayList<Map.Entry<FlowCommand, EncodedRule>>();
+    advance((how, rule) -> messages.add(Map.entry(how, rule)));
     var base = Set.of(rule(250, 1), rule(0, 1));
     var target = Set.of(rule(250, 2), rule(0, 2));
     var tables =
