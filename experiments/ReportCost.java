@@ -1,87 +1,180 @@
-import dev.tern.confirm.AppliedLog;
-import dev.tern.confirm.Change;
-import dev.tern.confirm.InputLinks;
-import dev.tern.confirm.Installs;
-import dev.tern.confirm.Lack;
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.Progress;
-import dev.tern.confirm.SwitchRules;
-import dev.tern.node.ClusterFile;
-import dev.tern.node.Endpoint;
-import dev.tern.node.Loop;
-import dev.tern.node.Member;
-import dev.tern.node.NettyHost;
-import dev.tern.node.Shard;
-import dev.tern.node.Tuning;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import dev.tern.confirm.*;
+import dev.tern.node.*;
+import it.unimi.dsi.fastutil.ints.*;
 import java.lang.management.ManagementFactory;
 
-/// The CPU that one input controller spends on waits and reports: 64 shards that report every 8 ms,
-/// each with the last 50 changes in flight, and 25,000 changes a second that all wait.
+/// The CPU that one input controller's `installs` loop spends on reports and waits.
 ///
-///     java -cp 'target/tern/lib/*' experiments/ReportCost.java PORT DEAD_SWITCHES_PER_SHARD
-static final long BEGAN = System.nanoTime();
+///     java -cp 'target/tern/lib/*' experiments/ReportCost.java PORT NODES LAGGING STUCK_WAITS [RATE]
+///
+/// There are 100,000 switches and 75,000 tenants, and by default 4,000 changes a second, which all
+/// wait. One tenant in 40 has 800 switches, and the others 20. A change is in flight for 5 ms, or for
+/// 200 ms if any switch lags. Both replicas list each lagging switch anew once a second. The stuck
+/// waits are for changes that lagging switches lack, and run out after 10 s.
+static final int SWITCHES = 100_000;
+static final int TENANTS = 75_000;
+static final long MS = 1_000_000;
 
-static long head() {
-  return 1000 + (System.nanoTime() - BEGAN) / 40_000;
-}
+static volatile long head = 1000;
 
-static int tenantOf(long group) {
-  return 1 + (int) (group * 7919 % 30_000);
-}
+record Step(long group, int tenant, long doneAt) {}
 
-record Fake(Int2ObjectMap<LaggingSwitch> lagging) implements InputLinks.Reporter {
+static final class Fake implements InputLinks.Reporter {
+  final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+  final Deque<Step> steps = new ArrayDeque<>();
+  boolean standby;
+  InputLinks links;
+
   public Progress progress() {
-    long head = head();
-    var inFlight = new Int2LongOpenHashMap();
-    for (long group = head - 49; group <= head; group++) {
-      inFlight.putIfAbsent(tenantOf(group), group);
+    long now = System.nanoTime();
+    while (!steps.isEmpty() && steps.getFirst().doneAt < now) {
+      steps.removeFirst();
     }
+    var inFlight = new Int2LongOpenHashMap();
+    steps.forEach(step -> inFlight.putIfAbsent(step.tenant, step.group));
     return new Progress(1, head, head, inFlight, 0);
   }
 
+  /// It lacks changes of three tenants that make no others.
+  void lag(int key, long from) {
+    var lacks = IntStream.range(0, 3).mapToObj(i -> new Lack(TENANTS + 1 + key + i, from, Lack.OPEN));
+    var sound = LaggingSwitch.Condition.SOUND;
+    lagging.put(
+        key,
+        new LaggingSwitch(
+            key, "hv-" + key, "it is slow", lacks.toList(), 0, false, !standby, List.of(), sound));
+    links.changed(key);
+  }
+
+  public boolean standby() {
+    return standby;
+  }
+
+  public int rulesVersion() {
+    return 3;
+  }
+
+  public Int2ObjectMap<LaggingSwitch> lagging() {
+    return lagging;
+  }
+
   public void rules(int key, Consumer<Optional<SwitchRules>> answer) {}
+
+  public void consider(Adoption question) {}
 }
+
+Installs installs;
+Fake[][] replicas;
+final Queue<Long> delays = new ConcurrentLinkedQueue<>();
 
 void main(String[] args) throws Exception {
   var input = new Endpoint("127.0.0.1", Integer.parseInt(args[0]), false);
+  int nodes = Integer.parseInt(args[1]);
+  int lagging = Integer.parseInt(args[2]);
+  int rate = args.length > 4 ? Integer.parseInt(args[4]) : 4000;
   Function<String, List<Member>> one = name -> List.of(new Member(name, "127.0.0.1", 1));
   var file =
       new ClusterFile(
           1, "", null, true, one.apply("i"), one.apply("l"), one.apply("c"), Tuning.DEFAULTS);
   var host = new NettyHost(file, "i");
-  Loop loop = host.newLoop("confirm");
-  var installs = new Installs(loop, input, () -> new AppliedLog(1, Long.MAX_VALUE, List.of()), _ -> {});
-  Loop shards = host.newLoop("shards");
-  for (int index = 0; index < 64; index++) {
-    var lagging = new Int2ObjectOpenHashMap<LaggingSwitch>();
-    for (int dead = 0; dead < Integer.parseInt(args[1]); dead++) {
-      int key = dead * 64 + index;
-      var lacks = IntStream.range(0, 15).mapToObj(i -> new Lack(key * 15 + i + 1, 1, Lack.OPEN));
-      lagging.put(key, new LaggingSwitch(key, "hv", "dead", lacks.toList(), 0, false, true));
-    }
-    var links = new InputLinks(shards, "c", new Shard(index, 64), new Fake(lagging));
-    shards.execute(() -> links.start(List.of(input)));
-    long offset = index * 125_000L;
-    shards.execute(() -> shards.schedule(offset, () -> shards.every(8_000_000, links::report)));
+  Loop loop = host.newLoop("installs");
+  installs = new Installs(loop, input, () -> new AppliedLog(1, head, List.of()), _ -> {});
+  loop.execute(
+      () -> {
+        loop.every(50 * MS, () -> installs.progress((_, _) -> {}));
+        loop.every(250 * MS, () -> installs.lackingAnything(_ -> {}));
+        loop.every(250 * MS, () -> installs.settled(_ -> {}));
+        loop.every(1000 * MS, () -> installs.status(_ -> {}));
+      });
+  Loop chassis = host.newLoop("chassis");
+  chassis.execute(
+      () -> {
+        startNodes(chassis, input, nodes);
+        load(chassis, lagging, rate);
+      });
+  Thread.sleep(1500);
+  for (int i = 0; i < Integer.parseInt(args[3]); i++) {
+    stuck(new AwaitedChange(1000, TENANTS + 1 + i % lagging), i * 7919L % 10_000 * MS);
   }
-  var installed = new LongAdder();
-  long group = head();
-  for (int round = 0; round < 4; round++) {
-    long cpu = cpuOf(loop);
-    for (long end = group + 125_000; group < end; LockSupport.parkNanos(200_000)) {
-      for (; group < head(); group++) {
-        var change = new Change(group, tenantOf(group));
-        installs.await(change, 10_000_000_000L, done -> installed.add(done.installed() ? 1 : 0));
-      }
-    }
-    IO.println(
-        "%.2f cores, %d installed a second"
-            .formatted((cpuOf(loop) - cpu) / 5e9, installed.sumThenReset() / 5));
-  }
+  Thread.sleep(3500);
+  delays.clear();
+  long cpu = cpuOf(loop);
+  long began = System.nanoTime();
+  Thread.sleep(4000);
+  double cores = (double) (cpuOf(loop) - cpu) / (System.nanoTime() - began);
+  long[] sorted = List.copyOf(delays).stream().mapToLong(it -> it).sorted().toArray();
+  IO.println(
+      "%.2f cores, %.0f answers a second, %d / %d ms after the install (p50 / p99)"
+          .formatted(
+              cores,
+              sorted.length * 1e9 / (System.nanoTime() - began),
+              sorted.length == 0 ? -1 : sorted[sorted.length / 2] / MS,
+              sorted.length == 0 ? -1 : sorted[sorted.length * 99 / 100] / MS));
   System.exit(0);
+}
+
+void startNodes(Loop chassis, Endpoint input, int nodes) {
+  int shards = 6 * nodes;
+  replicas = new Fake[shards][2];
+  var links = Stream.generate(() -> new InputLinks(chassis, "c", shards)).limit(nodes).toList();
+  for (int shard = 0; shard < shards; shard++) {
+    for (int copy = 0; copy < 2; copy++) {
+      var fake = replicas[shard][copy] = new Fake();
+      fake.standby = copy == 1;
+      fake.links = links.get((shard + copy * (1 + shard / nodes)) % nodes);
+      fake.links.add(shard, fake);
+    }
+  }
+  for (int node = 0; node < nodes; node++) {
+    InputLinks each = links.get(node);
+    each.start(List.of(input));
+    var turn = new AtomicInteger();
+    Runnable report = () -> each.report(turn.incrementAndGet() % Math.ceilDiv(400, nodes) == 0);
+    chassis.schedule(node * 125_000L, () -> chassis.every(nodes * 125_000L, report));
+  }
+}
+
+void load(Loop chassis, int lagging, int rate) {
+  long began = System.nanoTime();
+  long flight = (lagging > 0 ? 200 : 5) * MS;
+  var listed = new AtomicLong(-lagging);
+  chassis.every(
+      MS,
+      () -> {
+        long now = System.nanoTime();
+        while (head - 1000 < (now - began) * rate / (1000 * MS)) {
+          int tenant = 1 + (int) (++head * 7919 % TENANTS);
+          var switches = new SplittableRandom(tenant).ints(tenant % 40 == 0 ? 800 : 20, 0, SWITCHES);
+          var step = new Step(head, tenant, now + flight);
+          switches.forEach(key -> Stream.of(owners(key)).forEach(fake -> fake.steps.add(step)));
+          installs.await(
+              new AwaitedChange(head, tenant),
+              10_000 * MS,
+              _ -> delays.add(System.nanoTime() - step.doneAt));
+        }
+        for (int most = 1000; most > 0 && listed.get() < (now - began) / MS * lagging / 1000; most--) {
+          long next = listed.getAndIncrement() + lagging;
+          for (Fake fake : owners((int) (next % lagging))) {
+            fake.lag((int) (next % lagging), 1 + next / lagging);
+          }
+        }
+      });
+}
+
+Fake[] owners(int key) {
+  return replicas[key % replicas.length];
+}
+
+void stuck(AwaitedChange change, long nanos) {
+  installs.await(
+      change,
+      nanos,
+      pending -> {
+        if (pending.installed()) {
+          throw new IllegalStateException("a stuck change was called installed");
+        }
+        stuck(change, 10_000 * MS);
+      });
 }
 
 static long cpuOf(Loop loop) {

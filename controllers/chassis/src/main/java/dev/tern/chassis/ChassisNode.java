@@ -4,9 +4,11 @@ import dev.tern.chassis.ChassisController.ShardStatus;
 import dev.tern.chassis.session.Driver;
 import dev.tern.chassis.session.Stage;
 import dev.tern.chassis.table.RuleStore;
+import dev.tern.confirm.InputLinks;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
+import dev.tern.node.Member.Service;
 import dev.tern.node.Placement;
 import dev.tern.node.Replica;
 import dev.tern.node.Shard;
@@ -37,6 +39,8 @@ final class ChassisNode implements BulkConsumer {
   private final Placement placement;
   private final IntPredicate holds;
   private final List<ChassisReplica> replicas;
+  private final InputLinks inputs;
+  private final Reports reports;
   private final StreamReceiver receiver;
   private RuleStore store;
   private @Nullable Fleets fleets;
@@ -63,12 +67,22 @@ final class ChassisNode implements BulkConsumer {
         driverLoops.stream()
             .map(each -> new Driver(each, loop, places, pace.gatherNanos(), this::idle))
             .toList();
+    inputs = new InputLinks(loop, name, placement.shards());
+    reports = new Reports(loop, inputs, pace.reportNanos());
     replicas =
         cluster.replicasOn(cluster.chassis(), name).stream()
             .map(
                 replica ->
                     new ChassisReplica(
-                        loop, drivers, background, pace, replica, rulesVersion, this::idle))
+                        loop,
+                        drivers,
+                        background,
+                        pace,
+                        replica,
+                        rulesVersion,
+                        inputs,
+                        reports,
+                        this::idle))
             .toList();
     var self = new Shard(cluster.chassis().indexOf(cluster.member(name)), placement.nodes());
     holds = switchKey -> placement.holds(self.index(), switchKey);
@@ -86,6 +100,10 @@ final class ChassisNode implements BulkConsumer {
         () -> {
           var twins = new TwinPort(loop);
           replicas.forEach(replica -> replica.start(cluster, twins));
+          inputs.start(
+              cluster.inputs().stream()
+                  .map(input -> cluster.endpoint(input, Service.CONFIRMATIONS))
+                  .toList());
           loop.every(Pace.TICK_NANOS, this::tick);
         });
     receiver.start();
@@ -120,6 +138,7 @@ final class ChassisNode implements BulkConsumer {
     fleets = null;
     store = new RuleStore(holds);
     replicas.forEach(ChassisReplica::reset);
+    reports.sendAllSoon();
   }
 
   @Override
@@ -185,13 +204,20 @@ final class ChassisNode implements BulkConsumer {
   public void idle() {
     if (fleets != null) {
       fleets.decide();
-      replicas.forEach(ChassisReplica::reportNews);
+      boolean news = false;
+      for (ChassisReplica replica : replicas) {
+        news |= replica.takeNews();
+      }
+      if (news) {
+        reports.sendSoon();
+      }
     }
   }
 
   private void tick() {
     if (fleets != null) {
       fleets.tick(loop.nanoTime());
+      reports.tick();
     }
     replicas.forEach(ChassisReplica::tick);
   }

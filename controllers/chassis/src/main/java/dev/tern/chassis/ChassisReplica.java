@@ -13,7 +13,6 @@ import dev.tern.confirm.SwitchRules;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
-import dev.tern.node.Member.Service;
 import dev.tern.node.Replica;
 import dev.tern.openflow.EncodedRule;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -28,7 +27,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One copy of one chassis shard: its switches, and its links to its twin and to the input layer.
+ * One copy of one chassis shard: its switches, its link to its twin, and its part of the reports.
  */
 final class ChassisReplica implements InputLinks.Reporter {
   private static final Logger LOG = LoggerFactory.getLogger(ChassisReplica.class);
@@ -39,7 +38,6 @@ final class ChassisReplica implements InputLinks.Reporter {
           .labelNames("shard", "state")
           .register();
 
-  /** A replica that serves no switch only repeats its twin, so it reports this seldom. */
   private static final int TICKS_PER_STATUS = 5;
 
   private final Loop loop;
@@ -47,7 +45,6 @@ final class ChassisReplica implements InputLinks.Reporter {
   private final Replica replica;
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
   private final Twin twin;
-  private final InputLinks inputs;
   private final Reports reports;
   private final Fleet.Context context;
   private final Runnable afterTakeover;
@@ -67,14 +64,16 @@ final class ChassisReplica implements InputLinks.Reporter {
       Pace pace,
       Replica replica,
       int rulesVersion,
+      InputLinks inputs,
+      Reports reports,
       Runnable afterTakeover) {
     this.loop = loop;
     this.background = background;
     this.replica = replica;
     this.afterTakeover = afterTakeover;
     twin = new Twin(replica.shard(), replica.first(), lagging, this::twinLost);
-    inputs = new InputLinks(loop, replica.member().name(), replica.shard(), this);
-    reports = new Reports(loop, inputs, pace.reportNanos());
+    this.reports = reports;
+    inputs.add(replica.shard().index(), this);
     context =
         new Fleet.Context(
             loop,
@@ -98,10 +97,6 @@ final class ChassisReplica implements InputLinks.Reporter {
     } else {
       twins.dial(first, replica.shard(), twin::newHandler);
     }
-    inputs.start(
-        cluster.inputs().stream()
-            .map(input -> cluster.endpoint(input, Service.CONFIRMATIONS))
-            .toList());
   }
 
   Fleet.Context context() {
@@ -115,17 +110,15 @@ final class ChassisReplica implements InputLinks.Reporter {
 
   void reset() {
     fleet = null;
-    reports.sendSoon();
   }
 
   void loaded(Fleets fleets) {
     fleet = fleets.of(replica.shard().index());
   }
 
-  void reportNews() {
-    if (fleet != null && fleet.takeProgressed() && !twin.servesAll()) {
-      reports.sendSoon();
-    }
+  /** Whether somebody may be waiting for what has happened since the last call. */
+  boolean takeNews() {
+    return fleet != null && fleet.takeProgressed() && !standby();
   }
 
   /** Follows the tick of its fleet, if it has one. */
@@ -133,11 +126,7 @@ final class ChassisReplica implements InputLinks.Reporter {
     if (fleet == null) {
       twin.report(Progress.COLD, 0);
     }
-    boolean seldom = ++ticks % TICKS_PER_STATUS == 0;
-    if (fleet != null && (seldom || !twin.servesAll())) {
-      reports.sendSoon();
-    }
-    if (seldom) {
+    if (++ticks % TICKS_PER_STATUS == 0) {
       publishStatus(fleet == null ? ShardStatus.cold(replica) : fleet.status());
     }
   }
@@ -169,6 +158,11 @@ final class ChassisReplica implements InputLinks.Reporter {
   @Override
   public int rulesVersion() {
     return context.rulesVersion();
+  }
+
+  @Override
+  public boolean standby() {
+    return twin.servesAll();
   }
 
   @Override

@@ -92,9 +92,8 @@ final class Fleet {
     queuedBeforeStep = toDecide.size();
   }
 
-  void endStep() {
-    // A group that no driven switch must confirm is done, and waits may hang on just that news.
-    progressed |= toDecide.size() == queuedBeforeStep;
+  boolean stepQueuedNothing() {
+    return toDecide.size() == queuedBeforeStep;
   }
 
   void put(SwitchPut record, DesiredTable table) {

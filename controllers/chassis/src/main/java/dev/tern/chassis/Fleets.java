@@ -58,7 +58,10 @@ final class Fleets implements RuleStore.Listener {
   private void compute(Runnable step) {
     all.forEach(fleet -> fleet.beginStep(head));
     step.run();
-    all.forEach(Fleet::endStep);
+    // A group that no driven switch must confirm is done, and waits may hang on just that news.
+    if (all.stream().allMatch(Fleet::stepQueuedNothing)) {
+      all.forEach(Fleet::progressed);
+    }
   }
 
   @Override

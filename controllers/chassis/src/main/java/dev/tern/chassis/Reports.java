@@ -5,13 +5,16 @@ import dev.tern.node.Loop;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Times a replica's reports to the input controllers: at once after a quiet spell, and then no
- * faster than the pace. A report that described many lagging switches earns a longer pause, so that
+ * Times a node's reports to the input controllers: at once after a quiet spell, and then no faster
+ * than the pace. A report that described many lagging switches earns a longer pause, so that
  * reporting an overload does not deepen it.
  */
 final class Reports {
   private static final long NANOS_PER_LAGGING_SWITCH = 100_000;
   private static final long LONGEST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** A standby only repeats its twin, so it is heard this seldom. */
+  private static final int TICKS_PER_STANDBY_REPORT = 5;
 
   private final Loop loop;
   private final InputLinks inputs;
@@ -19,6 +22,8 @@ final class Reports {
   private long nextAt;
   private int laggingChanges;
   private boolean scheduled;
+  private boolean standbysDue;
+  private long ticks;
 
   Reports(Loop loop, InputLinks inputs, long pauseNanos) {
     this.loop = loop;
@@ -30,6 +35,17 @@ final class Reports {
   void laggingChanged(int switchKey) {
     laggingChanges++;
     inputs.changed(switchKey);
+  }
+
+  /** Reports even without news, as TCP notices a lost packet quickly only if another follows. */
+  void tick() {
+    standbysDue |= ++ticks % TICKS_PER_STANDBY_REPORT == 0;
+    sendSoon();
+  }
+
+  void sendAllSoon() {
+    standbysDue = true;
+    sendSoon();
   }
 
   void sendSoon() {
@@ -47,7 +63,11 @@ final class Reports {
 
   private void send() {
     scheduled = false;
-    inputs.report();
+    boolean sent = inputs.report(standbysDue);
+    standbysDue = false;
+    if (!sent) {
+      return;
+    }
     long earned = Math.min(laggingChanges * NANOS_PER_LAGGING_SWITCH, LONGEST_PAUSE_NANOS);
     nextAt = loop.nanoTime() + pauseNanos + earned;
     laggingChanges = 0;

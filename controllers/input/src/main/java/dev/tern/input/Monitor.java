@@ -7,7 +7,6 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
-import dev.tern.confirm.LaggingSwitch;
 import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.Loop;
@@ -63,17 +62,20 @@ final class Monitor {
   /** Call on the loop. */
   void start(Loop loop, Installs installs) {
     loop.every(Admission.TICK_NANOS, admission::serve);
-    loop.every(MILLISECONDS.toNanos(50), () -> installs.status(this::measure));
+    loop.every(MILLISECONDS.toNanos(50), () -> installs.progress(this::measure));
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
-    loop.every(MILLISECONDS.toNanos(250), () -> installs.status(it -> narrowLacks(it, installs)));
+    loop.every(
+        MILLISECONDS.toNanos(250),
+        () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
+    loop.every(SECONDS.toNanos(1), () -> installs.status(Monitor::countLagging));
   }
 
-  private void narrowLacks(InstallStatus status, Installs installs) {
-    List<Integer> keys =
-        status.lagging().stream()
-            .filter(LaggingSwitch::lacksAnything)
-            .map(LaggingSwitch::key)
-            .toList();
+  private static void countLagging(InstallStatus status) {
+    InputMetrics.LAGGING.set(
+        (double) status.laggingByKey().values().stream().filter(each -> !each.gone()).count());
+  }
+
+  private void narrowLacks(List<Integer> keys, Installs installs) {
     if (!keys.isEmpty()) {
       configuration.peek(machine -> machine.departures(keys)).thenAccept(installs::departed);
     }
@@ -105,22 +107,20 @@ final class Monitor {
         configuration.rulesPerChange());
   }
 
-  private void measure(InstallStatus status) {
-    installed = status.installed();
+  private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
+    installed = installedThrough;
     int voters = log.voters().size();
     if (voters > votersInTouch) {
       state.history().peerReturned();
     }
     votersInTouch = voters;
-    var progress = new ChassisProgress(status.reporters());
+    var progress = new ChassisProgress(reporters);
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
-    InputMetrics.INSTALLED.set((double) status.installed());
-    InputMetrics.LAGGING.set(
-        (double) status.lagging().stream().filter(each -> !each.gone()).count());
+    InputMetrics.INSTALLED.set((double) installedThrough);
     InputMetrics.SWITCHES.set(state.switches());
     InputMetrics.READY.set(ready() ? 1 : 0);
   }

@@ -8,6 +8,7 @@ import dev.tern.config.Sizes.Scope;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.confirm.Pending;
+import dev.tern.confirm.Shards;
 import dev.tern.node.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -221,7 +222,7 @@ final class ModelCluster {
                         .filter(key -> done.get(key) > ms)
                         .map(this::lagging)
                         .toList(),
-                    List.of())));
+                    Shards.NONE)));
   }
 
   private LaggingSwitch lagging(int key) {

@@ -17,7 +17,6 @@ import dev.tern.model.Resource;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
-import dev.tern.node.Shard;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -275,9 +274,10 @@ class PortsUpTest {
     final String name = inputs.cluster().chassis().getFirst().name();
     final NettyHost host = new NettyHost(inputs.cluster(), name);
     final Loop loop = host.newLoop("chassis");
-    final InputLinks links = new InputLinks(loop, name, new Shard(0, 1), this);
+    final InputLinks links = new InputLinks(loop, name, 1);
 
     Chassis(int... heardBy) {
+      links.add(0, this);
       loop.execute(
           () -> {
             links.start(
@@ -285,7 +285,7 @@ class PortsUpTest {
                     .mapToObj(inputs.cluster().inputs()::get)
                     .map(input -> inputs.cluster().endpoint(input, Member.Service.CONFIRMATIONS))
                     .toList());
-            loop.every(Duration.ofMillis(20).toNanos(), links::report);
+            loop.every(Duration.ofMillis(20).toNanos(), () -> links.report(true));
           });
     }
 

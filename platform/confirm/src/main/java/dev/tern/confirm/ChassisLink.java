@@ -1,7 +1,6 @@
 package dev.tern.confirm;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.tern.confirm.Tier.Voice;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -10,18 +9,24 @@ import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An input controller's end of the link from one chassis replica. */
+/** An input controller's end of the link from one chassis node. */
 final class ChassisLink implements LinkHandler {
-  private static final int MAX_SHARDS = 4096;
+  private static final int MAX_SHARDS = 1 << 15;
   private static final int MAX_RULES = 4 << 20;
+
+  private record Heard(Voice voice, SeatReports.Replica seats) {}
 
   private final Loop loop;
   private final Tiers tiers;
@@ -30,12 +35,13 @@ final class ChassisLink implements LinkHandler {
   private final CommitPoint.Source commitPoints;
   private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
-  private final ReplicaView view = new ReplicaView();
+  private final Int2ObjectMap<Heard> replicas = new Int2ObjectLinkedOpenHashMap<>();
+  private final Queue<Heard> awaitEcho = new ArrayDeque<>();
   private List<String> rules = new ArrayList<>();
   private @Nullable Consumer<Optional<SwitchRules>> rulesWanted;
   private @Nullable Link link;
-  private @Nullable Shard shard;
-  private SeatReports.@Nullable Replica seats;
+  private int shardCount;
+  private int reportingShard;
   private String node = "";
   private int rulesVersion;
   private int lastTypeRead;
@@ -58,10 +64,6 @@ final class ChassisLink implements LinkHandler {
     this.afterReport = afterReport;
   }
 
-  ReplicaView view() {
-    return view;
-  }
-
   String node() {
     return node;
   }
@@ -80,11 +82,11 @@ final class ChassisLink implements LinkHandler {
     send(Frames.ASK_RULES, out -> Wire.writeVarLong(out, switchKey));
   }
 
-  /** Passes on the questions that are about this replica's switches. */
+  /** Passes on the questions that are about this node's switches. */
   void askAbout(Collection<Adoption> questions) {
-    if (shard != null && link != null && link.writable() && lastTypeRead >= Frames.ASK_ADOPTION) {
+    if (link != null && link.writable() && lastTypeRead >= Frames.ASK_ADOPTION) {
       for (Adoption question : questions) {
-        if (shard.owns(question.switchKey())) {
+        if (replicas.containsKey(Shard.of(question.switchKey(), shardCount))) {
           send(Frames.ASK_ADOPTION, question::write);
         }
       }
@@ -99,14 +101,16 @@ final class ChassisLink implements LinkHandler {
   @Override
   public void frame(ByteBuf frame) {
     int type = frame.readByte();
-    if ((type == Frames.HELLO) != (shard == null)) {
+    if ((type == Frames.HELLO) != replicas.isEmpty()) {
       throw new ProtocolException("a link starts with one hello");
     }
     switch (type) {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
-      case Frames.SEATS -> requireNonNull(seats).read(frame);
-      case Frames.ECHO -> requireNonNull(seats).echoed();
+      case Frames.SHARD -> reportingShard = Wire.readVarInt(frame);
+      case Frames.SEATS ->
+          replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
+      case Frames.ECHO -> echoed();
       case Frames.ADOPTION -> adoptions.read(frame);
       case Frames.SOME_RULES -> {
         if (rulesWanted == null || rules.size() > MAX_RULES) {
@@ -116,19 +120,28 @@ final class ChassisLink implements LinkHandler {
       }
       case Frames.END_OF_RULES -> endOfRules(frame.readBoolean(), frame.readLong());
       default -> {
-        view.read(type, frame);
+        Heard replica = replica(reportingShard);
+        tiers.read(replica.voice, type, frame);
         afterReport.run();
         if (lastTypeRead < Frames.ECHO) {
-          requireNonNull(seats).echoed(); // An older release's next report has to do.
+          echoed(); // An older release's next report has to do.
         }
         tellVoters();
       }
     }
   }
 
+  private Heard replica(int shard) {
+    Heard replica = replicas.get(shard);
+    if (replica == null) {
+      throw new ProtocolException("the hello did not name shard " + shard);
+    }
+    return replica;
+  }
+
   private void hello(ByteBuf frame) {
     int format = Wire.readVarInt(frame);
-    if (format != Frames.FORMAT) {
+    if (format != Frames.FORMAT && format != Frames.ONE_SHARD_FORMAT) {
       throw new ProtocolException("reports in format " + format + ", not " + Frames.FORMAT);
     }
     var reported = new Shard(Wire.readVarInt(frame), Wire.readVarInt(frame));
@@ -138,15 +151,38 @@ final class ChassisLink implements LinkHandler {
     node = Wire.readString(frame);
     lastTypeRead = frame.isReadable() ? Wire.readVarInt(frame) : Frames.END_OF_RULES;
     rulesVersion = frame.isReadable() ? Wire.readVarInt(frame) : 1;
-    shard = reported;
-    seats = seatReports.new Replica(reported, rulesVersion, view::cluster, this::askForEcho);
-    tiers.add(reported, this);
+    shardCount = reported.count();
+    reportingShard = reported.index();
+    List<Shard> further =
+        format == Frames.FORMAT
+            ? Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount))
+            : List.of();
+    add(reported);
+    further.forEach(this::add);
     adoptions.links.add(this);
   }
 
-  private void askForEcho() {
+  private void add(Shard shard) {
+    if (!replicas.containsKey(shard.index())) {
+      Voice voice = tiers.add(this, shard);
+      var seats =
+          seatReports
+          .new Replica(shard, rulesVersion, voice.view()::cluster, () -> askForEcho(shard));
+      replicas.put(shard.index(), new Heard(voice, seats));
+    }
+  }
+
+  private void askForEcho(Shard shard) {
+    awaitEcho.add(replica(shard.index()));
     if (lastTypeRead >= Frames.ECHO) {
       send(Frames.ECHO, _ -> {});
+    }
+  }
+
+  /** Echoes come back in the order of the questions. */
+  private void echoed() {
+    if (!awaitEcho.isEmpty()) {
+      awaitEcho.remove().seats.echoed();
     }
   }
 
@@ -190,10 +226,10 @@ final class ChassisLink implements LinkHandler {
 
   @Override
   public void closed(String reason) {
-    if (shard != null) {
-      tiers.remove(shard, this);
-      requireNonNull(seats).closed();
-      adoptions.links.remove(this);
+    for (Heard replica : replicas.values()) {
+      tiers.remove(replica.voice);
+      replica.seats.closed();
     }
+    adoptions.links.remove(this);
   }
 }

@@ -1,22 +1,22 @@
 package dev.tern.confirm;
 
-/** The frame types of the link that a chassis replica dials to each input controller. */
+/** The frame types of the link that a chassis node dials to each input controller. */
 final class Frames {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
+
+  /** Before 0.3.0: a link for each replica, and {@link #PROGRESS} in place of its changes. */
+  static final int ONE_SHARD_FORMAT = 2;
 
   /**
-   * Chassis: format, shard index, shard count, node name; since 0.3.0, the last type it reads and
-   * its rules version.
+   * Chassis: format, shard index, shard count, node name; after 0.2.0, the last type it reads and
+   * its rules version; in format 3, the indexes of its further shards.
    */
   static final int HELLO = 1;
 
   /** Chassis: one {@link LaggingSwitch}, which replaces the last word on that switch. */
   static final int LAGGING = 2;
 
-  /**
-   * Chassis: one {@link Progress}, with the keys of the switches that no longer lag. Its last
-   * field, {@code forgotAt}, is optional in this format.
-   */
+  /** Chassis: one {@link Progress}, with the keys of the switches that no longer lag. */
   static final int PROGRESS = 3;
 
   /** Chassis: a question's number. */
@@ -48,6 +48,15 @@ final class Frames {
 
   /** Input: asks for one back. Chassis: every word on seats until the question has been sent. */
   static final int ECHO = 13;
+
+  /**
+   * Chassis: a {@link #PROGRESS} that lists only the tenants whose first group in flight has
+   * changed; then those that have none left, and the {@link Progress#frontier}.
+   */
+  static final int PROGRESS_CHANGE = 14;
+
+  /** Chassis: the index of the shard that reports are about from now on. */
+  static final int SHARD = 15;
 
   private Frames() {}
 }

@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.node.Endpoint;
@@ -13,30 +14,38 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A chassis replica's links to the input controllers of its cluster file, and to any other that one
- * of them names. Everything here runs on the one loop.
+ * A chassis node's links to the input controllers of its cluster file, and to any other that one of
+ * them names. One report speaks for any number of the node's replicas. Everything here runs on the
+ * one loop.
  */
 public final class InputLinks {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
   private static final int RULES_PER_FRAME = 16;
 
-  /** What the links need from their replica. */
+  /** What the links need from a replica. */
   public interface Reporter {
     int rulesVersion();
 
     Progress progress();
+
+    /** Whether its reports would only repeat its twin's. */
+    default boolean standby() {
+      return false;
+    }
 
     /** The live map; {@link #changed} is called for each change to it. */
     Int2ObjectMap<LaggingSwitch> lagging();
@@ -50,8 +59,8 @@ public final class InputLinks {
 
   private final Loop loop;
   private final String node;
-  private final Shard shard;
-  private final Reporter reporter;
+  private final int shardCount;
+  private final SequencedMap<Integer, Reporter> reporters = new LinkedHashMap<>();
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
@@ -64,11 +73,15 @@ public final class InputLinks {
   private long wanted;
   private @Nullable CommitPoint lastAnswer;
 
-  public InputLinks(Loop loop, String node, Shard shard, Reporter reporter) {
+  public InputLinks(Loop loop, String node, int shardCount) {
     this.loop = loop;
     this.node = node;
-    this.shard = shard;
-    this.reporter = reporter;
+    this.shardCount = shardCount;
+  }
+
+  /** Adds the node's replica of a shard, before the start. */
+  public void add(int shard, Reporter reporter) {
+    reporters.put(shard, reporter);
   }
 
   public void start(List<Endpoint> inputs) {
@@ -93,7 +106,7 @@ public final class InputLinks {
 
   public void changed(int switchKey) {
     for (ToInput input : open) {
-      input.writer.changed(switchKey);
+      input.writer(Shard.of(switchKey, shardCount)).changed(switchKey);
     }
   }
 
@@ -122,12 +135,35 @@ public final class InputLinks {
     }
   }
 
-  /** Sends a report on each link that can take one; the others get theirs when they drain. */
-  public void report() {
-    Progress progress = reporter.progress();
-    for (ToInput input : open) {
-      input.report(progress);
+  /**
+   * Sends a report on each link that can take one; the others get theirs when they drain. Returns
+   * false if there was nobody to speak for.
+   */
+  public boolean report(boolean withStandbys) {
+    Map<Integer, Progress> progress = progress(withStandbys);
+    if (!progress.isEmpty()) {
+      open.forEach(input -> input.report(progress));
     }
+    return !progress.isEmpty();
+  }
+
+  private Map<Integer, Progress> progress(boolean withStandbys) {
+    Map<Integer, Progress> progress = new LinkedHashMap<>();
+    reporters.forEach(
+        (shard, reporter) -> {
+          if (withStandbys || !reporter.standby()) {
+            progress.put(shard, reporter.progress());
+          }
+        });
+    return progress;
+  }
+
+  private Reporter reporterOf(int switchKey) {
+    Reporter reporter = reporters.get(Shard.of(switchKey, shardCount));
+    if (reporter == null) {
+      throw new ProtocolException("switch " + switchKey + " is in no shard of " + node);
+    }
+    return reporter;
   }
 
   /**
@@ -170,9 +206,7 @@ public final class InputLinks {
     @SuppressWarnings("NullAway.Init") // Set by opened, before any use.
     private Link link;
 
-    @SuppressWarnings("NullAway.Init")
-    private ReportWriter writer;
-
+    private final Map<Integer, ReportWriter> writers = new HashMap<>();
     private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
     private boolean answeringRules;
     private boolean asksAboutAdoptions;
@@ -181,17 +215,20 @@ public final class InputLinks {
     @Override
     public void opened(Link link) {
       this.link = link;
-      this.writer = new ReportWriter(reporter.lagging());
+      reporters.forEach((shard, each) -> writers.put(shard, new ReportWriter(each.lagging())));
+      List<Integer> shards = List.copyOf(reporters.keySet());
       Wire.send(
           link,
           Frames.HELLO,
           out -> {
             Wire.writeVarLong(out, Frames.FORMAT);
-            Wire.writeVarLong(out, shard.index());
-            Wire.writeVarLong(out, shard.count());
+            Wire.writeVarLong(out, shards.getFirst());
+            Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
             Wire.writeVarLong(out, Frames.ECHO);
-            Wire.writeVarLong(out, reporter.rulesVersion());
+            Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
+            Wire.writeList(
+                out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
           });
       seatsOwed.addAll(seats.keySet());
       open.add(this);
@@ -199,14 +236,24 @@ public final class InputLinks {
       ask();
     }
 
-    void report(Progress progress) {
+    ReportWriter writer(int shard) {
+      return requireNonNull(writers.get(shard));
+    }
+
+    void report(Map<Integer, Progress> byShard) {
       if (link.writable()) {
-        link.send(writer.write(owedSeats(), progress));
+        ByteBuf out = owedSeats();
+        byShard.forEach(
+            (shard, progress) -> {
+              Wire.frame(out, Frames.SHARD, body -> Wire.writeVarLong(body, shard));
+              writer(shard).write(out, progress);
+            });
+        link.send(out);
       }
     }
 
     private ByteBuf owedSeats() {
-      ByteBuf out = link.buffer(256);
+      ByteBuf out = link.buffer(1024);
       while (!seatsOwed.isEmpty()) {
         int switchKey = seatsOwed.removeFirst();
         SeatReports.write(out, switchKey, seats.get(switchKey));
@@ -233,14 +280,16 @@ public final class InputLinks {
         }
         case Frames.ASK_ADOPTION -> {
           asksAboutAdoptions = true;
-          reporter.consider(Adoption.read(frame));
+          Adoption question = Adoption.read(frame);
+          reporterOf(question.switchKey()).consider(question);
         }
         case Frames.ASK_RULES -> {
           if (answeringRules) {
             throw new ProtocolException("two questions about rules at once");
           }
           answeringRules = true;
-          reporter.rules(Wire.readVarInt(frame), this::sendRules);
+          int switchKey = Wire.readVarInt(frame);
+          reporterOf(switchKey).rules(switchKey, this::sendRules);
         }
         default -> throw new ProtocolException("unknown frame type " + type);
       }
@@ -264,7 +313,7 @@ public final class InputLinks {
 
     @Override
     public void writable() {
-      report(reporter.progress());
+      report(progress(true));
     }
 
     @Override

@@ -6,12 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,43 +23,24 @@ import java.util.function.Supplier;
  * after it, has confirmed all that tenant's updates through the change's group.
  */
 public final class Installs {
-  /** Past this many open waits, a wait is answered at once with what is known. */
-  private static final int MAX_WAITS = 100_000;
+  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   private static final int MAX_RULE_QUESTIONS = 256;
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
-
-  /** A wait older than this is held up by a lagging switch, and is checked only now and then. */
-  private static final long YOUNG_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Old waits take turns, so that many of them answer a little late and stall nobody else. */
-  private static final int OLD_WAITS_PER_TICK = 1000;
-
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
   private static final long STALE_RULES_RETRY_NANOS = MILLISECONDS.toNanos(100);
 
-  private record Wait(
-      AwaitedChange change,
-      Tiers.Probe probe,
-      long since,
-      long timeoutNanos,
-      BooleanSupplier abandoned,
-      Consumer<Pending> answer) {}
-
   private final Loop loop;
   private final Supplier<AppliedLog> log;
-  private final Tiers tiers = new Tiers();
+  private final Waits waits = new Waits();
+  private final Tiers tiers = waits.tiers;
   private final SeatReports seats;
   private final AdoptionQuestions adoptions;
-  private final List<Wait> young = new ArrayList<>();
-  private final Queue<Wait> old = new ArrayDeque<>();
   private final List<RulesQuestion> questions = new ArrayList<>();
-  private boolean sweepDue;
+  private boolean reviewDue;
 
   private long installedOnLive;
   private volatile long installedThrough;
-  private volatile boolean anySpoiled;
   private volatile List<Endpoint> voters = List.of();
 
   /**
@@ -101,7 +81,7 @@ public final class Installs {
    * table is known to be wrong.
    */
   public long installedThrough() {
-    return anySpoiled ? 0 : installedThrough;
+    return installedThrough;
   }
 
   /**
@@ -121,16 +101,7 @@ public final class Installs {
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          var wait =
-              new Wait(change, tiers.new Probe(change), since, timeoutNanos, abandoned, answer);
-          if (settle(wait, since)) {
-            return;
-          }
-          if (young.size() + old.size() < MAX_WAITS) {
-            young.add(wait);
-          } else {
-            answer.accept(tiers.pending(change));
-          }
+          waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
         });
   }
 
@@ -139,11 +110,16 @@ public final class Installs {
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          answer.accept(stillInstalled(change) || tiers.nonePending(change));
+          answer.accept(waits.installed(change, 0, new ArrayList<>()));
         });
   }
 
-  /** Spares old changes the wait for a switch of which a restarted replica knows nothing. */
+  /** Names the switches of which a restarted replica knows nothing, for {@link #departed}. */
+  public void lackingAnything(Consumer<List<Integer>> answer) {
+    loop.execute(() -> answer.accept(tiers.lackingAnything()));
+  }
+
+  /** Spares old changes the wait for such a switch. */
   public void departed(Departures departures) {
     loop.execute(() -> tiers.follow(departures));
   }
@@ -151,6 +127,11 @@ public final class Installs {
   /** How far the switches have moved on, however long a few of them stay away. */
   public void settled(Consumer<Settled> answer) {
     loop.execute(() -> answer.accept(tiers.settled()));
+  }
+
+  /** The part of the {@link #status} whose cost does not grow with the lagging switches. */
+  public void progress(BiConsumer<Long, List<InstallStatus.Reporter>> answer) {
+    loop.execute(() -> answer.accept(installedOnLive, tiers.reporters()));
   }
 
   public void status(Consumer<InstallStatus> answer) {
@@ -184,16 +165,15 @@ public final class Installs {
     loop.execute(() -> adoptions.ask(asked, answer));
   }
 
-  /** Reports that arrive together share one sweep. */
+  /** Reports that arrive together share one review. */
   private void heard() {
-    tiers.follow(log.get());
-    if (!sweepDue && !young.isEmpty()) {
-      sweepDue = true;
+    if (!reviewDue && !waits.isEmpty()) {
+      reviewDue = true;
       loop.execute(
           () -> {
-            sweepDue = false;
-            long now = loop.nanoTime();
-            young.removeIf(wait -> settle(wait, now));
+            reviewDue = false;
+            tiers.follow(log.get());
+            waits.review();
           });
     }
   }
@@ -201,42 +181,17 @@ public final class Installs {
   private void tick() {
     tiers.tick();
     raiseFrontier();
-    long now = loop.nanoTime();
-    for (int open = Math.min(old.size(), OLD_WAITS_PER_TICK); open > 0 && !old.isEmpty(); ) {
-      Wait wait = old.remove();
-      if (!settle(wait, now)) {
-        old.add(wait);
-        open--;
-      }
-    }
-    young.removeIf(wait -> settle(wait, now) || (now - wait.since > YOUNG_NANOS && old.add(wait)));
+    waits.review();
+    waits.tick(loop.nanoTime());
     questions.removeIf(RulesQuestion::pursue);
     adoptions.tick();
   }
 
   private void raiseFrontier() {
     tiers.follow(log.get());
-    anySpoiled = tiers.anySpoiled();
-    installedThrough = Math.max(installedThrough, tiers.installedThrough());
+    long confirmed = waits.raiseFrontier();
+    installedThrough = tiers.anySpoiled() ? 0 : confirmed;
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
-  }
-
-  /** Whether every switch confirmed the change long ago, and none is known to have lost it. */
-  private boolean stillInstalled(AwaitedChange change) {
-    return change.group() <= installedThrough && tiers.spoiling(change).isEmpty();
-  }
-
-  /** Answers the wait and returns true, if it is over. */
-  private boolean settle(Wait wait, long now) {
-    if (stillInstalled(wait.change) || wait.probe.installed()) {
-      wait.answer.accept(Pending.NONE);
-      return true;
-    }
-    if (now - wait.since >= wait.timeoutNanos || wait.abandoned.getAsBoolean()) {
-      wait.answer.accept(tiers.pending(wait.change));
-      return true;
-    }
-    return false;
   }
 
   private final class RulesQuestion {

@@ -39,11 +39,6 @@ public record LaggingSwitch(
     return condition == Condition.GONE;
   }
 
-  /** Whether the reporter cannot tell which tenants' changes it lacks; see {@link Departures}. */
-  public boolean lacksAnything() {
-    return lacks.stream().anyMatch(lack -> lack.tenant() == Lack.ANY_TENANT);
-  }
-
   /** The first group that the switch may lack, or {@link Long#MAX_VALUE} if it lacks none. */
   public long firstLacking() {
     long first = Long.MAX_VALUE;

@@ -1,6 +1,5 @@
 package dev.tern.confirm;
 
-import dev.tern.node.Shard;
 import java.util.List;
 
 /**
@@ -10,8 +9,8 @@ import java.util.List;
  * @param undecided shards that have not finished with it, or cannot be heard; any switch of theirs
  *     that carries one of its tenants may lack it
  */
-public record Pending(List<LaggingSwitch> switches, List<Shard> undecided) {
-  static final Pending NONE = new Pending(List.of(), List.of());
+public record Pending(List<LaggingSwitch> switches, Shards undecided) {
+  static final Pending NONE = new Pending(List.of(), Shards.NONE);
 
   public boolean installed() {
     return switches.isEmpty() && undecided.isEmpty();
@@ -19,6 +18,6 @@ public record Pending(List<LaggingSwitch> switches, List<Shard> undecided) {
 
   /** Whether the switch belongs to an undecided shard. */
   public boolean undecided(int switchKey) {
-    return undecided.stream().anyMatch(shard -> shard.owns(switchKey));
+    return undecided.own(switchKey);
   }
 }

@@ -5,17 +5,18 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 
 /**
- * Where the prompt switches of a shard stand; those that lag are reported one by one. Its size
- * follows the tenants with updates under way, not the switches.
+ * Where the prompt switches of a shard stand; those that lag are reported one by one.
  *
  * @param cluster 0 while the replica is cold, and then nothing else here means anything
  * @param head the last group that the replica has computed
  * @param written the group through which the median switch is written, counting one that cannot be
  *     written to as up to date. It measures overload, and promises nothing
- * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm
+ * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm. It
+ *     is never changed afterwards
  * @param forgotAt the last group that dropped a switch, or that the replica loaded. Whoever has not
  *     come this far may still count on a switch that the report leaves out
  */
@@ -31,20 +32,41 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
     return frontier;
   }
 
-  /** Writes a {@link Frames#PROGRESS} frame's body. */
-  void write(ByteBuf out, List<Integer> recovered) {
+  /** Writes a {@link Frames#PROGRESS_CHANGE} frame's body. */
+  void write(ByteBuf out, Progress before, List<Integer> recovered) {
+    var changed = new IntArrayList();
+    for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
+      if (before.inFlight.getOrDefault(entry.getIntKey(), -1) != entry.getLongValue()) {
+        changed.add(entry.getIntKey());
+      }
+    }
     out.writeLong(cluster);
     Wire.writeVarLong(out, head);
     Wire.writeVarLong(out, head - written);
-    Wire.writeVarLong(out, inFlight.size());
-    for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
-      Wire.writeVarLong(out, entry.getIntKey());
-      Wire.writeVarLong(out, head - entry.getLongValue());
+    Wire.writeVarLong(out, changed.size());
+    for (int i = 0; i < changed.size(); i++) {
+      Wire.writeVarLong(out, changed.getInt(i));
+      Wire.writeVarLong(out, head - inFlight.get(changed.getInt(i)));
     }
     Wire.writeList(out, recovered, (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeVarLong(out, forgotAt);
+    Wire.writeList(out, doneSince(before.inFlight), (to, tenant) -> Wire.writeVarLong(to, tenant));
+    Wire.writeVarLong(out, head - frontier());
   }
 
+  /** The tenants that were in flight, and no longer are. */
+  List<Integer> doneSince(Int2LongMap before) {
+    var done = new IntArrayList();
+    for (var tenants = before.keySet().iterator(); tenants.hasNext(); ) {
+      int tenant = tenants.nextInt();
+      if (!inFlight.containsKey(tenant)) {
+        done.add(tenant);
+      }
+    }
+    return done;
+  }
+
+  /** Reads a {@link Frames#PROGRESS} frame's body, with which a change of progress also starts. */
   static Progress read(ByteBuf in, List<Integer> recovered) {
     long cluster = in.readLong();
     long head = Wire.readVarLong(in);

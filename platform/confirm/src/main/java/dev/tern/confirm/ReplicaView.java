@@ -1,7 +1,11 @@
 package dev.tern.confirm;
 
 import dev.tern.node.ProtocolException;
+import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -12,7 +16,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,64 +30,141 @@ public final class ReplicaView {
   /** One second of an input controller's ticks. A replica reports 20 times as often. */
   static final int SILENT_TICKS = 100;
 
-  private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
-  private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>();
+  static final int NO_SWITCH = -1;
 
-  private final Int2ObjectMap<LaggingSwitch> spoiled = new Int2ObjectLinkedOpenHashMap<>();
+  private final IntConsumer mentionChanged;
+  private final IntConsumer switchChanged;
+  private final Int2LongMap inFlight = new Int2LongOpenHashMap();
+  private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The lagging switches that lack a tenant's changes, or hold its rules wrongly. */
+  private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>(1);
 
   // How many lagging switches first lack each group.
   private final NavigableMap<Long, Integer> liveLacking = new TreeMap<>();
   private final NavigableMap<Long, Integer> deletedLacking = new TreeMap<>();
 
+  /** Its tenants in flight are only those of the last frame. */
   private Progress progress = Progress.COLD;
+
   private long promptFrontier;
+  private long anyThrough;
+  private int spoiled;
   private int silentTicks;
 
-  /** Takes one of the frames that a {@link ReportWriter} wrote. */
+  public ReplicaView() {
+    this(_ -> {}, _ -> {});
+  }
+
+  /**
+   * @param mentionChanged told of a tenant for which {@link #mentions} may have changed
+   * @param switchChanged told of each switch whose entry has changed
+   */
+  ReplicaView(IntConsumer mentionChanged, IntConsumer switchChanged) {
+    this.mentionChanged = mentionChanged;
+    this.switchChanged = switchChanged;
+  }
+
+  /** Takes one of the frames that a {@link ReportWriter} wrote. A bad one changes nothing. */
   public void read(int type, ByteBuf body) {
     silentTicks = 0;
+    if (type == Frames.LAGGING) {
+      LaggingSwitch entry = LaggingSwitch.read(body);
+      replace(entry.key(), entry);
+      return;
+    }
+    List<Integer> recovered = new ArrayList<>(0);
     switch (type) {
-      case Frames.LAGGING -> put(LaggingSwitch.read(body));
       case Frames.PROGRESS -> {
-        List<Integer> recovered = new ArrayList<>();
-        progress = Progress.read(body, recovered);
-        promptFrontier = progress.frontier();
-        recovered.forEach(this::remove);
+        Progress whole = Progress.read(body, recovered);
+        take(whole, whole.doneSince(inFlight), whole.frontier());
+      }
+      case Frames.PROGRESS_CHANGE -> {
+        Progress news = Progress.read(body, recovered);
+        take(news, Wire.readList(body, Wire::readVarInt), news.head() - Wire.readVarLong(body));
       }
       default -> throw new ProtocolException("unknown frame type " + type);
     }
+    recovered.forEach(switchKey -> replace(switchKey, null));
   }
 
-  private void put(LaggingSwitch entry) {
-    remove(entry.key());
-    lagging.put(entry.key(), entry);
-    count(entry, 1);
-    if (!entry.spoiled().isEmpty()) {
-      spoiled.put(entry.key(), entry);
-    }
-    for (Lack lack : entry.lacks()) {
-      laggingByTenant.computeIfAbsent(lack.tenant(), _ -> new IntOpenHashSet()).add(entry.key());
-    }
-  }
-
-  private void remove(int switchKey) {
-    LaggingSwitch old = lagging.remove(switchKey);
-    if (old == null) {
-      return;
-    }
-    count(old, -1);
-    spoiled.remove(switchKey);
-    for (Lack lack : old.lacks()) {
-      IntSet keys = laggingByTenant.get(lack.tenant());
-      if (keys != null && keys.remove(switchKey) && keys.isEmpty()) {
-        laggingByTenant.remove(lack.tenant());
+  private void take(Progress news, List<Integer> done, long frontier) {
+    progress = news;
+    promptFrontier = frontier;
+    for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(news.inFlight())) {
+      int before = inFlight.size();
+      inFlight.put(entry.getIntKey(), entry.getLongValue());
+      if (inFlight.size() > before) {
+        mentionChanged.accept(entry.getIntKey());
       }
     }
+    for (int tenant : done) {
+      inFlight.remove(tenant);
+      mentionChanged.accept(tenant);
+    }
   }
 
-  private void count(LaggingSwitch entry, int change) {
+  private void replace(int switchKey, @Nullable LaggingSwitch entry) {
+    LaggingSwitch old = entry == null ? lagging.remove(switchKey) : lagging.put(switchKey, entry);
+    IntSet tenants = tally(entry, 1);
+    IntSet former = tally(old, -1);
+    for (var each = tenants.iterator(); each.hasNext(); ) {
+      int tenant = each.nextInt();
+      if (!former.remove(tenant)) {
+        laggingByTenant.computeIfAbsent(tenant, _ -> new IntOpenHashSet(1)).add(switchKey);
+        mentionChanged.accept(tenant);
+      }
+    }
+    for (var each = former.iterator(); each.hasNext(); ) {
+      int tenant = each.nextInt();
+      IntSet keys = laggingByTenant.get(tenant);
+      if (keys.remove(switchKey) && keys.isEmpty()) {
+        laggingByTenant.remove(tenant);
+        mentionChanged.accept(tenant);
+      }
+    }
+    switchChanged.accept(switchKey);
+  }
+
+  /** Counts an entry in or out, and returns the tenants that it names. */
+  private IntSet tally(@Nullable LaggingSwitch entry, int change) {
+    if (entry == null) {
+      return new IntOpenHashSet(0);
+    }
+    var tenants = new IntOpenHashSet(entry.lacks().size() + entry.spoiled().size());
+    tenants.addAll(entry.spoiled());
+    for (Lack lack : entry.lacks()) {
+      tenants.add(lack.tenant());
+      if (lack.tenant() == Lack.ANY_TENANT) {
+        anyThrough = Math.max(anyThrough, lack.through());
+      }
+    }
+    spoiled += entry.spoiled().isEmpty() ? 0 : change;
     (entry.deleted() ? deletedLacking : liveLacking)
         .merge(entry.firstLacking(), change, (was, by) -> was + by == 0 ? null : was + by);
+    return tenants;
+  }
+
+  /** Whether the tenant is in flight, or named by a lagging switch. */
+  boolean mentions(int tenant) {
+    return inFlight.containsKey(tenant) || laggingByTenant.containsKey(tenant);
+  }
+
+  IntStream mentioned() {
+    return IntStream.concat(inFlight.keySet().intStream(), laggingByTenant.keySet().intStream());
+  }
+
+  /** No {@link Lack#ANY_TENANT} has reached past this group. */
+  long anyThrough() {
+    return anyThrough;
+  }
+
+  IntSet lackingAnything() {
+    return laggingByTenant.getOrDefault(Lack.ANY_TENANT, IntSet.of());
+  }
+
+  long forgotAt() {
+    return progress.forgotAt();
   }
 
   /** The cluster whose groups the replica has loaded, or 0. */
@@ -150,20 +233,34 @@ public final class ReplicaView {
     return lacking.isEmpty() ? limit : Math.min(limit, lacking.firstKey() - 1);
   }
 
-  /** The switches whose tables the replica knows to be wrong. */
-  Collection<LaggingSwitch> spoiled() {
-    return spoiled.values();
+  /** Whether the replica knows some switch's table to be wrong. */
+  boolean anySpoiled() {
+    return spoiled > 0;
   }
 
-  /** Whether every switch has the change, given the lagging ones for which others vouch. */
-  boolean installed(AwaitedChange change, IntPredicate vouchedFor) {
-    return promptSwitchesHave(change) && !anyHoldingUp(change, vouchedFor.negate());
+  /** Adds those of them that should hold a part of the change. */
+  void addSpoiling(AwaitedChange change, List<LaggingSwitch> found) {
+    var _ =
+        firstNamed(
+            change,
+            key -> {
+              LaggingSwitch entry = lagging.get(key);
+              if (!entry.spoiled().isEmpty() && entry.spoils(change)) {
+                found.add(entry);
+              }
+              return false;
+            });
   }
 
   /** Whether one switch of the shard has the change. */
   boolean vouchesFor(int switchKey, AwaitedChange change, Departures departures) {
+    return promptSwitchesHave(change) && !holdsUp(switchKey, change, departures);
+  }
+
+  /** Whether the switch is listed as lacking the change. */
+  boolean holdsUp(int switchKey, AwaitedChange change, Departures departures) {
     LaggingSwitch entry = lagging.get(switchKey);
-    return promptSwitchesHave(change) && (entry == null || !entry.holdsUp(change, departures));
+    return entry != null && entry.holdsUp(change, departures);
   }
 
   boolean promptSwitchesHave(AwaitedChange change) {
@@ -182,50 +279,38 @@ public final class ReplicaView {
   }
 
   private boolean inFlight(int tenant, long group) {
-    return progress.inFlight().getOrDefault(tenant, Long.MAX_VALUE) <= group;
+    return inFlight.getOrDefault(tenant, Long.MAX_VALUE) <= group;
   }
 
-  /** The lagging switches that the change must wait for. */
-  IntSet holdingUp(AwaitedChange change) {
-    var keys = new IntOpenHashSet();
-    anyHoldingUp(
-        change,
-        key -> {
-          keys.add(key);
-          return false;
-        });
-    return keys;
+  /** The first lagging switch that the change must wait for and that passes the test. */
+  int firstHoldingUp(AwaitedChange change, IntPredicate test) {
+    return firstNamed(change, key -> holdsUp(key, change, Departures.UNKNOWN) && test.test(key));
   }
 
-  private boolean anyHoldingUp(AwaitedChange change, IntPredicate stopAt) {
-    if (laggingByTenant.isEmpty()) {
-      return false;
-    }
+  /** Tests the lagging switches that may have to do with the change, some of them twice. */
+  private int firstNamed(AwaitedChange change, IntPredicate test) {
     for (int tenant : change.tenants()) {
-      if (anyHoldingUp(tenant, change, stopAt)) {
-        return true;
+      int key = firstNamed(tenant, test);
+      if (key != NO_SWITCH) {
+        return key;
       }
     }
     for (int key : change.switches()) {
-      LaggingSwitch entry = lagging.get(key);
-      if (entry != null && entry.holdsUp(change, Departures.UNKNOWN) && stopAt.test(key)) {
-        return true;
+      if (lagging.containsKey(key) && test.test(key)) {
+        return key;
       }
     }
-    return change.tenants().length > 0 && anyHoldingUp(Lack.ANY_TENANT, change, stopAt);
+    return change.group() <= anyThrough ? firstNamed(Lack.ANY_TENANT, test) : NO_SWITCH;
   }
 
-  private boolean anyHoldingUp(int tenant, AwaitedChange change, IntPredicate stopAt) {
-    IntSet candidates = laggingByTenant.get(tenant);
-    if (candidates == null) {
-      return false;
-    }
-    for (var keys = candidates.iterator(); keys.hasNext(); ) {
+  private int firstNamed(int tenant, IntPredicate test) {
+    for (var keys = laggingByTenant.getOrDefault(tenant, IntSet.of()).iterator();
+        keys.hasNext(); ) {
       int key = keys.nextInt();
-      if (lagging.get(key).holdsUp(change, Departures.UNKNOWN) && stopAt.test(key)) {
-        return true;
+      if (test.test(key)) {
+        return key;
       }
     }
-    return false;
+    return NO_SWITCH;
   }
 }

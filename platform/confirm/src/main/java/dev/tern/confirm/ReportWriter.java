@@ -8,13 +8,14 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 
 /**
- * Writes a replica's reports for one link, to be read by a {@link ReplicaView}. A lagging switch is
- * sent when it changes, so a dead switch costs nothing per report. A link that skips reports owes
- * at most one entry for each switch.
+ * Writes a replica's reports for one link, to be read by a {@link ReplicaView}. A lagging switch or
+ * a tenant in flight is sent when it changes, so one that is stuck costs nothing per report. A link
+ * that skips reports owes at most one entry for each switch.
  */
 public final class ReportWriter {
   private final Int2ObjectMap<LaggingSwitch> lagging;
-  private final IntSet changed;
+  private IntSet changed;
+  private Progress sent = Progress.COLD;
 
   /** The map is the replica's own, read at each {@link #write}. */
   public ReportWriter(Int2ObjectMap<LaggingSwitch> lagging) {
@@ -40,8 +41,10 @@ public final class ReportWriter {
       }
     }
     if (!changed.isEmpty()) {
-      changed.clear();
+      changed = new IntLinkedOpenHashSet(); // Clearing would cost by the most that it ever held.
     }
-    return Wire.frame(out, Frames.PROGRESS, body -> progress.write(body, recovered));
+    Progress before = sent;
+    sent = progress;
+    return Wire.frame(out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered));
   }
 }

@@ -8,10 +8,12 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +47,12 @@ final class SeatReports {
 
   private final Executor loop;
   private final List<Replica> replicas = new ArrayList<>();
+
+  /** The same by shard count, and then by shard. */
+  private final Map<Integer, Map<Integer, List<Replica>>> byShard = new TreeMap<>();
+
+  /** The shards whose recorded switches must all be looked at again, by shard count. */
+  private final Map<Integer, BitSet> toReconsider = new TreeMap<>();
 
   /** The switches whose word differs from their record, with the tick since when; oldest first. */
   private final Int2LongLinkedOpenHashMap differing = new Int2LongLinkedOpenHashMap();
@@ -99,12 +107,30 @@ final class SeatReports {
         replica.reconsider();
       }
     }
+    reconsiderRecords();
     while (!differing.isEmpty()
         && ticks - differing.get(differing.firstIntKey()) >= PATIENCE_TICKS) {
       due.putIfAbsent(differing.firstIntKey(), ++order);
       differing.removeFirstLong();
     }
     record();
+  }
+
+  /** One pass serves all the replicas that have come or gone together. */
+  private void reconsiderRecords() {
+    toReconsider.forEach(
+        (count, shards) ->
+            log.switches().stream()
+                .filter(new Shards(count, shards)::own)
+                .forEach(this::wordChanged));
+    toReconsider.clear();
+  }
+
+  private List<Replica> owners(int switchKey) {
+    List<Replica> owners = new ArrayList<>(2);
+    byShard.forEach(
+        (count, tier) -> owners.addAll(tier.getOrDefault(Shard.of(switchKey, count), List.of())));
+    return owners;
   }
 
   /**
@@ -115,8 +141,8 @@ final class SeatReports {
     Word best = null;
     Word lost = null;
     int newest = 0;
-    for (Replica replica : replicas) {
-      if (replica.speaksOf != 0 && replica.shard.owns(switchKey)) {
+    for (Replica replica : owners(switchKey)) {
+      if (replica.speaksOf != 0) {
         newest = Math.max(newest, replica.rulesVersion);
         Word word = replica.words.get(switchKey);
         if (word != null && word.cluster == cluster) {
@@ -163,6 +189,7 @@ final class SeatReports {
   private void record() {
     if (!log.changes(this::recordChanged)) {
       replicas.forEach(Replica::reconsider);
+      reconsiderRecords();
       due.replaceAll((_, _) -> ++order);
     }
     if (recording || recordedAt == ticks) {
@@ -202,7 +229,7 @@ final class SeatReports {
     record();
   }
 
-  /** One link's words. */
+  /** One replica's words, on one link. */
   final class Replica {
     private final Shard shard;
     private final int rulesVersion;
@@ -223,6 +250,13 @@ final class SeatReports {
       this.loaded = loaded;
       this.askForEcho = askForEcho;
       replicas.add(this);
+      peers().add(this);
+    }
+
+    private List<Replica> peers() {
+      return byShard
+          .computeIfAbsent(shard.count(), _ -> new HashMap<>())
+          .computeIfAbsent(shard.index(), _ -> new ArrayList<>(2));
     }
 
     void read(ByteBuf frame) {
@@ -248,6 +282,10 @@ final class SeatReports {
 
     void closed() {
       replicas.remove(this);
+      peers().remove(this);
+      if (replicas.stream().noneMatch(other -> other.shard.count() == shard.count())) {
+        byShard.remove(shard.count());
+      }
       reconsider();
     }
 
@@ -263,7 +301,7 @@ final class SeatReports {
     private void reconsider() {
       if (cluster != 0) {
         words.keySet().forEach((int switchKey) -> wordChanged(switchKey));
-        log.switches().stream().filter(shard::owns).forEach(SeatReports.this::wordChanged);
+        toReconsider.computeIfAbsent(shard.count(), _ -> new BitSet()).set(shard.index());
       }
     }
   }

@@ -1,110 +1,159 @@
 package dev.tern.confirm;
 
+import static dev.tern.confirm.Obstacle.Kind.GROUP;
+import static dev.tern.confirm.Obstacle.Kind.SHARD;
+import static java.util.Objects.requireNonNull;
+
+import dev.tern.confirm.Tier.Replicas;
+import dev.tern.confirm.Tier.Voice;
 import dev.tern.node.Shard;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The chassis replicas that an input controller hears, by tier and shard. A tier is all replicas
- * with the same shard count; two run side by side during a resize. A change is installed when, in
- * some tier, some replica of each shard has finished with it; when for each switch that lags there,
- * a replica of any tier vouches; and when no {@link Succession} or spoiled table holds it up.
+ * The chassis replicas that an input controller hears, by {@link Tier}; two run side by side during
+ * a resize. A change is installed when, in some tier, some replica of each shard has finished with
+ * it; when for each switch that lags there, a replica of any tier vouches; and when no {@link
+ * Succession} or spoiled table holds it up.
  */
 final class Tiers {
-  /** Every replica heard for one shard. */
-  final class Replicas {
-    private final Shard shard;
-    private final List<ChassisLink> links = new ArrayList<>();
+  /** Is told what reports have changed. */
+  interface News {
+    void ofShard(Tier tier, Replicas replicas);
 
-    private Replicas(Shard shard) {
-      this.shard = shard;
-    }
-
-    boolean installed(AwaitedChange change) {
-      for (ChassisLink link : links) {
-        if (holds(link.view()) && link.view().installed(change, key -> vouched(key, change))) {
-          return true;
-        }
-      }
-      return false;
-    }
-
-    private boolean decided(AwaitedChange change) {
-      return views().anyMatch(view -> view.promptSwitchesHave(change));
-    }
-
-    /** The replicas whose word is about the present. */
-    private Stream<ChassisLink> heard() {
-      return links.stream().filter(link -> link.view().fresh() && holds(link.view()));
-    }
-
-    private Stream<ReplicaView> views() {
-      return links.stream().map(ChassisLink::view).filter(Tiers.this::holds);
-    }
+    void ofSwitch(int switchKey);
   }
 
-  private final Map<Integer, List<Replicas>> byShardCount = new TreeMap<>();
+  private final Map<Integer, Tier> byShardCount = new TreeMap<>();
+  private final Collection<Tier> tiers = byShardCount.values();
+  private final News news;
   private AppliedLog log = AppliedLog.NOTHING;
   private Departures departures = Departures.UNKNOWN;
+
+  /** The first group at which a report that is ahead of the log will hold. */
+  private long nextValid = Long.MAX_VALUE;
 
   /** The log's last group at each of the last ticks. */
   private final long[] recentGroups = new long[ReplicaView.SILENT_TICKS];
 
   private int oldestRecent;
 
+  Tiers(News news) {
+    this.news = news;
+  }
+
   /** Takes the log's state. An old one makes answers late, but never wrong. */
   void follow(AppliedLog applied) {
+    boolean other = applied.cluster() != log.cluster() || applied.group() < log.group();
     log = applied;
+    if (other || log.group() >= nextValid) {
+      nextValid = Long.MAX_VALUE;
+      tiers.forEach(tier -> tier.shards.forEach(replicas -> refresh(tier, replicas)));
+    }
   }
 
   void follow(Departures known) {
     departures = known;
   }
 
-  private boolean ours(ReplicaView view) {
-    return view.cluster() != 0 && view.cluster() == log.cluster();
+  Collection<Tier> each() {
+    return tiers;
   }
 
-  private boolean holds(ReplicaView view) {
-    return view.holdsFor(log.cluster(), log.group());
+  Voice add(ChassisLink link, Shard shard) {
+    Tier tier = byShardCount.computeIfAbsent(shard.count(), Tier::new);
+    Replicas replicas = tier.shards.get(shard.index());
+    var view = new ReplicaView(tenant -> tier.index(replicas, tenant), news::ofSwitch);
+    replicas.voices.add(new Voice(link, shard, view));
+    return replicas.voices.getLast();
+  }
+
+  /** Takes a frame of the replica's report. */
+  void read(Voice voice, int type, ByteBuf frame) {
+    voice.view().read(type, frame);
+    Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
+    Replicas replicas = tier.shards.get(voice.shard().index());
+    refresh(tier, replicas);
+    if (type != Frames.LAGGING) {
+      news.ofShard(tier, replicas);
+    }
+  }
+
+  void remove(Voice voice) {
+    Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
+    Replicas replicas = tier.shards.get(voice.shard().index());
+    replicas.voices.remove(voice);
+    voice.view().mentioned().forEach(tenant -> tier.index(replicas, tenant));
+    refresh(tier, replicas);
+    if (tier.shards.stream().allMatch(each -> each.voices.isEmpty())) {
+      byShardCount.remove(tier.count());
+    }
+  }
+
+  private void refresh(Tier tier, Replicas replicas) {
+    int valid = replicas.valid.size();
+    tier.refresh(replicas, log);
+    for (Voice voice : replicas.voices) {
+      if (replicas.valid.size() > valid) {
+        voice.view().lagging().forEach(entry -> news.ofSwitch(entry.key()));
+      }
+      if (voice.view().forgotAt() > log.group()) {
+        nextValid = Math.min(nextValid, voice.view().forgotAt());
+      }
+    }
+  }
+
+  private boolean ours(ReplicaView view) {
+    return view.cluster() != 0 && view.cluster() == log.cluster();
   }
 
   void tick() {
     recentGroups[oldestRecent] = log.group();
     oldestRecent = (oldestRecent + 1) % recentGroups.length;
-    all().forEach(replicas -> replicas.links.forEach(link -> link.view().tick()));
+    forEachShard(replicas -> replicas.voices.forEach(voice -> voice.view().tick()));
   }
 
   /** While one release takes over from another, each tier knows of some switches only. */
   private boolean vouched(int switchKey, AwaitedChange change) {
-    return byShardCount.values().stream()
-        .flatMap(tier -> owner(tier, switchKey).views())
-        .anyMatch(view -> view.vouchesFor(switchKey, change, departures));
+    for (Tier tier : tiers) {
+      if (tier.owner(switchKey).any(view -> view.vouchesFor(switchKey, change, departures))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean anySpoiled() {
-    return all().flatMap(Replicas::heard).anyMatch(link -> !link.view().spoiled().isEmpty());
+    return all().anyMatch(each -> each.any(view -> view.fresh() && view.anySpoiled()));
   }
 
   /** The switches that should hold a part of the change, and are known to be wrong just now. */
   List<LaggingSwitch> spoiling(AwaitedChange change) {
     List<LaggingSwitch> found = new ArrayList<>(0);
-    for (List<Replicas> tier : byShardCount.values()) {
-      for (Replicas replicas : tier) {
-        for (ChassisLink link : replicas.links) {
-          ReplicaView view = link.view();
-          if (!view.spoiled().isEmpty() && view.fresh() && holds(view)) {
-            view.spoiled().stream().filter(entry -> entry.spoils(change)).forEach(found::add);
+    for (Tier tier : tiers) {
+      BitSet concerned = tier.concerned(change);
+      for (int i = -1; (i = concerned.nextSetBit(i + 1)) >= 0; ) {
+        for (Voice voice : tier.shards.get(i).valid) {
+          if (voice.view().anySpoiled() && voice.view().fresh()) {
+            voice.view().addSpoiling(change, found);
           }
         }
       }
@@ -112,118 +161,115 @@ final class Tiers {
     return found;
   }
 
-  /** The replicas of the shard that owns the switch. */
-  private static Replicas owner(List<Replicas> tier, int switchKey) {
-    return tier.stream().filter(each -> each.shard.owns(switchKey)).findFirst().orElseThrow();
-  }
-
   /** The successions whose heir has not confirmed its registration. */
-  private Stream<Succession> unconfirmed(List<Replicas> tier) {
+  private List<Succession> unconfirmed(Tier tier, Predicate<Succession> which) {
+    if (log.successions().isEmpty()) {
+      return List.of();
+    }
     return log.successions().stream()
+        .filter(which)
         .filter(
             each ->
-                owner(tier, each.heir())
-                    .views()
-                    .noneMatch(view -> view.confirmedThrough(each.heir()) >= each.group()));
+                !tier.owner(each.heir())
+                    .any(view -> view.confirmedThrough(each.heir()) >= each.group()))
+        .toList();
   }
 
-  private boolean awaitsHeir(List<Replicas> tier, AwaitedChange change) {
-    return !log.successions().isEmpty() && unconfirmed(tier).anyMatch(each -> each.covers(change));
-  }
-
-  void add(Shard shard, ChassisLink link) {
-    List<Replicas> tier = byShardCount.computeIfAbsent(shard.count(), _ -> new ArrayList<>());
-    while (tier.size() < shard.count()) {
-      tier.add(new Replicas(new Shard(tier.size(), shard.count())));
+  /**
+   * What holds the change up in the tier, or null if it is installed.
+   *
+   * @param fromShard where to start looking, as those before it had finished last time
+   */
+  @Nullable Obstacle obstacle(Tier tier, AwaitedChange change, int fromShard) {
+    if (change.group() > tier.head()) {
+      return new Obstacle(GROUP, tier.count(), change.group());
     }
-    tier.get(shard.index()).links.add(link);
-  }
-
-  void remove(Shard shard, ChassisLink link) {
-    List<Replicas> tier = Objects.requireNonNull(byShardCount.get(shard.count()));
-    tier.get(shard.index()).links.remove(link);
-    if (tier.stream().allMatch(replicas -> replicas.links.isEmpty())) {
-      byShardCount.remove(shard.count());
-    }
-  }
-
-  /** Checks one change again and again, starting at the shard that held it up last time. */
-  final class Probe {
-    private final AwaitedChange change;
-    private int blocker;
-
-    Probe(AwaitedChange change) {
-      this.change = change;
-    }
-
-    boolean installed() {
-      for (List<Replicas> tier : byShardCount.values()) {
-        int passed = 0;
-        while (passed < tier.size() && tier.get(blocker % tier.size()).installed(change)) {
-          blocker = (blocker + 1) % tier.size();
-          passed++;
-        }
-        if (passed == tier.size() && !awaitsHeir(tier, change)) {
-          return spoiling(change).isEmpty();
-        }
-      }
-      return false;
-    }
-  }
-
-  /** Whether {@link #pending} would name nobody. It stops at a tier's first undecided shard. */
-  boolean nonePending(AwaitedChange change) {
-    for (List<Replicas> tier : byShardCount.values()) {
-      if (tier.stream().allMatch(replicas -> replicas.decided(change))
-          && pending(tier, change).installed()) {
-        return true;
+    BitSet left = tier.concerned(change);
+    for (int i = fromShard; !left.isEmpty(); left.clear(i)) {
+      i = left.nextSetBit(i);
+      i = i < 0 ? left.nextSetBit(0) : i;
+      Obstacle found = obstacle(tier.shards.get(i), change);
+      if (found != null) {
+        return found;
       }
     }
-    return false;
+    List<Succession> heirs = unconfirmed(tier, each -> each.covers(change));
+    if (!heirs.isEmpty()) {
+      return new Obstacle(SHARD, tier.count(), tier.owner(heirs.getFirst().heir()).shard.index());
+    }
+    List<LaggingSwitch> spoiling = spoiling(change);
+    return spoiling.isEmpty() ? null : Obstacle.ofSwitch(spoiling.getFirst().key());
+  }
+
+  private @Nullable Obstacle obstacle(Replicas replicas, AwaitedChange change) {
+    ReplicaView decided = firstDecided(replicas, change);
+    if (decided != null) {
+      int key = decided.firstHoldingUp(change, each -> !vouched(each, change));
+      if (key == ReplicaView.NO_SWITCH) {
+        return null;
+      }
+      if (!replicas.any(view -> view.fresh() && !view.holdsUp(key, change, departures))) {
+        return Obstacle.ofSwitch(key);
+      }
+    }
+    return new Obstacle(SHARD, replicas.shard.count(), replicas.shard.index());
+  }
+
+  /** Any such replica will do, since one that knows more vouches for the switches that it lists. */
+  private static @Nullable ReplicaView firstDecided(Replicas replicas, AwaitedChange change) {
+    for (Voice voice : replicas.valid) {
+      if (voice.view().promptSwitchesHave(change)) {
+        return voice.view();
+      }
+    }
+    return null;
   }
 
   /** Who holds the change up, according to the tier that knows most. */
   Pending pending(AwaitedChange change) {
-    return byShardCount.values().stream()
+    return tiers.stream()
         .map(tier -> pending(tier, change))
         .min(
-            Comparator.<Pending>comparingInt(pending -> pending.undecided().size())
-                .thenComparingInt(pending -> pending.switches().size()))
-        .orElse(new Pending(List.of(), List.of(new Shard(0, 1))));
+            Comparator.<Pending>comparingInt(each -> each.undecided().indexes().cardinality())
+                .thenComparingInt(each -> each.switches().size()))
+        .orElseGet(() -> pending(new Tier(1), change));
   }
 
-  private Pending pending(List<Replicas> tier, AwaitedChange change) {
+  private Pending pending(Tier tier, AwaitedChange change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
     switches.addAll(spoiling(change));
-    var undecided = new LinkedHashSet<Shard>();
-    for (Replicas replicas : tier) {
-      List<ReplicaView> decided =
-          replicas.views().filter(view -> view.promptSwitchesHave(change)).toList();
-      if (decided.isEmpty()) {
-        undecided.add(replicas.shard);
-        continue;
+    BitSet undecided = tier.behind(change.group());
+    BitSet concerned = tier.concerned(change);
+    for (int i = -1; (i = concerned.nextSetBit(i + 1)) >= 0; ) {
+      ReplicaView decided = firstDecided(tier.shards.get(i), change);
+      if (decided == null) {
+        undecided.set(i);
+      } else {
+        var _ =
+            decided.firstHoldingUp(
+                change,
+                key -> {
+                  if (!vouched(key, change)) {
+                    switches.add(requireNonNull(decided.lagging(key)));
+                  }
+                  return false;
+                });
       }
-      IntSet keys = decided.getFirst().holdingUp(change);
-      keys.removeIf(key -> vouched(key, change));
-      keys.intStream().mapToObj(decided.getFirst()::lagging).forEach(switches::add);
     }
-    for (Succession each : unconfirmed(tier).filter(each -> each.covers(change)).toList()) {
-      Replicas owner = owner(tier, each.heir());
-      owner
-          .views()
-          .flatMap(view -> Stream.ofNullable(view.lagging(each.heir())))
+    for (Succession each : unconfirmed(tier, succession -> succession.covers(change))) {
+      Replicas owner = tier.owner(each.heir());
+      owner.valid.stream()
+          .flatMap(voice -> Stream.ofNullable(voice.view().lagging(each.heir())))
           .findFirst()
-          .ifPresentOrElse(switches::add, () -> undecided.add(owner.shard));
+          .ifPresentOrElse(switches::add, () -> undecided.set(owner.shard.index()));
     }
-    return new Pending(List.copyOf(switches), List.copyOf(undecided));
+    return new Pending(List.copyOf(switches), new Shards(tier.count(), undecided));
   }
 
   /** A group through which every switch has confirmed everything, or 0. */
   long installedThrough() {
     // Nobody knows from which group on an heir's datapath lacks rules.
-    boolean heirsConfirmed =
-        log.successions().isEmpty()
-            || byShardCount.values().stream().allMatch(t -> unconfirmed(t).findAny().isEmpty());
+    boolean heirsConfirmed = tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
     return heirsConfirmed ? frontier(ReplicaView::frontier) : 0;
   }
 
@@ -234,106 +280,111 @@ final class Tiers {
     return frontier(ReplicaView::liveFrontier);
   }
 
-  /** The group through which all shards have come by this measure; 0 if no tier is whole. */
   private long frontier(ToLongFunction<ReplicaView> measure) {
-    long best = 0;
-    for (List<Replicas> tier : byShardCount.values()) {
-      long slowest = Long.MAX_VALUE;
-      for (Replicas replicas : tier) {
-        slowest = Math.min(slowest, replicas.views().mapToLong(measure).max().orElse(0));
-      }
-      best = Math.max(best, slowest);
-    }
-    return best;
+    return tiers.stream().mapToLong(tier -> tier.frontier(measure)).max().orElse(0);
   }
 
   Settled settled() {
-    return byShardCount.values().stream()
+    return tiers.stream()
+        .max(Comparator.comparingLong(tier -> tier.frontier(ReplicaView::promptFrontier)))
         .map(this::settled)
-        .max(Comparator.comparingLong(Settled::group))
         .orElse(new Settled(0, List.of()));
   }
 
-  private Settled settled(List<Replicas> tier) {
-    long group =
-        tier.stream()
-            .mapToLong(each -> each.views().mapToLong(ReplicaView::promptFrontier).max().orElse(0))
-            .min()
-            .orElse(0);
-    var lagging = new TreeSet<Integer>();
+  private Settled settled(Tier tier) {
+    long group = tier.frontier(ReplicaView::promptFrontier);
+    var lagging = new IntOpenHashSet();
     // An heir's datapath may lack groups from before the heir, which no report lists.
-    unconfirmed(tier).map(Succession::heir).forEach(lagging::add);
-    for (Replicas replicas : tier) {
-      for (ReplicaView view : replicas.views().toList()) {
-        for (LaggingSwitch entry : view.lagging()) {
-          if (!entry.spoiled().isEmpty()
-              || replicas.views().allMatch(any -> any.confirmedThrough(entry.key()) < group)) {
-            lagging.add(entry.key());
+    unconfirmed(tier, _ -> true).forEach(each -> lagging.add(each.heir()));
+    for (Replicas replicas : tier.shards) {
+      for (Voice voice : replicas.valid) {
+        for (LaggingSwitch entry : voice.view().lagging()) {
+          int key = entry.key();
+          if (!lagging.contains(key)
+              && (!entry.spoiled().isEmpty()
+                  || !replicas.any(view -> view.confirmedThrough(key) >= group))) {
+            lagging.add(key);
           }
         }
       }
     }
-    return new Settled(group, List.copyOf(lagging));
+    return new Settled(group, IntArrayList.wrap(lagging.intStream().sorted().toArray()));
   }
 
   /**
    * The switches that lag according to the replica that drives them, or to all replicas. An older
    * release has no say about a switch for which a newer one is heard.
    */
-  List<LaggingSwitch> lagging() {
-    var lagging = new TreeMap<Integer, LaggingSwitch>();
-    boolean mixed =
-        all().flatMap(Replicas::heard).map(ChassisLink::rulesVersion).distinct().count() > 1;
-    for (Replicas replicas : all().toList()) {
-      List<ChassisLink> heard = replicas.heard().toList();
-      for (ChassisLink link : heard) {
-        List<ReplicaView> peers =
-            heard.stream()
-                .filter(peer -> peer.rulesVersion() == link.rulesVersion())
-                .map(ChassisLink::view)
-                .toList();
-        for (LaggingSwitch entry : link.view().lagging()) {
-          if (mixed && superseded(link, entry.key())) {
-            continue;
+  Int2ObjectMap<LaggingSwitch> lagging() {
+    var lagging = new Int2ObjectOpenHashMap<LaggingSwitch>();
+    boolean mixed = all().flatMap(Tiers::heard).map(Tiers::rulesVersion).distinct().count() > 1;
+    forEachShard(
+        replicas -> {
+          List<Voice> heard = heard(replicas).toList();
+          for (Voice voice : heard) {
+            for (LaggingSwitch entry : voice.view().lagging()) {
+              int key = entry.key();
+              if (mixed && superseded(voice, key)) {
+                continue;
+              }
+              if (entry.driven()) {
+                lagging.put(key, entry);
+              } else if (!lagging.containsKey(key) && peersAgree(voice, heard, key)) {
+                lagging.put(key, entry);
+              }
+            }
           }
-          if (entry.driven()) {
-            lagging.put(entry.key(), entry);
-          } else if (peers.stream().allMatch(peer -> peer.lagging(entry.key()) != null)) {
-            lagging.putIfAbsent(entry.key(), entry);
-          }
-        }
-      }
-    }
-    return List.copyOf(lagging.values());
+        });
+    return lagging;
   }
 
-  private boolean superseded(ChassisLink link, int switchKey) {
-    return byShardCount.values().stream()
-        .flatMap(tier -> owner(tier, switchKey).heard())
-        .anyMatch(other -> other.rulesVersion() > link.rulesVersion());
+  private static boolean peersAgree(Voice voice, List<Voice> heard, int switchKey) {
+    return heard.stream()
+        .allMatch(
+            peer ->
+                rulesVersion(peer) != rulesVersion(voice)
+                    || peer.view().lagging(switchKey) != null);
+  }
+
+  /** The switches of which some replica cannot tell which tenants' changes they lack. */
+  IntList lackingAnything() {
+    var keys = new IntLinkedOpenHashSet();
+    forEachShard(each -> each.valid.forEach(voice -> keys.addAll(voice.view().lackingAnything())));
+    return new IntArrayList(keys);
+  }
+
+  private boolean superseded(Voice voice, int switchKey) {
+    return tiers.stream()
+        .flatMap(tier -> heard(tier.owner(switchKey)))
+        .anyMatch(other -> rulesVersion(other) > rulesVersion(voice));
   }
 
   /** The shards with a replica that is heard, and has what was saved a second ago. */
-  List<Shard> covered() {
+  List<Shards> covered() {
     long due = recentGroups[oldestRecent];
-    return all()
-        .filter(replicas -> replicas.heard().anyMatch(link -> link.view().head() >= due))
-        .map(replicas -> replicas.shard)
-        .toList();
+    List<Shards> covered = new ArrayList<>();
+    for (Tier tier : tiers) {
+      var indexes = new BitSet();
+      for (Replicas each : tier.shards) {
+        indexes.set(each.shard.index(), each.any(view -> view.fresh() && view.head() >= due));
+      }
+      covered.add(new Shards(tier.count(), indexes));
+    }
+    return covered;
   }
 
   List<InstallStatus.Reporter> reporters() {
-    return all()
-        .flatMap(replicas -> replicas.links.stream().map(link -> reporter(replicas.shard, link)))
-        .toList();
+    List<InstallStatus.Reporter> reporters = new ArrayList<>();
+    forEachShard(replicas -> replicas.voices.forEach(voice -> reporters.add(reporter(voice))));
+    return reporters;
   }
 
-  private InstallStatus.Reporter reporter(Shard shard, ChassisLink link) {
-    ReplicaView view = link.view();
+  private InstallStatus.Reporter reporter(Voice voice) {
+    ReplicaView view = voice.view();
     return new InstallStatus.Reporter(
-        link.node(),
-        shard.index(),
-        shard.count(),
+        voice.link().node(),
+        voice.shard().index(),
+        voice.shard().count(),
         ours(view),
         !view.fresh(),
         view.written(),
@@ -344,16 +395,29 @@ final class Tiers {
    * An idle link to the switch's most advanced replica of the newest release, if it has the group.
    */
   @Nullable ChassisLink toAsk(int switchKey, long group) {
-    return all()
-        .filter(replicas -> replicas.shard.owns(switchKey))
-        .flatMap(replicas -> replicas.links.stream())
-        .filter(link -> ours(link.view()) && link.view().head() >= group && link.idle())
-        .filter(link -> !superseded(link, switchKey))
-        .max(Comparator.comparingLong(link -> link.view().head()))
+    return tiers.stream()
+        .flatMap(tier -> tier.owner(switchKey).voices.stream())
+        .filter(voice -> ours(voice.view()) && voice.view().head() >= group && voice.link().idle())
+        .filter(voice -> !superseded(voice, switchKey))
+        .max(Comparator.comparingLong(voice -> voice.view().head()))
+        .map(Voice::link)
         .orElse(null);
   }
 
+  private static int rulesVersion(Voice voice) {
+    return voice.link().rulesVersion();
+  }
+
+  /** The replicas whose word is about the present. */
+  private static Stream<Voice> heard(Replicas replicas) {
+    return replicas.valid.stream().filter(voice -> voice.view().fresh());
+  }
+
+  private void forEachShard(Consumer<Replicas> action) {
+    tiers.forEach(tier -> tier.shards.forEach(action));
+  }
+
   private Stream<Replicas> all() {
-    return byShardCount.values().stream().flatMap(List::stream);
+    return tiers.stream().flatMap(tier -> tier.shards.stream());
   }
 }

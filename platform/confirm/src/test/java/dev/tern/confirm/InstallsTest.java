@@ -9,7 +9,6 @@ import dev.tern.node.Framing;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
-import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
@@ -52,7 +51,8 @@ class InstallsTest {
     Replica(int index, int count, int rulesVersion) {
       this.rulesVersion = rulesVersion;
       Loop loop = host.newLoop("shard");
-      links = new InputLinks(loop, "chassis", new Shard(index, count), this);
+      links = new InputLinks(loop, "chassis", count);
+      links.add(index, this);
       loop.execute(() -> links.start(List.of(INPUT)));
       world.run(ofMillis(20));
     }
@@ -80,7 +80,7 @@ class InstallsTest {
 
     Replica says(Progress next) {
       progress = next;
-      links.report();
+      links.report(true);
       world.run(ofMillis(20));
       return this;
     }
@@ -157,7 +157,7 @@ class InstallsTest {
   void everyShardMustSpeak() {
     assertThat(pending(1, 7).undecided(3)).isTrue();
     new Replica(0, 2).at(9, Map.of());
-    assertThat(pending(1, 7).undecided()).containsExactly(new Shard(1, 2));
+    assertThat(pending(1, 7).undecided().indexes().stream()).containsExactly(1);
     new Replica(1, 2).at(8, Map.of());
     assertThat(pending(8, 7).installed()).isTrue();
     assertThat(pending(9, 7).installed()).isFalse();

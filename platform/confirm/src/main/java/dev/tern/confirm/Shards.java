@@ -1,0 +1,17 @@
+package dev.tern.confirm;
+
+import dev.tern.node.Shard;
+import java.util.BitSet;
+
+/** Some of the shards of a tier that has {@code count} of them. */
+public record Shards(int count, BitSet indexes) {
+  public static final Shards NONE = new Shards(1, new BitSet());
+
+  public boolean own(int switchKey) {
+    return indexes.get(Shard.of(switchKey, count));
+  }
+
+  public boolean isEmpty() {
+    return indexes.isEmpty();
+  }
+}
