@@ -40,7 +40,7 @@ final class Duty {
   void review(int switchKey, boolean able, Twin twin, long now, BooleanSupplier handBack) {
     ableSince = able && wasAble ? ableSince : now;
     wasAble = able;
-    boolean twinServes = twin.claim(switchKey) != Claim.NONE;
+    boolean twinServes = twin.claim(switchKey) != Cover.NONE;
     standsBy = twinServes && !twin.follows();
     if (!twinServes) {
       driving |= twin.follows() || now - ableSince >= HEAD_START_NANOS;

@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 final class SwitchControl implements Session.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
 
-  /** A version that took this long to read leaves too long a time with nobody watching. */
-  private static final long BLIND_NANOS = SECONDS.toNanos(2);
+  /** A switch that is out of reach for this long, with no monitor in place, is read afresh. */
+  private static final long BLIND_NANOS = SECONDS.toNanos(1);
 
   /** A switch with so many rules to write is slow by its own tenants' doing. */
   private static final int HEAVY_RULES = 1000;
@@ -34,7 +34,12 @@ final class SwitchControl implements Session.Listener {
   private final JobChooser jobs;
   private final SeatKeeper seats;
   private final Diagnosis diagnosis;
-  private Claim claim = Claim.NONE;
+  private Cover claim = Cover.NONE;
+
+  /** Whether the switch has answered since it was asked to report edits. */
+  private boolean monitored;
+
+  private long inSightAt;
 
   /** Whether the fleet has this in its list to decide for, and in its list to report. */
   boolean queuedToDecide;
@@ -92,8 +97,8 @@ final class SwitchControl implements Session.Listener {
   boolean waitsForItsTurn() {
     boolean well =
         known.duty.driving()
-            ? claim == Claim.VOUCHES && diagnosis.trouble().harmless()
-            : fleet.twin().claim(key) == Claim.VOUCHES && !fleet.twin().findsDoubtful(key);
+            ? claim == Cover.VOUCHES && diagnosis.trouble().harmless()
+            : fleet.twin().claim(key) == Cover.VOUCHES && !fleet.twin().findsDoubtful(key);
     return well
         && known.backlog.complete()
         && Math.max(known.backlog.rules(), known.attempts.rules()) < HEAVY_RULES;
@@ -215,6 +220,7 @@ final class SwitchControl implements Session.Listener {
     known.disconnection = reason;
     known.silent = false;
     known.watching = false;
+    monitored = false;
     known.author = Author.UNKNOWN;
     known.version = null;
     jobs.disconnected();
@@ -236,9 +242,7 @@ final class SwitchControl implements Session.Listener {
   @Override
   public void done(Job.Outcome outcome) {
     boolean onlyRead = known.attempts.reading();
-    if (onlyRead && fleet.now() - known.attempts.startedAt() > BLIND_NANOS) {
-      known.trust.lostSight();
-    }
+    monitored = known.watching;
     known.attempts.finish(outcome.refusal(), fleet.now());
     if (jobs.answerPreview(outcome)) {
       holds(outcome.held());
@@ -258,7 +262,7 @@ final class SwitchControl implements Session.Listener {
     } else if (outcome.difference() != null) {
       known.trust.foundWrong();
     } else if (before != null && after != null && after.group() > before.group()) {
-      known.trust.leftToOthers(true); // Whoever writes has checked the table, and watches it.
+      known.trust.overtaken();
     }
     if (known.trust.wrong() != wasWrong) {
       fleet.toReport(this);
@@ -332,11 +336,16 @@ final class SwitchControl implements Session.Listener {
     if (known.speaks() != spoke && diagnosis.reportedTrouble()) {
       fleet.toReport(this);
     }
-    Claim twins = fleet.twin().claim(key);
-    boolean checked = twins == Claim.VOUCHES && known.connected;
+    if (monitored || known.answers()) {
+      inSightAt = fleet.now();
+    } else if (fleet.now() - inSightAt > BLIND_NANOS) {
+      known.trust.lostSight();
+    }
+    Cover twins = fleet.twin().claim(key);
+    boolean checked = twins == Cover.VOUCHES && known.connected;
     if (known.duty.driving()
         ? checked && !known.trust.vouches() && !known.trust.wrong()
-        : twins != Claim.NONE) {
+        : twins != Cover.NONE) {
       known.trust.leftToOthers(checked);
     }
     setServing(able && known.duty.driving());
@@ -348,6 +357,7 @@ final class SwitchControl implements Session.Listener {
   void watch(boolean wanted) {
     if (known.watching != wanted) {
       known.watching = wanted;
+      monitored = false;
       Objects.requireNonNull(known.session).watch(wanted);
     }
   }
@@ -367,7 +377,7 @@ final class SwitchControl implements Session.Listener {
   }
 
   private void updateClaim() {
-    Claim next = !known.serving ? Claim.NONE : known.trust.vouches() ? Claim.VOUCHES : Claim.SERVES;
+    Cover next = !known.serving ? Cover.NONE : known.trust.vouches() ? Cover.VOUCHES : Cover.SERVES;
     if (claim != next) {
       claim = next;
       fleet.twin().tell(key, next);
@@ -375,7 +385,8 @@ final class SwitchControl implements Session.Listener {
   }
 
   void decide() {
-    watch(known.watching && known.duty.driving() && !known.author.anotherRelease());
+    boolean mayBeAlone = known.duty.driving() || !known.answers();
+    watch(known.watching && mayBeAlone && !known.author.anotherRelease());
     updateClaim();
     Version held = known.ours();
     if (held != null && known.trust.vouches() && !known.backlog.isEmpty()) {

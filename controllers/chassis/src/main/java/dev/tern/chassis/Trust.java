@@ -16,6 +16,7 @@ final class Trust {
 
   private Level level = Level.BLIND;
   private boolean checking;
+  private boolean overtakenOnce;
 
   boolean wrong() {
     return level == Level.WRONG;
@@ -29,17 +30,29 @@ final class Trust {
   void foundWrong() {
     level = Level.WRONG;
     checking = false;
+    overtakenOnce = false;
   }
 
   void lostSight() {
     level = wrong() ? Level.WRONG : Level.BLIND;
     checking = false;
+    overtakenOnce = false;
   }
 
   /** Another replica answers for the table, and may have checked it. */
   void leftToOthers(boolean checked) {
     level = checked ? Level.SOUND : Level.BLIND;
     checking = false;
+    overtakenOnce = false;
+  }
+
+  /**
+   * Another replica has written. One bundle may have been on its way for any length of time, but
+   * whoever goes on writing has checked the table, and watches it.
+   */
+  void overtaken() {
+    level = overtakenOnce ? Level.SOUND : level;
+    overtakenOnce = true;
   }
 
   void beginCheck() {

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The shard's other replica, as this one hears it. On each tick the two trade the report that input
- * controllers get, their {@link Claim}s and their delays. From those this replica judges whether it
- * would do better, and so takes the {@link Lead}. Time is counted in ticks, so a replica that was
- * itself paused does not blame its twin.
+ * controllers get, how they {@link Cover} each switch, and their delays. From those this replica
+ * judges whether it would do better, and so takes the {@link Lead}. Time is counted in ticks, so a
+ * replica that was itself paused does not blame its twin.
  */
 final class Twin {
   private static final int FORMAT = 4;
@@ -60,7 +60,7 @@ final class Twin {
   private final Shard shard;
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private final Runnable afterClose;
-  private final Int2ObjectMap<Claim> ownClaims = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Cover> ownClaims = new Int2ObjectOpenHashMap<>();
   private final Lead lead;
   private final Past ownHeads = new Past();
   private final Past ownWholes = new Past();
@@ -101,10 +101,10 @@ final class Twin {
     return flaw == Flaw.ABSENT || lead.ours();
   }
 
-  Claim claim(int switchKey) {
+  Cover claim(int switchKey) {
     return flaw == Flaw.ABSENT || connection == null
-        ? Claim.NONE
-        : connection.claims.getOrDefault(switchKey, Claim.NONE);
+        ? Cover.NONE
+        : connection.claims.getOrDefault(switchKey, Cover.NONE);
   }
 
   /**
@@ -150,15 +150,15 @@ final class Twin {
   }
 
   /** Tells the twin, with the next report. */
-  void tell(int switchKey, Claim own) {
+  void tell(int switchKey, Cover own) {
     set(ownClaims, switchKey, own);
     if (connection != null) {
       connection.untold.add(switchKey);
     }
   }
 
-  private static void set(Int2ObjectMap<Claim> claims, int switchKey, Claim claim) {
-    var _ = claim == Claim.NONE ? claims.remove(switchKey) : claims.put(switchKey, claim);
+  private static void set(Int2ObjectMap<Cover> claims, int switchKey, Cover claim) {
+    var _ = claim == Cover.NONE ? claims.remove(switchKey) : claims.put(switchKey, claim);
   }
 
   void laggingChanged(int switchKey) {
@@ -240,7 +240,7 @@ final class Twin {
     @SuppressWarnings("NullAway.Init")
     private Link link;
 
-    final Int2ObjectMap<Claim> claims = new Int2ObjectOpenHashMap<>();
+    final Int2ObjectMap<Cover> claims = new Int2ObjectOpenHashMap<>();
     IntSet untold = IntSet.of();
     long servedThrough;
     long whole;
@@ -270,7 +270,7 @@ final class Twin {
       out.writeBoolean(behind).writeBoolean(ownSwamped).writeLong(ownDelayNanos);
       out.writeLong(ownServedThrough).writeLong(Twin.this.whole);
       if (!untold.isEmpty()) {
-        untold.forEach(key -> ownClaims.getOrDefault(key, Claim.NONE).write(out.writeInt(key)));
+        untold.forEach(key -> ownClaims.getOrDefault(key, Cover.NONE).write(out.writeInt(key)));
         untold = new IntOpenHashSet();
       }
     }
@@ -300,7 +300,7 @@ final class Twin {
       whole = in.readLong();
       while (in.isReadable()) {
         int key = in.readInt();
-        set(claims, key, Claim.read(in));
+        set(claims, key, Cover.read(in));
         changedClaims.add(key);
       }
     }

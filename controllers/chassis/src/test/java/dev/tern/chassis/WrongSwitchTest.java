@@ -168,6 +168,33 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
+  @Test
+  void anEditWhileBothReplicasAreCutOffIsFoundWhenEitherReturns() {
+    for (int millis = 1500; millis < 6000; millis += 500) {
+      for (String stays : List.of("chassis-0", "chassis-1", "nobody")) {
+        for (boolean busy : List.of(true, false)) {
+          plugIn();
+          machine.afterCommit(_ -> {}); // A bundle sent before the edit arrives after it.
+          for (int key = 1; key <= 4; key++) {
+            bed.world.cut("chassis-0", "machine-" + key);
+            bed.world.cut("chassis-1", "machine-" + key);
+          }
+          if (busy) {
+            bed.plug(1, 2, 3);
+          }
+          bed.world.run(ofMillis(millis - 500));
+          Edit.ADD.make.accept(this);
+          bed.world.run(ofMillis(busy ? 500 : 2000));
+          bed.world.heal();
+          bed.world.cut(stays, "machine-2");
+          assertThat(bed.world.runUntil(this::right, ofSeconds(2)))
+              .as("%d ms, busy %s, %s stays cut off", millis, busy, stays)
+              .isTrue();
+        }
+      }
+    }
+  }
+
   /** The cut is short enough for the connections to survive it. */
   @Test
   void aStandbyThatWasCutOffTooReadsTheTableBeforeItWrites() {

@@ -3,7 +3,7 @@ package dev.tern.chassis;
 import io.netty.buffer.ByteBuf;
 
 /** What a replica tells its twin of one switch. */
-enum Claim {
+enum Cover {
   /** It does not drive the switch, or cannot move it forward. */
   NONE,
   /** It serves the switch, and has yet to check or repair the table. */
@@ -15,7 +15,7 @@ enum Claim {
     out.writeBoolean(this != NONE).writeBoolean(this == VOUCHES);
   }
 
-  static Claim read(ByteBuf in) {
+  static Cover read(ByteBuf in) {
     boolean serves = in.readBoolean();
     return in.readBoolean() ? VOUCHES : serves ? SERVES : NONE;
   }
