@@ -4,22 +4,27 @@
 Starts a cluster and N instances of Open vSwitch, loads 15 ports a switch, and then sends changes
 at each rate in turn, in an open loop. A change is timed from when it was due until its
 wait=installed answer arrives, so the time includes the confirmation's way back. Interfaces are
-plugged into the switches as ports come and go. No packets are sent. Prints JSON lines.
+plugged into the switches as ports come and go: by label, or by number for a release up to 0.2.0.
+An added port is also timed until it is up. Guests keep flows alive in each datapath, which every
+change must revalidate. Prints JSON lines, with the cores that each kind of process used.
 
-    taskset -c 0-15 tools/ovs-bench.py /tmp/run --switches 200 --rates 50 200 1000
+    tools/ovs-bench.py /tmp/run --switches 200 --warm-up 400 --rates 100 400 [--release FOLDER]
 """
 
 import argparse
 import asyncio
 import collections
+import contextlib
 import itertools
 import json
 import math
 import os
 import random
+import re
 import signal
 import subprocess
 import time
+import urllib.request
 import uuid
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -32,6 +37,8 @@ MIX = {"add_port": 30, "delete_port": 30, "move_port": 20, "toggle_rule": 18, "r
 BASE_RULES = [{"direction": "egress"}, {"direction": "ingress", "remote_group": "all"},
               {"direction": "ingress", "protocol": "tcp", "port_min": 443, "port_max": 443}]
 MOST_REQUESTS = 1500
+PACKET_PERIOD = 5
+DATABASE_ABOVE = 32  # A switch's database listens so many ports above OpenFlow.
 
 
 def report(phase, **values):
@@ -41,25 +48,36 @@ def report(phase, **values):
 class Switch:
     """One Open vSwitch, and the hypervisor's connection to its database."""
 
-    def __init__(self, number, folder, port):
-        self.name, self.port, self.ofports = f"hv-{number}", port, itertools.count(1)
-        self.folder, self.rows, self.database = folder / self.name, {}, None
+    def __init__(self, release, number, folder, base_port):
+        self.name, self.ofports = f"hv-{number}", itertools.count(1)
+        self.port = port = base_port + number // DATABASE_ABOVE * DATABASE_ABOVE + number
+        self.labels = (release / "bin/tern-attach").exists()
+        self.folder, self.rows, self.database, self.control = folder / self.name, {}, None, None
         self.datapath, self.ip = f"{number + 1:016x}", f"100.64.{number // 250}.{number % 250 + 1}"
         self.folder.mkdir(parents=True)
         with open(self.folder / "ovs.log", "w") as log:
             self.process = subprocess.Popen(
-                ["nice", "-n", "15", ROOT / "packaging/release/libexec/ovs-switch", self.folder,
+                ["nice", "-n", "15", release / "libexec/ovs-switch", self.folder,
                  f"ptcp:{port}:127.0.0.1", self.datapath, "", self.ip, "", "--pidfile",
                  "--enable-dummy=system", "--disable-system", "--disable-system-route"],
                 stdout=log, stderr=log)
 
     def put(self):
-        return {"op": "put", "kind": "switch", "name": self.name, "tunnel_ip": self.ip,
+        database = {"ovsdb": f"tcp:127.0.0.1:{self.port + DATABASE_ABOVE}"} if self.labels else {}
+        return {"op": "put", "kind": "switch", "name": self.name, "tunnel_ip": self.ip, **database,
                 "address": f"tcp:127.0.0.1:{self.port}", "datapath_id": self.datapath}
 
+    async def listening(self):
+        while self.process.poll() is None:
+            with contextlib.suppress(ConnectionRefusedError):
+                return (await asyncio.open_connection("127.0.0.1", self.port))[1].close()
+            await asyncio.sleep(0.1)
+        raise SystemExit(f"a switch has ended: see {self.folder}/ovs.log")
+
     async def connect(self):
-        self.database, _ = await asyncio.get_running_loop().create_unix_connection(
-            DatabaseReplies, self.folder / "db.sock")
+        dial = asyncio.get_running_loop().create_unix_connection
+        self.database, _ = await dial(Replies, self.folder / "db.sock")
+        self.control, _ = await dial(Replies, self.folder / f"ovs-vswitchd.{self.process.pid}.ctl")
         self.transact({"op": "mutate", "table": "Open_vSwitch", "where": [], "mutations": [
             ["other_config", "insert", ["map", [["stats-update-interval", "3600000"]]]]]})
 
@@ -72,14 +90,22 @@ class Switch:
         return {"op": "mutate", "table": "Bridge", "where": [["name", "==", "br-int"]],
                 "mutations": [["ports", how, ["uuid", row]]]}
 
-    def plug(self, ofport):
+    def plug(self, ofport, label):
+        """Returns the fields that bind a port to the new interface."""
         name, row = f"vm{ofport}", self.rows.setdefault(ofport, str(uuid.uuid4()))
+        known_by = ({"external_ids": ["map", [["iface-id", label]]]} if self.labels
+                    else {"ofport_request": ofport})
         self.transact(
             {"op": "insert", "table": "Interface", "uuid-name": "new",
-             "row": {"name": name, "type": "dummy", "ofport_request": ofport}},
+             "row": {"name": name, "type": "dummy", **known_by}},
             {"op": "insert", "table": "Port", "uuid": row,
              "row": {"name": name, "interfaces": ["named-uuid", "new"]}},
             self.edit_bridge("insert", row))
+        return {"switch": self.name, **({"iface_id": label} if self.labels else {"ofport": ofport})}
+
+    def receive(self, ofport, packet):
+        request = {"id": 0, "method": "netdev-dummy/receive", "params": [f"vm{ofport}", packet]}
+        self.control.write(json.dumps(request).encode())
 
     def unplug(self, ofport):
         self.transact(self.edit_bridge("delete", self.rows.pop(ofport)))
@@ -90,10 +116,10 @@ class Switch:
         return int(reply.split("flow_count=")[1])
 
 
-class DatabaseReplies(asyncio.Protocol):
+class Replies(asyncio.Protocol):
     def data_received(self, data):
-        if b'"error":"' in data:
-            raise SystemExit(f"a switch's database refused an edit: {data}")
+        if b'"error":"' in data and b"no such dummy netdev" not in data:  # Just unplugged.
+            raise SystemExit(f"a switch refused a request: {data}")
 
 
 @dataclass(eq=False)
@@ -128,8 +154,10 @@ class Port:
 
     def bind(self, switch):
         self.switch, self.ofport = switch, next(switch.ofports)
-        switch.plug(self.ofport)
-        return {"switch": switch.name, "ofport": self.ofport}
+        return switch.plug(self.ofport, self.name)
+
+    def path(self):
+        return f"/v1/tenants/{self.subnet.tenant.name}/ports/{self.name}"
 
 
 @dataclass
@@ -224,9 +252,9 @@ class Api:
         server = next(self.servers)
         return await asyncio.open_connection(server.hostname, server.port)
 
-    async def post(self, body):
+    async def call(self, request, body=""):
         reader, writer = await self.connection()
-        writer.write(f"POST /v1/changes?wait=installed&timeout=60s HTTP/1.1\r\nHost: tern\r\n"
+        writer.write(f"{request} HTTP/1.1\r\nHost: tern\r\n"
                      f"Authorization: Bearer {self.token}\r\nContent-Type: application/json\r\n"
                      f"Content-Length: {len(body)}\r\n\r\n{body}".encode())
         head = (await reader.readuntil(b"\r\n\r\n")).lower()
@@ -237,7 +265,8 @@ class Api:
     async def install(self, ops):
         async with self.room:
             while True:
-                status, answer = await self.post(json.dumps({"ops": ops}))
+                status, answer = await self.call("POST /v1/changes?wait=installed&timeout=60s",
+                                                 json.dumps({"ops": ops}))
                 if status == 200 and answer["installed"]:
                     return
                 if status not in (429, 503):
@@ -246,9 +275,68 @@ class Api:
                 await asyncio.sleep(0.05)
 
 
-def cpu_seconds(pids):
-    fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
-    return sum(int(each[11]) + int(each[12]) for each in fields) / os.sysconf("SC_CLK_TCK")
+class Guests:
+    """Each port sends a datagram to a neighbour in turn. A datapath keeps its flow for 10 s."""
+
+    def __init__(self, api, work):
+        self.api, self.work = api, work
+
+    async def run(self, period):
+        while True:
+            subnets = collections.defaultdict(list)
+            for port in self.work.ports:
+                subnets[port.subnet].append(port)
+            for subnet, ports in subnets.items():
+                began = time.monotonic()
+                await self.send(subnet.tenant, ports)
+                share = period * len(ports) / len(self.work.ports)
+                await asyncio.sleep(share - (time.monotonic() - began))
+
+    async def send(self, tenant, ports):
+        _, page = await self.api.call(f"GET /v1/tenants/{tenant.name}/ports")
+        saved = {item["name"]: item for item in page["items"]}
+        ports = [port for port in ports if port.name in saved]
+        for port, peer in zip(ports, ports[1:] + ports[:1]):
+            source, target = saved[port.name], saved[peer.name]
+            port.switch.receive(
+                port.ofport, f"eth(src={source['mac']},dst={target['mac']}),eth_type(0x0800),"
+                f"ipv4(src={source['ip']},dst={target['ip']},proto=17,tos=0,ttl=64,frag=no),"
+                "udp(src=5000,dst=5000)")
+            await asyncio.sleep(0.001)
+
+
+class Meter:
+    """Counts CPU seconds by kind of process, with ended children's, and the bundles sent."""
+    HELPERS = ("ovsdb-server", "tern-guard", "tern-upkeep")
+
+    def __init__(self, nodes, switches):
+        self.nodes, self.switches = nodes, switches
+
+    def cpu(self):
+        seconds = collections.Counter(harness=time.process_time())
+        for node in self.nodes:
+            self.count(seconds, node["pid"], node["role"])
+        for switch in self.switches:
+            self.count(seconds, switch.process.pid, "ovs-vswitchd")
+        return seconds
+
+    def count(self, seconds, pid, kind):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            name, _, fields = Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(")")
+            kind = name if name in self.HELPERS else kind
+            seconds[kind] += sum(map(int, fields.split()[11:15])) / os.sysconf("SC_CLK_TCK")
+            for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+                self.count(seconds, child, kind)
+
+    def bundles(self):
+        counts = collections.Counter()
+        for node in self.nodes:
+            if node["role"] == "chassis":
+                with urllib.request.urlopen(f"http://127.0.0.1:{node['port']}/metrics") as page:
+                    for name, value in re.findall(r"^tern_chassis_(bundles|barriers)_total\S* (\S+)",
+                                                  page.read().decode(), re.MULTILINE):
+                        counts[name] += round(float(value))
+        return counts
 
 
 def summary(seconds):
@@ -258,16 +346,21 @@ def summary(seconds):
                                   for name, share in ranks.items() if ordered}}
 
 
-async def open_loop(api, work, rate, seconds, pids):
-    times = collections.defaultdict(list)
+async def open_loop(api, work, rate, seconds, meter):
+    times, until_up = collections.defaultdict(list), []
 
     async def send(kind, op, port, due):
         await api.install([op])
         times[kind].append(time.monotonic() - due)
+        if kind == "add_port" and port.switch.labels:
+            _, answer = await api.call(f"GET {port.path()}?wait=up&timeout=60s")
+            if not answer.get("up"):
+                raise RuntimeError(f"not up: {answer}")
+            until_up.append(time.monotonic() - due)
         if port:
             port.busy = False
 
-    cpu_before, api.refusals = {role: cpu_seconds(each) for role, each in pids.items()}, 0
+    bundles_before, cpu_before, api.refusals = meter.bundles(), meter.cpu(), 0
     start = due = time.monotonic()
     async with asyncio.TaskGroup() as sending:
         while due < start + seconds:
@@ -283,18 +376,19 @@ async def open_loop(api, work, rate, seconds, pids):
     elapsed = time.monotonic() - start
     return {"rate": rate, "all": summary(sum(times.values(), [])),
             "add_port": summary(times["add_port"]), "renumber": summary(times["renumber"]),
-            "refusals": api.refusals, "load_average": round(os.getloadavg()[0], 1),
-            "cores": {role: round((cpu_seconds(each) - cpu_before[role]) / elapsed, 2)
-                      for role, each in pids.items()}}
+            "up": summary(until_up), "refusals": api.refusals,
+            "load_average": round(os.getloadavg()[0], 1),
+            "cores": {kind: round((used - cpu_before[kind]) / elapsed, 2)
+                      for kind, used in meter.cpu().items()},
+            **(meter.bundles() - bundles_before)}
 
 
 async def measure(args, switches):
     cluster = json.loads((args.folder / "cluster.json").read_text())
-    pids = collections.defaultdict(list, harness=[os.getpid()])
-    for node in cluster["nodes"]:
-        pids[node["role"]].append(node["pid"])
-    pids["vswitchd"] = [switch.process.pid for switch in switches]
+    meter = Meter(cluster["nodes"], switches)
     api, work = Api(cluster), Workload(switches, random.Random(args.seed))
+    for switch in switches:
+        await switch.listening()
     await api.install([switch.put() for switch in switches])
     for switch in switches:
         await switch.connect()
@@ -304,16 +398,21 @@ async def measure(args, switches):
     await api.install(ops)
     report("cold", seconds=round(time.monotonic() - start, 2), ports=len(work.ports),
            rules=sum(switch.rule_count() for switch in switches))
-    if args.warm_up:
-        report("warm-up", **await open_loop(api, work, args.warm_up, args.seconds, pids))
-    for rate in args.rates:
-        report("load", **await open_loop(api, work, rate, args.seconds, pids))
+    async with asyncio.TaskGroup() as background:
+        traffic = background.create_task(Guests(api, work).run(PACKET_PERIOD))
+        if args.warm_up:
+            report("warm-up", **await open_loop(api, work, args.warm_up, args.seconds, meter))
+        for rate in args.rates:
+            report("load", **await open_loop(api, work, rate, args.seconds, meter))
+        traffic.cancel()
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("folder", type=lambda text: Path(text).resolve(), help="a new folder")
+    parser.add_argument("--release", type=lambda text: Path(text).resolve(),
+                        default=ROOT / "target/tern", help="unpacked; default: that of tools/build")
     parser.add_argument("--switches", type=int, default=50)
     parser.add_argument("--rates", type=int, nargs="+", default=[10, 50, 200, 1000])
     parser.add_argument("--seconds", type=float, default=20, help="at each rate")
@@ -323,10 +422,10 @@ def main():
     args = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     args.folder.mkdir()
-    tern, switches = ROOT / "tern", []
+    tern, switches = args.release / "bin/tern", []
     try:
         for number in range(args.switches):
-            switches.append(Switch(number, args.folder / "ovs", args.base_port + 400 + number))
+            switches.append(Switch(args.release, number, args.folder / "ovs", args.base_port + 400))
         subprocess.run([tern, "up", "--dir", args.folder, "--switches=0",
                         f"--base-port={args.base_port}"], check=True, stdout=subprocess.DEVNULL)
         asyncio.run(measure(args, switches))
