@@ -3,6 +3,7 @@ package dev.tern.chassis;
 import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.seat.WantedSeats;
 import dev.tern.chassis.seat.WantedSeats.Knowledge;
+import dev.tern.chassis.session.Session;
 import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.SeatReport;
@@ -30,8 +31,8 @@ final class SeatKeeper {
 
   void sighted(Sighting sighting) {
     if (wanted == null) {
-      wanted =
-          new WantedSeats(known.table, known.head(), Objects.requireNonNull(known.session)::follow);
+      Session session = Objects.requireNonNull(known.session);
+      wanted = new WantedSeats(known.table, known.head(), session::follow, session::seatReusedAt);
     }
     wanted.sighted(sighting);
   }

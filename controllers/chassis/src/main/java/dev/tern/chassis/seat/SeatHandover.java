@@ -7,7 +7,11 @@ import dev.tern.universal.Seat;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** The seats that a bundle is about to give to interfaces that did not have them. */
+/**
+ * The seats that a bundle is about to give to interfaces that did not have them.
+ *
+ * @param fence stops every chart that gives one of them to another
+ */
 record SeatHandover(Set<Seat> seats, Fence fence) {
   /** Ends every other interface's request for those seats, and fences out whoever might ask. */
   BridgeTransaction preparation(Bridge bridge) {

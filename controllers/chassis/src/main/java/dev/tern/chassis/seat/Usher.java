@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>An interface is moved to a seat only by a {@link Chart} that the switch has confirmed, and
  *       that the {@link Fence} does not stop.
- *   <li>A bundle that gives a seat to a new owner raises the fence first. It commits only once the
- *       seat is empty, muted, or held by an interface that the database shows to be that owner.
+ *   <li>A bundle that gives a seat to a new owner needs a fence that stops the charts of its former
+ *       owners. It commits only once the seat is empty, muted, or held by an interface that the
+ *       database shows to be that owner.
  * </ul>
  *
  * Muting needs no database, so a database that is down or missing delays no bundle for long.
@@ -57,6 +58,7 @@ public final class Usher {
   private @Nullable Sighting reported;
   private @Nullable Fence askedPast;
 
+  private long lastReuse = Long.MAX_VALUE;
   private @Nullable SeatHandover handover;
   private long handoverBegan;
   private @Nullable Runnable commit;
@@ -142,15 +144,30 @@ public final class Usher {
     act();
   }
 
+  /** From this group on, no seat has been given twice. */
+  public void reusedAt(long group) {
+    lastReuse = group;
+  }
+
   /** A bundle with this effect, which ends at this group, is being sent. */
   public void beginHandover(SeatChanges effect, long cluster, long group) {
     endHandover();
     Set<Seat> given = effect.given();
-    if (!given.isEmpty()) {
-      handover = new SeatHandover(given, new Fence(cluster, group));
+    var next = new SeatHandover(given, new Fence(cluster, Math.min(lastReuse, group)));
+    if (!given.isEmpty() && !needless(next)) {
+      handover = next;
       handoverBegan = loop.nanoTime();
       act();
     }
+  }
+
+  /** Usually the seats are new, and so there is nothing to prepare or to wait for. */
+  private boolean needless(SeatHandover next) {
+    Bridge bridge = bridge();
+    return bridge != null
+        && occupants.known()
+        && next.seats().stream().allMatch(seat -> occupants.at(seat.number()) == null)
+        && next.preparation(bridge).isEmpty();
   }
 
   /** Whether the bundle that is being sent may have to wait before it commits. */

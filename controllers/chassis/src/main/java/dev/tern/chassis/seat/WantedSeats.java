@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +23,40 @@ public final class WantedSeats {
     FIRST_HAND
   }
 
+  /** So many numbers of former seats are remembered. */
+  private static final int REMEMBERED = 64;
+
   private final Set<Seat> seats;
   private final Consumer<@Nullable Chart> usher;
+  private final LongConsumer reuse;
+
+  /** The numbers that have been seats since the usher last heard of a reuse. */
+  private final IntSet used = new IntOpenHashSet();
+
   private long changedAt;
   private Knowledge charted = Knowledge.NONE;
   private boolean chartDue;
   private Sighting sighting = new Sighting(null, null);
   private @Nullable IntSet taken;
 
-  /** Starts from the table as it is at the group. */
-  public WantedSeats(DesiredTable table, long group, Consumer<@Nullable Chart> usher) {
+  /**
+   * Starts from the table as it is at the group.
+   *
+   * @param reuse is told what {@link Usher#reusedAt} needs, before any later update is sent
+   */
+  public WantedSeats(
+      DesiredTable table, long group, Consumer<@Nullable Chart> usher, LongConsumer reuse) {
     this.seats = SeatChanges.in(table.fill()).given();
     this.changedAt = group;
     this.usher = usher;
+    this.reuse = reuse;
+    assumeReuse();
+  }
+
+  private void assumeReuse() {
+    used.clear();
+    seats.forEach(seat -> used.add(seat.number()));
+    reuse.accept(changedAt);
   }
 
   /** Returns whether the update changes a seat. */
@@ -44,9 +66,16 @@ public final class WantedSeats {
     }
     SeatChanges effect = SeatChanges.in(List.of(update.local()));
     boolean changed = seats.removeAll(effect.takenAway());
-    changed |= seats.addAll(effect.given());
+    boolean reused = false;
+    for (Seat seat : effect.given()) {
+      changed |= seats.add(seat);
+      reused |= !used.add(seat.number());
+    }
     if (changed) {
       changedAt = update.group();
+      if (reused || used.size() > seats.size() + REMEMBERED) {
+        assumeReuse();
+      }
       chartDue = true;
       sighted(sighting);
     }

@@ -136,6 +136,12 @@ public final class Session {
     driver.toDriver(() -> Objects.requireNonNull(target.usher).follow(chart));
   }
 
+  /** Tells the usher, before any later job. This connection must have had a sighting. */
+  public void seatReusedAt(long group) {
+    Connection target = announced();
+    driver.toDriver(() -> Objects.requireNonNull(target.usher).reusedAt(group));
+  }
+
   private Connection announced() {
     if (announced == null) {
       throw new IllegalStateException("switch " + switchKey + " is not connected");

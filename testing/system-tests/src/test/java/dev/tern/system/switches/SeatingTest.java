@@ -282,18 +282,36 @@ class SeatingTest {
   }
 
   @Test
-  void aWriteThatWasDelayedPastABundleThatGivesASeatIsRefused() throws Exception {
-    plug("stale");
+  void aBundleThatGivesANewSeatNeedsNoWordFromTheDatabase() {
+    letControllersAct("before-fresh");
+    String fence = vsctl("get bridge br-int external_ids:tern-fence");
+    bind("fresh");
+    assertThat(vsctl("get bridge br-int external_ids:tern-fence")).isEqualTo(fence);
+    plugIn("fresh");
+  }
+
+  /** The controllers remember only some former seats, so a hundred others may come in between. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void aWriteThatWasDelayedPastABundleThatGivesItsSeatAgainIsRefused(int between) throws Exception {
+    String name = "stale-" + between;
+    int seat = bind(name);
+    letControllersAct("before-" + name);
+    plug(name);
     try (var host = new NettyHost(certificate("chassis-0"))) {
       var writer = new DelayedWriter(host.newLoop("writer"));
       Bridge seen = writer.bridge.get(60, TimeUnit.SECONDS);
       Interface stale =
-          seen.interfaces().stream()
-              .filter(i -> i.name().equals("stale"))
-              .findFirst()
-              .orElseThrow();
+          seen.interfaces().stream().filter(i -> i.name().equals(name)).findFirst().orElseThrow();
       var transaction = new BridgeTransaction(seen);
-      transaction.move(stale, bind("newer"));
+      transaction.move(stale, seat);
+      patch(name, "'enabled':false");
+      for (int i = 0; i < between; i++) {
+        patch("anchor", "'switch':'hv-0'");
+        patch("anchor", "'switch':'hv-1'");
+      }
+      patch(name, "'enabled':true");
+      assertThat(seatOf(name)).isEqualTo(seat);
       writer.loop.execute(() -> writer.database.transact(transaction));
       assertThat(writer.outcome.get(60, TimeUnit.SECONDS)).isEqualTo("overtaken");
     }
