@@ -18,6 +18,9 @@ import java.util.List;
 /**
  * Runs a few client commands against a stand-in, so that the JVM can record the classes that they
  * load. Later commands start from that cache.
+ *
+ * <p>Every start links all of the cache, so it must stay clear of what makes certificates: that
+ * would have the JVM check the signature of a large jar each time.
  */
 public final class Rehearsal {
   private static final byte[] ANSWER =
@@ -40,7 +43,10 @@ public final class Rehearsal {
       var api = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
       Folders.writeJson(dir.resolve("cluster.json"), new ApiAccess(List.of(api), "none", null));
       Path change = Files.writeString(dir.resolve("change.yaml"), "kind: tenant\nname: acme\n");
-      run("--help");
+      for (String command : List.of("delete", "drain", "rules", "trace")) {
+        run(command, "--help");
+      }
+      run("get", "ports", "--dir=" + dir);
       run("status", "--dir=" + dir, "-o=json");
       run("get", "tenants", "--dir=" + dir, "-o=yaml");
       run("apply", "-f", change.toString(), "--dir=" + dir);
