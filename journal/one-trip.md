@@ -31,7 +31,7 @@ These were weighed, and only the chosen ones were built.
 
 It was made on Open vSwitch's main branch at `d6a632a9b`, and tested on 3.1.0. A bundle goes without a barrier only if
 
-1. it advances between two versions of one release, and hands over no seat;
+1. it advances between two versions of one release, and [waits for no seat](real-switches.md#a-new-seat);
 2. this connection has answered a barrier, with no error, after a sealed bundle; and
 3. it has done so for the shape of every rule in this bundle. An addition also proves a deletion, which carries the same match.
 
