@@ -48,7 +48,7 @@ plugging's later changes gather during the first look, and each asked for a seco
 but [that fell behind](seats.md#a-row-outlives-its-device). A plugging now takes two or three of those tools, where it took five or more.
 
 The guard also waits until a new row has a number. It could stamp a row that had replaced its namesake before the switch wrote the old seat into it,
-and would then have left it there. That was found by reading, and never seen.
+and then left it on that seat until a controller came. That was found by reading, and shown by pausing the switch during the replacement.
 
 The upkeep skips the seconds in which 500,000 new connections a second could not fill half of the table, so it looks every 4 s at an empty one.
 
@@ -80,6 +80,7 @@ taken away and given again, at once and after a hundred others.
 
 Every command had become 130 ms slower. The rehearsal that fills the start-up cache printed the main help, which loads every command, and so
 `Authority`. The JVM links the whole cache as it starts. That class needs one from Bouncy Castle, whose jar is signed and so cannot be cached, and each start
-checked the signature. The rehearsal now leaves those commands out. CLI
+checked the signature. The rehearsal now leaves those commands out.
+`tern --version` went from 419 to 285 ms, against 295 for 0.2.0 (means of 16 runs in turns, on the busy machine). `.ci/run` checks that the jar stays unread.
 
 A plain class archive, picocli on the boot path and no replayed profiles were each tried once. None took more than 30 ms off a `tern get`.

@@ -145,6 +145,23 @@ class SeatingTest {
         .isTrue();
   }
 
+  /** The new row inherits the seat, but shows that only once the switch has looked at it. */
+  @Test
+  void theGuardUnseatsAReplacementWhoseNumberComesLate() throws InterruptedException {
+    bind("replaced");
+    plugIn("replaced");
+    cluster.chaos().inflict(Fault.PAUSE, cluster.local().controllers());
+    cluster.chaos().inflict(Fault.PAUSE, List.of(ovs.node()));
+    vsctl(
+        "--no-wait del-port replaced -- add-port br-int replaced"
+            + " -- set interface replaced type=dummy external_ids:iface-id=successor");
+    Thread.sleep(Duration.ofSeconds(1));
+    cluster.chaos().mend(List.of(ovs.node()));
+    String find = "--bare --columns=name find interface name=replaced ofport>0 ofport<";
+    assertThat(Waiting.until(Duration.ofSeconds(30), () -> !vsctl(find + Seat.FIRST).isEmpty()))
+        .isTrue();
+  }
+
   @Test
   void anInterfaceThatLosesItsIdLeavesEvenIfItAsksForANumberThatIsTaken() {
     bind("leaver");
