@@ -51,6 +51,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [port-up](port-up.md) | Where a port's `up` lives |
 | [connections](connections.md) | The other end's switch vouches for a forgotten connection; fragments, odd packets and a port's share of a hypervisor |
 | [ordinary-hypervisors](ordinary-hypervisors.md) | No meters, no flush, and a connection limit only for a port that crowds the table |
+| [real-switches](real-switches.md) | What seating and the hypervisor's scripts cost; a new seat in one trip; a slow start of commands |
 | [restore](restore.md) | Keys, MACs and seats after a restore |
 | [new-history](new-history.md) | Group numbers and revisions after saved changes are lost |
 | [feature-level](feature-level.md) | One feature level, and new fields beside an old release |

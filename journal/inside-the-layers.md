@@ -395,7 +395,8 @@ itself says whose each seat is. Each replica follows a real switch's ports over 
 - A replica moves an interface to a seat only once the switch has confirmed that seat's rules. It leaves another cluster's switch alone.
 - The bridge's `external_ids:tern-fence` holds the newest group that any writer knew. A replica that has not computed that group
   writes nothing. Each transaction is conditional on the fence, and on the ids of the interfaces that it touches.
-- A bundle that gives a seat to a new owner first raises the fence. It waits 50 ms at most for that, or 1 s just after connecting.
+- A bundle that gives a seat first raises the fence, unless that already stops all who knew a former owner.
+  It waits 50 ms at most for that, or 1 s just after connecting.
   It commits only when the seat is empty, muted, or held by an interface that the database shows to be the owner.
 
 If the database cannot be reached, the fence is not raised. A write that a paused replica prepared for a seat's earlier owner could

@@ -30,6 +30,7 @@ Everything shared one otherwise idle machine of 32 cores. The table has the medi
 So knowing interfaces by their labels still costs time. A hypervisor spends 4.9% of a core, against 2.2%. Seating changes the bridge's
 configuration three times for each plugging instead of once, and the switch reads no bundle meanwhile. That probably explains most of the gap;
 it was not isolated. The third change, which withdraws the request, [is needed](seats.md#withdrawing-the-request).
+In a profile of a chassis controller, news from the databases took half of the time spent in Java. Each update rebuilds the whole bridge; that is not tuned.
 
 ## The scripts
 
@@ -81,6 +82,6 @@ taken away and given again, at once and after a hundred others.
 Every command had become 130 ms slower. The rehearsal that fills the start-up cache printed the main help, which loads every command, and so
 `Authority`. The JVM links the whole cache as it starts. That class needs one from Bouncy Castle, whose jar is signed and so cannot be cached, and each start
 checked the signature. The rehearsal now leaves those commands out.
-`tern --version` went from 419 to 285 ms, against 295 for 0.2.0 (means of 16 runs in turns, on the busy machine). `.ci/run` checks that the jar stays unread.
+`tern --version` went from 419 to 285 ms, against 295 for 0.2.0 (means of 16 runs in turns, on the busy machine).
 
 A plain class archive, picocli on the boot path and no replayed profiles were each tried once. None took more than 30 ms off a `tern get`.
