@@ -32,12 +32,13 @@ controller would always win it, so each says whose change waits there, and gives
 | --- | --- | --- |
 | rules that a switch has yet to write | 50,000 | large changes for that switch, and the tenants that filled it |
 | rules of all large changes under way | the limit on one change | large changes |
-| saved work that is not written | a second's drain, or the floor | everyone, lightest first; a flood is refused after 500 ms |
+| saved work that is not written | a second's drain, or the floor | everyone, lightest first; a flood is refused |
+| a controller's changes on their way to the log | 500, or an eighth of a second's drain | the same |
 | the apply thread | a tenth for large changes of tenants over their share | those tenants |
 | a tenant's changes on their way to the log | 16; one if it is over its share | that tenant |
 | a tenant's time on worker threads | a tenth of a processor, but only while it has several jobs waiting | that tenant |
 
-A tenant no longer has a rate at which it is refused, so a restart has no budget to refill. Holding a flood's requests for 500 ms also does
+A tenant no longer has a rate at which it is refused, so a restart has no budget to refill. Holding a flooding tenant's requests for 500 ms also does
 what the separate pacing of refusals did.
 
 ## Results
@@ -51,7 +52,10 @@ One run each, on a 32-core virtual machine with nothing else running. Times are 
 | import 3,000 tenants | 1.66 s | 1.15 s |
 | worst revocation meanwhile: other switches; the same | 0.23; 0.26 s | 0.31; 0.62 s |
 
-The drain and the import are slower than without admission, probably since their parts enter the log one by one.
+The drain and the import are slower than without admission, probably since their parts enter the log one by one. On 8 busy cores a later
+run gave 0.88, 1.12 and 1.34 times 0.2.0's times.
+
+Under a calm 1,000 changes a second, admission was in 44 of an input controller's 1,502 Java samples, and `RewriteEstimate` in 41.
 
 | `tern bench --scenario bully --duration 30s`, full size, ms | first form | ordered by large work |
 | --- | --- | --- |
@@ -73,14 +77,34 @@ These had 8 cores of a busy machine:
 | a small tenant's worst on a switch that 80 tenants load | 16 s | 3.7 s |
 | eight tenants move 19,900 ports at once, on the same switches | one accepted | five or six in 6.3 s; the rest get a 429 after 5 s |
 
-With one controller of each layer killed, `bully` has run only at scale 0.25 on those 8 cores. The checker passed, and no bystander got a 429.
-But the worst was 1.0 s on other switches and 8.3 s on the same. A guess: a switch that is being taken over reads as unreachable, so its
-load is forgotten and further moves get in.
+Those refusals stay. Each such move keeps the switches for over a second, so the eighth would start after 7 s or more. A failure just then
+would break the promised 10 s, so that queue is simply too old.
 
-In a flood, a client with a fixed number of connections now falls behind sooner, since each refusal takes 500 ms. 
-**`OverloadTest` fails on 8 cores.** The checker passes in both cases, but a 429 took 3.7 and 2.8 s at p99, against the test's 1 s. The
-cause was not found. The controllers were short of CPU, with thousands of 503s. A flood is now parsed before it is refused, so the first thing to
-try is refusing unparsed while the queues hold more than can drain. Turns were not run on those cores; on 12 they had failed with 1.1 and 1.3 s.
+## A switch that is taken over
+
+With one controller of each layer killed, `bully` at scale 0.25 on 8 cores gave a worst bystander of 8.3 and 6.9 s on the bullies'
+switches, in two runs. A trace showed why. Under load a switch was often overtaken, and then listed as "being checked". Admission took
+that for unreachable, forgot the switch's load, and let the next move in. Reports now tell a switch that is being mended from one that cannot be
+reached, and the first keeps its load. That was not the whole cause: the next run still gave 6.1 s on the same switches and 1.2 s on others,
+against the 3 s and 500 ms that are wanted. On those cores one move alone took up to 3.5 s. It has not been run at full size.
+
+## Refusing a flood quickly
+
+`OverloadTest` sends 20,000 changes a second with the operator's token, and wants a 429 within 1 s at p99. On 8 cores it took 3.7 and 2.8 s.
+The record showed that 96% of the refusals came from the log's own queue, which gives up after 2 s. Admission let 8,000 changes into it
+at each controller, so the unfair queue did the waiting. Every change was also parsed first, so the HTTP threads fell seconds behind.
+
+| one run each, on 8 cores of a busy machine | 429 at p99, s: slow logical; slow chassis |
+| --- | --- |
+| as first built | 3.7; 2.8 |
+| 1,000 unsaved; operators refused unparsed once their queue is 500 ms old, or while the HTTP threads stay behind | 1.2; 0.9, and a change took over 10 s |
+| 500 unsaved; 250 ms; a switch's load kept without a list of changes; takeovers that read no table | 0.54; 0.49, and the worst change took 6 s |
+
+A flood is now refused as it arrives, and what is in the queue stays there, so a burst that the log can take is still served. At 15,000
+changes a second a healthy controller has up to 1,400 unsaved, so the 500 grows to an eighth of a second's drain.
+"Behind" first meant 100 ms late for 100 ms. One stall of half a second beside the bullies then gave the usual load 127 refusals.
+It now means 1,500 late changes in a row, which takes a flood or a pause of two seconds.
+The test passes with both changes. With the load generator in a cold process of its own, refusals still took up to 2.4 s in the first seconds, and 1.8 s at p99 overall.
 
 ## What I got wrong
 
@@ -95,6 +119,7 @@ try is refusing unparsed while the queues hold more than can drain. Turns were n
 ## What is not covered
 
 - A first burst of changes that are each too small to be suspected is in the log before its cost is known.
+- Operators are one caller at the door, so one operator's flood gets the others refused too.
 - Work of up to 100 rules for a switch is not tracked by switch.
 - A port that joins a large group is counted as its switch's first member.
 - A wide change that has waited 2.5 s keeps later ones off its switches only at its own controller.

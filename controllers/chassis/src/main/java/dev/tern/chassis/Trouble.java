@@ -59,6 +59,7 @@ enum Trouble {
         spoiled,
         switch (this) {
           case NONE -> Condition.SOUND;
+          case UNCHECKED, EDITED, EMPTY, OLDER_RULES, BRIDGE -> Condition.MENDING;
           case GONE -> Condition.GONE;
           default -> Condition.DOUBTFUL;
         });

@@ -57,8 +57,8 @@ final class Admission {
   /** Tenants over their share get one part in this many of the apply thread for large changes. */
   private static final int APPLY_PARTS = 10;
 
-  private static final Response BACKLOGGED =
-      Response.problem(429, "too many saved changes have yet to reach the switches");
+  static final Response BACKLOGGED =
+      Response.problem(429, "too many changes have yet to reach the switches");
   private static final Response HELD_TOO_LONG =
       Response.problem(429, "the change waited too long behind other work, and was not applied");
 
@@ -123,6 +123,7 @@ final class Admission {
   /** Whether changes wait for room in the backlog, so that no new one may pass them. */
   private boolean crowded;
 
+  private volatile boolean operatorsFlood;
   private boolean deaf;
   private boolean nobodyBelow = true;
   private boolean serveDue;
@@ -154,12 +155,15 @@ final class Admission {
   CompletableFuture<Result> admit(Ask ask, Supplier<CompletableFuture<Result>> save) {
     return enter(ask)
         .thenCompose(
-            _ -> {
-              long sentNanos = nanoTime.getAsLong();
-              return completedFuture(save)
-                  .thenCompose(Supplier::get)
-                  .whenComplete((_, _) -> leave(ask, sentNanos));
-            });
+            _ ->
+                completedFuture(save)
+                    .thenCompose(Supplier::get)
+                    .whenComplete((_, _) -> leave(ask)));
+  }
+
+  /** Whether operators' queues are too long or too old, so that their next change is refused. */
+  boolean operatorsFlood() {
+    return operatorsFlood;
   }
 
   private synchronized CompletableFuture<Boolean> enter(Ask ask) {
@@ -198,15 +202,12 @@ final class Admission {
     unsaved++;
   }
 
-  private synchronized void leave(Ask ask, long sentNanos) {
-    long now = nanoTime.getAsLong();
+  private synchronized void leave(Ask ask) {
     Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
     queue.unsaved--;
     unsaved--;
     if (ask.scope != null) {
-      baton.done(now);
-    } else if (loads.total() < SwitchLoads.FULL) {
-      backlog.waited(now - sentNanos, now);
+      baton.done(nanoTime.getAsLong());
     }
     if (ask.scope != null || (!queue.isEmpty() && !crowded)) {
       serveSoon();
@@ -244,10 +245,21 @@ final class Admission {
         round.removeIf(queue -> !serveSmall(queue, unlocked));
       }
       crowded = !order.isEmpty() && backlog.fullness(unsaved) >= 1;
+      int ofOperators = 0;
+      boolean old = false;
       for (Queue queue : order) {
-        refuseOld(queue.small, crowded ? floodHoldNanos : LONGEST_HOLD_NANOS, now, unlocked);
+        Waiter first = queue.small.peek();
+        boolean operator = first != null && first.ask.byOperator;
+        if (operator && queue.filled == SwitchLoads.NONE) {
+          ofOperators += queue.small.size();
+          old |= now - first.ask.sinceNanos > floodHoldNanos / 2;
+        }
+        boolean floods = crowded && !operator && queue.small.size() > SEATS;
+        refuseOld(queue.small, floods ? floodHoldNanos : LONGEST_HOLD_NANOS, now, unlocked);
         refuseOld(queue.large, LONGEST_HOLD_NANOS, now, unlocked);
       }
+      operatorsFlood =
+          crowded && ofOperators > 0 && (old || backlog.overflows(unsaved + ofOperators));
       waiting.removeIf(this::tidy);
     }
     unlocked.forEach(Runnable::run);
@@ -373,7 +385,7 @@ final class Admission {
         pending -> {
           var late = new IntOpenHashSet();
           pending.switches().stream()
-              .filter(each -> each.condition() == LaggingSwitch.Condition.SOUND)
+              .filter(LaggingSwitch::busy)
               .forEach(each -> late.add(each.key()));
           synchronized (this) {
             boolean patient = !nobodyBelow && nanoTime.getAsLong() - untilNanos < 0;

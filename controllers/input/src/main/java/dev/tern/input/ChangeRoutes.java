@@ -32,6 +32,7 @@ record ChangeRoutes(
     Configuration configuration,
     InstallWaits waits,
     PortStates ports,
+    Doorway doorway,
     Admission admission,
     Sizes sizes,
     Settler settler,
@@ -71,8 +72,9 @@ record ChangeRoutes(
 
   private CompletableFuture<Response> change(Call call, Function<byte[], List<Operation>> parser) {
     boolean dryRun = call.flag("dry_run");
-    if (!dryRun && configuration.ready()) {
-      Doorway.checkFresh(call.request());
+    Response refusal = !dryRun && configuration.ready() ? doorway.screen(call) : null;
+    if (refusal != null) {
+      return completedFuture(refusal);
     }
     byte[] body = call.request().takeBody();
     Function<byte[], CompletableFuture<Response>> rest =

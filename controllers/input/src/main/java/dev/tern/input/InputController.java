@@ -145,7 +145,9 @@ public final class InputController implements AutoCloseable {
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
           });
 
-      new ChangeRoutes(configuration, waits, ports, admission, sizes, settler, timeline, workers)
+      var doorway = new Doorway(tuning, admission::operatorsFlood);
+      new ChangeRoutes(
+              configuration, waits, ports, doorway, admission, sizes, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
@@ -165,12 +167,7 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.HTTP),
               tls == null ? null : tls.server(ClientAuth.NONE),
               HttpLimits.api(tuning),
-              new Api(
-                  cluster.operatorTokenSha256(),
-                  configuration,
-                  routes,
-                  new Doorway(tuning),
-                  admin));
+              new Api(cluster.operatorTokenSha256(), configuration, routes, doorway, admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
       close();

@@ -34,7 +34,6 @@ final class InputMetrics {
   static final CounterDataPoint RATE_LIMITED = REFUSED.labelValues("tenant_rate");
   static final CounterDataPoint BACKLOGGED = REFUSED.labelValues("backlog");
   static final CounterDataPoint TURN = REFUSED.labelValues("turn");
-  static final CounterDataPoint LOG_FULL = REFUSED.labelValues("log");
   static final CounterDataPoint STALE = REFUSED.labelValues("unread");
   static final Counter CHANGES =
       Counter.builder()

@@ -7,9 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 
@@ -22,7 +20,7 @@ final class SwitchLoads {
 
   static final int NONE = -1;
 
-  private final Map<String, List<Cost>> byPayer = new HashMap<>();
+  private final Map<String, Int2LongOpenHashMap> byPayer = new HashMap<>();
   private final Int2LongOpenHashMap bySwitch = new Int2LongOpenHashMap();
   private final IntSet full = new IntOpenHashSet();
   private final Map<String, Integer> fillers = new HashMap<>();
@@ -30,8 +28,9 @@ final class SwitchLoads {
 
   /** Takes over the cost's table of switches. */
   void add(Cost cost) {
-    byPayer.computeIfAbsent(cost.payer(), _ -> new ArrayList<>(2)).add(cost);
-    cost.bySwitch().int2LongEntrySet().forEach(at -> count(at.getIntKey(), at.getLongValue()));
+    for (Int2LongMap.Entry at : cost.bySwitch().int2LongEntrySet()) {
+      count(cost.payer(), at.getIntKey(), at.getLongValue());
+    }
   }
 
   /** Keeps the change's load only on the switches that are still busy with it, if there are any. */
@@ -39,27 +38,32 @@ final class SwitchLoads {
     for (var left = cost.bySwitch().int2LongEntrySet().iterator(); left.hasNext(); ) {
       Int2LongMap.Entry at = left.next();
       if (!busy.test(at.getIntKey())) {
-        count(at.getIntKey(), -at.getLongValue());
+        count(cost.payer(), at.getIntKey(), -at.getLongValue());
         left.remove();
       }
     }
-    byPayer.computeIfPresent(
-        cost.payer(),
-        (_, costs) -> {
-          costs.removeIf(each -> each.bySwitch().isEmpty());
-          return costs.isEmpty() ? null : costs;
-        });
-    fillers.values().removeIf(key -> !bySwitch.containsKey(key.intValue()));
     return !cost.bySwitch().isEmpty();
   }
 
-  private void count(int switchKey, long rules) {
-    long load = bySwitch.addTo(switchKey, rules) + rules;
+  private void count(String payer, int switchKey, long rules) {
     total += rules;
-    var _ = load >= FULL ? full.add(switchKey) : full.remove(switchKey);
-    if (load == 0) {
-      bySwitch.remove(switchKey);
+    Int2LongOpenHashMap own = byPayer.computeIfAbsent(payer, _ -> new Int2LongOpenHashMap());
+    if (addTo(own, switchKey, rules) == 0 && own.isEmpty()) {
+      byPayer.remove(payer);
     }
+    long load = addTo(bySwitch, switchKey, rules);
+    var _ = load >= FULL ? full.add(switchKey) : full.remove(switchKey);
+    if (load == 0 && !fillers.isEmpty()) {
+      fillers.values().removeIf(key -> key == switchKey);
+    }
+  }
+
+  private static long addTo(Int2LongOpenHashMap loads, int switchKey, long rules) {
+    long load = loads.addTo(switchKey, rules) + rules;
+    if (load == 0) {
+      loads.remove(switchKey);
+    }
+    return load;
   }
 
   /**
@@ -76,12 +80,12 @@ final class SwitchLoads {
       return earlier;
     }
     fillers.remove(payer);
-    for (Cost cost : byPayer.getOrDefault(payer, List.of())) {
-      for (int key : cost.bySwitch().keySet()) {
-        if (full.contains(key)) {
-          fillers.put(payer, key);
-          return key;
-        }
+    Int2LongMap own = byPayer.get(payer);
+    for (var keys = full.iterator(); own != null && keys.hasNext(); ) {
+      int key = keys.nextInt();
+      if (own.containsKey(key)) {
+        fillers.put(payer, key);
+        return key;
       }
     }
     return NONE;

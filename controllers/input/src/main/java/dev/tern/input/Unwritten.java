@@ -15,6 +15,9 @@ final class Unwritten {
   private static final long LATE_NANOS = MILLISECONDS.toNanos(1500);
   private static final int FLOOR_CUT = 8;
 
+  /** The log takes twice this many at once. More would wait in its own queue, which is unfair. */
+  private static final int LEAST_WINDOW = 500;
+
   private record Saved(long group, long units, long sinceNanos) {}
 
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
@@ -24,6 +27,7 @@ final class Unwritten {
   private long drained;
   private long written;
   private long limit;
+  private long window = LEAST_WINDOW;
   private long cutUntilNanos;
 
   Unwritten(long floor, long nowNanos) {
@@ -40,13 +44,6 @@ final class Unwritten {
   void add(long group, long counted, long nowNanos) {
     saved.add(new Saved(group, counted, nowNanos));
     units += counted;
-  }
-
-  /** A change has waited this long, for the log or for the switches. */
-  void waited(long nanos, long nowNanos) {
-    if (nanos > LATE_NANOS) {
-      cutUntilNanos = nowNanos + LATE_NANOS;
-    }
   }
 
   /** Another controller knows the switches to be written through this group. */
@@ -66,12 +63,12 @@ final class Unwritten {
       units -= saved.element().units;
       drained += saved.remove().units;
     }
-    if (crowded && nowNanos - cutUntilNanos < 0) {
+    boolean late = !saved.isEmpty() && nowNanos - saved.element().sinceNanos > LATE_NANOS;
+    if ((late && !excused) || (crowded && nowNanos - cutUntilNanos < 0)) {
       cutUntilNanos = nowNanos + LATE_NANOS;
-    } else if (!excused && !saved.isEmpty()) {
-      waited(nowNanos - saved.element().sinceNanos, nowNanos);
     }
     long lately = speed.growth(drained, nowNanos);
+    window = Math.max(LEAST_WINDOW, lately / FLOOR_CUT);
     // Layers that keep up, but with a delay, hold seconds of work. Refusing it would not help them.
     long cut = Math.clamp(3 * lately, Math.ceilDiv(floor, FLOOR_CUT), floor);
     limit = Math.max(lately, nowNanos - cutUntilNanos < 0 ? cut : floor);
@@ -79,7 +76,12 @@ final class Unwritten {
 
   /** Under 1 while there is room, with so many more changes on their way to the log. */
   double fullness(int unsaved) {
-    return (double) (units + unsaved) / limit;
+    return Math.max((double) (units + unsaved) / limit, (double) unsaved / window);
+  }
+
+  /** Whether so many changes, unsaved or waiting, are more than there will soon be room for. */
+  boolean overflows(int changes) {
+    return units + changes > limit + limit / FLOOR_CUT;
   }
 
   long units() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Limits;
+import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.input.ModelCluster.Job;
 import dev.tern.input.ModelCluster.Sent;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
@@ -160,6 +162,18 @@ class AdmissionTest {
   }
 
   @Test
+  void aSwitchWhoseTableIsBeingCheckedStaysFull() {
+    cluster.liveCondition = Condition.MENDING;
+    cluster.send(0, Job.large("a", 100_000, 0));
+    cluster.run(100);
+    Sent next = cluster.send(1, Job.large("b", 100_000, 0));
+    cluster.run(700);
+    assertThat(next.admitted).isFalse();
+    cluster.run(2000);
+    assertThat(next.installed()).isTrue();
+  }
+
+  @Test
   void aDeadSwitchIsNeverFull() {
     cluster.deadSwitch = 0;
     List<Sent> moves =
@@ -171,8 +185,10 @@ class AdmissionTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1300, 8000})
-  void aFloodIsRefusedBeforeTheLogAndAModestTenantIsNot(int changesWrittenASecond) {
+  @CsvSource({"1e9, 1300", "1e9, 8000", "3000, 1e9"})
+  void aFloodIsRefusedBeforeTheLogAndAModestTenantIsNot(
+      double changesSavedASecond, double changesWrittenASecond) {
+    cluster.changesSavedASecond = changesSavedASecond;
     cluster.changesWrittenASecond = changesWrittenASecond;
     List<Sent> modest = cluster.keepSending(2, Job.small("modest", 0));
     List<Sent> flood = new ArrayList<>();
@@ -186,8 +202,20 @@ class AdmissionTest {
     assertThat(worst(flood)).isLessThan(10 * SECOND);
     assertThat(worst(flood.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
     assertThat(flood.stream().filter(Sent::installed).count())
-        .isGreaterThan(15L * changesWrittenASecond);
+        .isGreaterThan((long) (15 * Math.min(changesSavedASecond, changesWrittenASecond)));
     assertThat(modest).noneMatch(Sent::refused);
+  }
+
+  @Test
+  void aBurstWaitsForTheLogAndIsNotRefused() {
+    cluster.changesSavedASecond = 2500;
+    List<Sent> burst = new ArrayList<>();
+    for (int i = 0; i < 5000; i++) {
+      burst.add(cluster.send(0, Job.small("/t" + i % 300, i % 50)));
+      cluster.run(i % 20 == 0 ? 1 : 0);
+    }
+    cluster.run(3000);
+    assertThat(burst).allMatch(Sent::installed);
   }
 
   @Test

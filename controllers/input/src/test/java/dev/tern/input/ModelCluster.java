@@ -70,7 +70,7 @@ final class ModelCluster {
   private final Map<Long, Map<Integer, Double>> doneMs = new HashMap<>();
   private final ArrayDeque<Double> computedMs = new ArrayDeque<>();
   private long eventCount;
-  private long logFreeMs;
+  private double logFreeMs;
   private double layersFreeMs;
   private long group;
 
@@ -79,6 +79,8 @@ final class ModelCluster {
   int dead = -1;
   int deaf = -1;
   int deadSwitch = -1;
+  Condition liveCondition = Condition.SOUND;
+  double changesSavedASecond = 1e9;
   double changesWrittenASecond = 1e9;
 
   ModelCluster(int controllers) {
@@ -106,8 +108,8 @@ final class ModelCluster {
   }
 
   private void commit(int applyMs, Runnable action) {
-    logFreeMs = Math.max(logFreeMs, ms + 2) + applyMs;
-    at((double) logFreeMs, action);
+    logFreeMs = Math.max(logFreeMs, ms + 2.0) + applyMs + 1000 / changesSavedASecond;
+    at(Math.floor(logFreeMs), action);
   }
 
   void run(int millis) {
@@ -151,6 +153,11 @@ final class ModelCluster {
     var sent = new Sent();
     sent.startMs = ms;
     sent.ended.thenRun(() -> sent.endMs = ms);
+    if (job.payer.startsWith("/") && nodes.get(node).operatorsFlood()) {
+      sent.answered.complete(false);
+      sent.ended.complete(false);
+      return sent;
+    }
     var scope = new Scope(new IntOpenHashSet(job.switches), job.rules * job.switches.length);
     var ask =
         new Admission.Ask(
@@ -226,7 +233,7 @@ final class ModelCluster {
   }
 
   private LaggingSwitch lagging(int key) {
-    Condition condition = key == deadSwitch ? Condition.DOUBTFUL : Condition.SOUND;
+    Condition condition = key == deadSwitch ? Condition.DOUBTFUL : liveCondition;
     return new LaggingSwitch(key, "", "", List.of(), 0, false, true, List.of(), condition);
   }
 }

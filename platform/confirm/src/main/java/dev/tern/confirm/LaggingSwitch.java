@@ -29,7 +29,9 @@ public record LaggingSwitch(
   public enum Condition {
     /** It is right, but for what the switch lacks. */
     SOUND,
-    /** It is wrong, or the replica cannot see it. */
+    /** It is wrong or unchecked, but the switch takes updates. */
+    MENDING,
+    /** It is wrong, or the replica cannot see it, and updates may not get there. */
     DOUBTFUL,
     /** The switch is deleted, and another datapath has its address. It holds up no change. */
     GONE
@@ -46,6 +48,11 @@ public record LaggingSwitch(
       first = Math.min(first, lack.from());
     }
     return first;
+  }
+
+  /** Whether it is working on what it lacks, so that more work would queue behind that. */
+  public boolean busy() {
+    return condition == Condition.SOUND || condition == Condition.MENDING;
   }
 
   /** Whether the switch has yet to confirm its part of the change. */
@@ -93,7 +100,9 @@ public record LaggingSwitch(
     }
     out.writeLong(foreignCluster).writeBoolean(deleted).writeBoolean(driven);
     Wire.writeList(out, spoiled, (to, tenant) -> Wire.writeVarLong(to, tenant));
-    out.writeBoolean(condition == Condition.DOUBTFUL).writeBoolean(gone());
+    boolean mending = condition == Condition.MENDING;
+    out.writeBoolean(mending || condition == Condition.DOUBTFUL).writeBoolean(gone());
+    out.writeBoolean(mending);
   }
 
   /** Release 0.2.0 neither writes nor reads the last two fields. */
@@ -113,6 +122,10 @@ public record LaggingSwitch(
 
   private static Condition readCondition(ByteBuf in) {
     boolean doubtful = in.readBoolean();
-    return in.readBoolean() ? Condition.GONE : doubtful ? Condition.DOUBTFUL : Condition.SOUND;
+    boolean gone = in.readBoolean();
+    if (in.isReadable() && in.readBoolean()) {
+      return Condition.MENDING;
+    }
+    return gone ? Condition.GONE : doubtful ? Condition.DOUBTFUL : Condition.SOUND;
   }
 }
