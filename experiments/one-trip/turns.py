@@ -7,6 +7,7 @@ rows = [line.split() for line in open(sys.argv[1])]
 changes, drivers = collections.defaultdict(list), collections.defaultdict(list)
 times = [int(row[2]) for row in rows if row[0] == "change"]
 first, last = min(times), max(times)
+widest = max(int(row[4]) for row in rows if row[0] == "change")
 for kind, design, at, amount, count in rows:
     if first <= int(at) < last - 410:
         (changes if kind == "change" else drivers)[design].append((int(amount), int(count), int(at) // 410))
@@ -25,5 +26,5 @@ for design, took in sorted(changes.items()):
     cpu, bundles = (sum(row[i] for row in drivers[design]) for i in (0, 1))
     print(f"{design:14} {len(every):6} {at(every, .5):6.2f} {at(every, .9):6.2f} {at(every, .99):7.2f}"
           f" {at([at(each, .99) * 1000 for each in turns.values()], .5):6.2f}"
-          f" {at([us for us, width, _ in took if width > 500], .5):6.2f}"
+          f" {at([us for us, width, _ in took if width > widest / 2], .5):6.2f}"
           f" {cpu / bundles / 1000:6.1f} {bundles * 354 / 410 / len(every):5.1f}")
