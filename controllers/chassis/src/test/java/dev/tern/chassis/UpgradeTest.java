@@ -93,19 +93,21 @@ class UpgradeTest {
   }
 
   /** As when twins trade a switch just after one of them has taken it over. */
-  @Test
-  void aSwitchInLineThatAnotherReplicaTookOverDoesNotWaitForItsTurn() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void aSwitchInLineThatAnotherReplicaTookOverDoesNotWaitForItsTurn(int seed) {
     // So patient that a paused switch keeps the only room for a takeover.
-    var slow = new Bed(4, SWITCHES, Map.of("chassis_resyncs", 2L, "chassis_takeover_ms", 5000L));
+    var slow = new Bed(seed, SWITCHES, Map.of("chassis_resyncs", 2L, "chassis_takeover_ms", 5000L));
     slow.converge();
     slow.startNewerTier("new", 2);
     slow.until(() -> slow.machines.stream().filter(UpgradeTest::takenOver).count() >= 8);
     slow.machines.forEach(each -> each.host().pause());
-    int key = SWITCHES + 1;
-    do { // A switch whose turn it is passes the room on to a paused one.
-      slow.machine(--key).host().resume();
+    int key = 1;
+    do { // A switch whose turn it is passes the room on to a paused one. No line has this order.
+      key = key * 7 % (SWITCHES + 1);
+      slow.machine(key).host().resume();
       slow.world.run(ofMillis(100));
-    } while (takenOver(slow.machine(key)));
+    } while (takenOver(slow.machine(key)) && key != 1);
     ModelSwitch last = slow.machine(key);
     Version old = last.version();
     assertThat(old.rules()).isEqualTo(Bed.RULES);
