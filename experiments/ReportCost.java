@@ -137,7 +137,8 @@ void startNodes(Loop chassis, Endpoint input, int nodes) {
 void load(Loop chassis, int lagging, int rate) {
   long began = System.nanoTime();
   long flight = (lagging > 0 ? 200 : 5) * MS;
-  var listed = new AtomicLong(-lagging);
+  var listed = new AtomicLong();
+  IntStream.range(0, lagging).forEach(key -> Stream.of(owners(key)).forEach(it -> it.lag(key, 1)));
   chassis.every(
       MS,
       () -> {
@@ -147,12 +148,9 @@ void load(Loop chassis, int lagging, int rate) {
           var switches = new SplittableRandom(tenant).ints(tenant % 40 == 0 ? 800 : 20, 0, SWITCHES);
           var step = new Step(head, tenant, now + flight);
           switches.forEach(key -> Stream.of(owners(key)).forEach(fake -> fake.steps.add(step)));
-          installs.await(
-              new AwaitedChange(head, tenant),
-              10_000 * MS,
-              _ -> delays.add(System.nanoTime() - step.doneAt));
+          follow(new AwaitedChange(head, tenant), step.doneAt);
         }
-        for (int most = 1000; most > 0 && listed.get() < (now - began) / MS * lagging / 1000; most--) {
+        while (listed.get() < (now - began) / MS * lagging / 1000) {
           long next = listed.getAndIncrement() + lagging;
           for (Fake fake : owners((int) (next % lagging))) {
             fake.lag((int) (next % lagging), 1 + next / lagging);
@@ -163,6 +161,20 @@ void load(Loop chassis, int lagging, int rate) {
 
 Fake[] owners(int key) {
   return replicas[key % replicas.length];
+}
+
+/// As admission does, it asks every 50 ms who still holds the change up.
+void follow(AwaitedChange change, long doneAt) {
+  installs.await(
+      change,
+      50 * MS,
+      pending -> {
+        if (pending.installed()) {
+          delays.add(System.nanoTime() - doneAt);
+        } else {
+          follow(change, doneAt);
+        }
+      });
 }
 
 void stuck(AwaitedChange change, long nanos) {

@@ -80,7 +80,51 @@ seeds of the old story failed, and 161 of the new. An heir that has not confirme
 
 ## Cost
 
-`experiments/ReportCost.java` gives one input controller 64 shards' reports and 25,000 changes a second
-that all wait. On a busy 32-core machine its loop used 0.22 to 0.28 cores. With 320 dead switches, so
-that 4,000 waits a second run into their 10 s timeout, it used 0.6 to 0.7. Checking only 1,000 of the
-open waits on each tick did not lower that, but it bounds how long one tick can take.
+The first design passed its benchmark, which had 64 shards and 320 dead switches: 0.22 to 0.28 cores in
+calm, and 0.6 to 0.7 with the dead switches. Then a run with 100,000 switches listed 42,000 as lagging,
+and the `installs` thread filled up. Spreading the switches was about to make 960 shards of 160 nodes.
+These costs went by totals:
+
+| Then | Now |
+| --- | --- |
+| A link and a report for each replica | One for each node, with a section for each shard |
+| Each report repeated every tenant in flight | It lists those that changed |
+| A wait looked at every shard | An index names the shards whose reports mention its tenant |
+| Each batch of reports swept all young waits | A wait is filed under the group, shard or switch that holds it up |
+| Every lagging switch was sorted 24 times a second, for a gauge | They are counted once a second, and sorted only for a reader |
+| A word on seats searched every replica, and each new link every switch | Replicas are found by shard, and new links share one pass |
+
+Filing only says when to look again. The answer always comes from one reading of the reports as they
+are. A cursor that never returned to a shard would be cheaper, but wrong: the replica that listed a
+lagging switch may be gone by the end, while its twin still counts that switch as in flight.
+`RandomReportsTest` compares answers with a plain reading, and found that the first filing woke some
+waits late: a twin that lists a switch for another tenant's sake can vouch for it without new word of it.
+
+Two options were thought through and not built. Merging a node's shards into one report saves a few
+bytes, but lets one shard's slow switch speak for the others. Reporting promptly only to an input
+controller with a waiting client saves nothing under load, since admission follows every change and each
+controller times a sample of them.
+
+`experiments/ReportCost.java` has 100,000 switches and 4,000 changes a second that all wait. For the old
+code it was given one shard for each node, and the old timers. The two ran side by side on 8 cores of a
+crowded machine, so the cores are rough. Times are from install to answer, p50 / p99 in ms.
+
+| Nodes | Lagging switches; stuck waits | Old | New |
+| --- | --- | --- | --- |
+| 31 | none | 0.17 cores; 3 / 4 | 0.21 cores; 3 / 4 |
+| 160 | none | 0.22; 14 / 20 | 0.25; 17 / 20 |
+| 31 | 40,000; 10,000 | full; 135 / 1,376 and 77 / 235 | 0.76; 5 / 46 and 4 / 38 |
+| 160 | 40,000; 10,000 | full; no answer in 4 s | 0.77 and 0.83; 20 / 55 and 21 / 59 |
+
+In calm it is no cheaper, with six times the shards. Little of that time is in Java, and five times
+the changes cost only 0.31 and 0.35 cores, so it probably goes to being woken by 8,000 reports a second.
+
+The worst case is still dear. A third of it is reading 80,000 lagging entries a second and the tenants
+in flight, and another third is looking at waits. A seventh is the leader's list of unsettled switches,
+which is still built whole four times a second. The guess that the stuck waits' regular looks mattered
+was wrong: making them three times rarer changed nothing.
+
+A report follows within a tick even without news, as TCP finds a lost packet quickly only if another
+comes after it. With 400 switches, 200 changes a second and one chassis controller 25 ms away, the
+answer came 1.70 ms after the install at the median, against 1.65 in calm. The p99 was 27 against 7 ms.
+That run includes the time before the twins took over, which was not set apart.
