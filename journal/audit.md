@@ -65,6 +65,20 @@ Still not tried here: `up` and seats, since simulated switches have no interface
 
 I first demanded that a lag overlook nothing at all. Changes that are a few milliseconds on their way broke that, and mislead nobody.
 
+### Runs
+
+All were small, and on a shared machine: the audit at `--scale 0.05`, and upgrades at 0.02.
+
+| Commit | Run | Result |
+| --- | --- | --- |
+| `f144d29` | the audit, 27 faults | the first and third finding |
+| `589e726` | the audit, 25 faults | the second finding. All else held, and the judge caught 55 of 55 corruptions |
+| `0b37726` | nine outages and faults of switches | nothing broke. The second fault was still there, so one round does not always show it |
+| `37975bb`, with all three fixes | `edit_unseen` nine times | nothing broke; each edit was repaired within 3 s of the cut's end |
+| `f144d29`, `0b37726` | `tools/upgrade-test` from 0.2.0 and from `d01a660` | all four passed; the slowest change took 1.2 s |
+
+The bullies saved 99, 102 and 102 changes, and then 95 each. The slowest modest change beside them took 0.11 s.
+
 ### Trying to tear a table
 
 I read [the argument](one-trip.md) against `handle_bundle_add`, `add_flow_init`, `check_mask`, `check_actions`, `do_bundle_commit` and
