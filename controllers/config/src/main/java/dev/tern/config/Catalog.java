@@ -6,12 +6,15 @@ import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
 import dev.tern.node.Suggestions;
 import dev.tern.stream.Position;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * {@link Access} throw {@link Refusal}.
  */
 public final class Catalog implements Resources {
+  private static final int SHORT_LIST = 64;
+
   private final Position position;
 
   /** Only its tables may be used, since its own look-ups remember what they found. */
@@ -81,12 +86,41 @@ public final class Catalog implements Resources {
   public Resource resource(Access access, ResourceName name) {
     checkRead(access, name);
     Resource resource = find(name);
-    if (resource != null) {
-      return resource;
+    if (resource == null) {
+      throw absence(name).get();
     }
+    return resource;
+  }
+
+  /**
+   * Does the part of reading one resource that needs the store, which is short. What it returns
+   * does the rest, and may do so while the store is written to. It is null for a long resource.
+   */
+  @Nullable Supplier<View> glance(Access access, ResourceName name) {
+    checkRead(access, name);
+    Resource resource = find(name);
+    if (resource == null) {
+      Supplier<Refusal> absence = absence(name);
+      return () -> {
+        throw absence.get();
+      };
+    }
+    if ((resource instanceof SecurityGroup group && group.rules().size() > SHORT_LIST)
+        || (resource instanceof Router router && router.routes().size() > SHORT_LIST)) {
+      return null;
+    }
+    View view = view(access, resource);
+    return () -> view;
+  }
+
+  private Supplier<Refusal> absence(ResourceName name) {
     ResourceName tenant = ResourceName.ofTenant(name.tenant());
     ResourceName missing = name.kind().inTenant() && find(tenant) == null ? tenant : name;
-    throw new Refusal(Code.NOT_FOUND, "there is no " + missing + hint(missing, List.of()));
+    Holdings around = around(missing).frozen();
+    return () ->
+        new Refusal(
+            Code.NOT_FOUND,
+            "there is no " + missing + Suggestions.hint(missing.name(), around.near(missing)));
   }
 
   public View view(Access access, Resource resource) {

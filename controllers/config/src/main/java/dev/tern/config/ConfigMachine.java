@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine. One thread owns it, and others may call only {@link #catalog},
- * {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link #appliedLog}, {@link #levels} and
- * {@link #rulesPerChange}. All that it returns is immutable. It reads no clock and depends on no
- * hash order. Whatever writes holds its lock, and others take that only for the moment of a copy.
+ * {@link #lookUp}, {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link #appliedLog},
+ * {@link #levels} and {@link #rulesPerChange}. All that it returns is immutable. It reads no clock
+ * and depends on no hash order. Whatever writes holds its lock, and others take that only for the
+ * moment of a copy or of one look-up.
  */
 public final class ConfigMachine {
   /**
@@ -123,6 +124,22 @@ public final class ConfigMachine {
       catalog = fresh;
       return fresh;
     }
+  }
+
+  /**
+   * One resource as of the last whole entry. Unlike a catalog, this does not make later writes copy
+   * every table that they touch. Both this and the supplier may throw {@link Refusal}.
+   */
+  public Supplier<View> lookUp(Access access, ResourceName name) {
+    Supplier<View> found;
+    synchronized (this) {
+      found = new Catalog(position(), state.store).glance(access, name);
+    }
+    if (found != null) {
+      return found;
+    }
+    Catalog whole = catalog();
+    return () -> whole.view(access, whole.resource(access, name));
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

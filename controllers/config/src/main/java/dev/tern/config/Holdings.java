@@ -28,7 +28,12 @@ final class Holdings {
 
   private record Sorted(Kind kind, NavigableMap<String, Resource> names) {}
 
-  final long edition;
+  /** That of its tables, which is its own, so that it can be frozen alone. */
+  private final long edition;
+
+  /** The edition of the store that may write to it, or 0 if none may. */
+  private long writer;
+
   private final int[] counts;
   private final RuleEstimate estimate;
 
@@ -54,8 +59,9 @@ final class Holdings {
     estimate = new RuleEstimate();
   }
 
-  Holdings(Holdings other, long edition) {
-    this.edition = edition;
+  Holdings(Holdings other, long writer) {
+    this.writer = writer;
+    edition = Table.newEdition();
     counts = other.counts.clone();
     estimate = new RuleEstimate(other.estimate, edition);
     many = other.many;
@@ -63,6 +69,16 @@ final class Holdings {
     ranges = other.ranges;
     switches = other.switches;
     tenants = other.tenants;
+  }
+
+  boolean writableBy(long storeEdition) {
+    return writer == storeEdition;
+  }
+
+  /** From now on it never changes: the store writes to a copy. */
+  Holdings frozen() {
+    writer = 0;
+    return this;
   }
 
   @Nullable Resource find(Kind kind, String name) {

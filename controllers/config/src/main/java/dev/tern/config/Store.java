@@ -148,7 +148,7 @@ final class Store implements Resources {
 
   private Holdings toWrite(int holder) {
     Holdings holdings = holdings(holder);
-    if (holdings.edition != edition) {
+    if (!holdings.writableBy(edition)) {
       holdings = new Holdings(holdings, edition);
       byHolder = byHolder.with(edition, holder, holdings);
     }

@@ -58,6 +58,23 @@ class CatalogTest {
   }
 
   @Test
+  void aLookUpKeepsItsAnswerThroughLaterChanges() {
+    Driver driver = Driver.withTenants();
+    driver.accept("put port acme/database1 {subnet: 'web'}");
+    var there = new ResourceName(Kind.PORT, "acme", "database1");
+    var absent = new ResourceName(Kind.PORT, "acme", "database2");
+    View view = driver.machine.get(Caller.OPERATOR, there);
+    var found = driver.machine.lookUp(Access.OPERATOR, there);
+    var missing = driver.machine.lookUp(Access.OPERATOR, absent);
+
+    driver.accept("delete port acme/database1", "put port acme/database2 {subnet: 'web'}");
+
+    assertThat(found.get()).isEqualTo(view);
+    assertThatThrownBy(missing::get).hasMessageContaining("database1");
+    assertThat(driver.machine.lookUp(Access.OPERATOR, absent).get().id()).isEqualTo(absent);
+  }
+
+  @Test
   void otherThreadsSeeOnlyWholeChangesWhileTheMachineApplies() {
     Driver driver = Driver.withTenants();
     driver.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * network's round trip, since a longer path has longer stalls. That margin fades slowly.
  */
 final class ElectionTimeout {
-  private static final int MOST_TIMES_CONFIGURED = 16;
+  private static final int MOST_TIMES_CONFIGURED = 24;
   private static final double HALF_LIFE_MILLIS = 500;
 
-  private static final int MOST_MARGIN_TIMES_CONFIGURED = 3;
+  private static final int MOST_MARGIN_TIMES_CONFIGURED = 4;
   private static final int MARGIN_PER_STALL = 4;
   private static final int MARGIN_PER_ROUND_TRIP = 300;
   private static final double MARGIN_HALF_LIFE_MILLIS = 5000;

@@ -285,6 +285,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
+  public boolean leads() {
+    return node.isLeader(false);
+  }
+
+  @Override
   public LogStatus status() {
     Leader current = leader;
     String role = node.getNodeState() == State.STATE_CANDIDATE ? "candidate" : "follower";

@@ -67,6 +67,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Whether this member has passed the restart gate, has caught up and knows a leader. */
   boolean ready();
 
+  /** Whether this member believes that it leads. It may be wrong for a moment. */
+  boolean leads();
+
   LogStatus status();
 
   /** The voters that this member is in touch with, also those that its cluster file lacks. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +25,7 @@ final class AppliedState implements StateMachine<Result> {
 
   private final ConfigMachine machine;
   private final GroupPublisher publisher;
+  private final BooleanSupplier leading;
   private final GroupHistory history;
   private final Consumer<Group> observer;
   private final Meter meter;
@@ -34,11 +36,13 @@ final class AppliedState implements StateMachine<Result> {
   AppliedState(
       ConfigMachine machine,
       GroupPublisher publisher,
+      BooleanSupplier leading,
       GroupHistory history,
       Consumer<Group> observer,
       Meter meter) {
     this.machine = machine;
     this.publisher = publisher;
+    this.leading = leading;
     this.history = history;
     this.observer = observer;
     this.meter = meter;
@@ -96,7 +100,7 @@ final class AppliedState implements StateMachine<Result> {
 
   private void pass(@Nullable Group group) {
     if (group != null) {
-      publisher.publish(group);
+      publisher.publish(group, leading.getAsBoolean());
       history.add(group);
       for (Result.Accepted answer : group.answers()) {
         if (!answer.switches().isEmpty()) {

@@ -98,6 +98,7 @@ record ChangeRoutes(
     var change = new Change(ops, idempotencyKey(call));
     long arrived = call.request().arrivedNanos();
     long parsed = System.nanoTime();
+    long appliedBefore = configuration.group();
     CompletableFuture<Result> result =
         new Submitter(configuration, settler, workers, gate(call, ops, bodyBytes))
             .submit(call, change, sizes.isWide(ops));
@@ -110,7 +111,7 @@ record ChangeRoutes(
           CompletableFuture<Standing> standing =
               wait
                   ? waits.until(reach, deadline, call.request().over()::isDone, workers.bulk(call))
-                  : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
+                  : standingNow(reach, appliedBefore);
           if (up) {
             standing = ports.after(standing, call, accepted.resources(), workers.bulk(call));
           }
@@ -122,6 +123,15 @@ record ChangeRoutes(
                     timeline.saved(saved - arrived);
                   });
         });
+  }
+
+  /**
+   * Unless it repeats an earlier one, a change was applied a moment ago: it is not worth asking.
+   */
+  private CompletableFuture<Standing> standingNow(Reach reach, long appliedBefore) {
+    return reach.group() > appliedBefore
+        ? completedFuture(new Standing(false, null))
+        : waits.installed(reach).thenApply(yes -> new Standing(yes, null));
   }
 
   /** A node that is not ready lets the log say so: a 503 sends the client to another. */

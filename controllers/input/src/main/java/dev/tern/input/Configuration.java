@@ -9,8 +9,10 @@ import dev.tern.config.DryRun;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
+import dev.tern.config.ResourceName;
 import dev.tern.config.Result;
 import dev.tern.config.UpPorts;
+import dev.tern.config.View;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
@@ -58,6 +60,11 @@ final class Configuration {
     return machine.upPorts();
   }
 
+  /** The newest group that this node has applied. */
+  long group() {
+    return machine.appliedLog().group();
+  }
+
   long cluster() {
     return machine.appliedLog().cluster();
   }
@@ -74,6 +81,18 @@ final class Configuration {
 
   /** Runs a query on a worker. It sees every change that was acknowledged before the call. */
   <T> CompletableFuture<T> read(Call call, Executor worker, Function<Catalog, T> query) {
+    return read(call, worker, this::current, query);
+  }
+
+  /** The same for one resource, at less cost to the changes that follow. */
+  <T> CompletableFuture<T> read(
+      Call call, Executor worker, ResourceName name, Function<View, T> query) {
+    return read(
+        call, worker, () -> machine.lookUp(call.access(), name), found -> query.apply(found.get()));
+  }
+
+  private <S, T> CompletableFuture<T> read(
+      Call call, Executor worker, Supplier<S> state, Function<S, T> query) {
     return caughtUp()
         .thenCompose(
             _ ->
@@ -81,9 +100,9 @@ final class Configuration {
                     call,
                     worker,
                     () -> {
-                      Catalog catalog = current();
+                      S taken = state.get();
                       var _ = Api.authenticate(this, call.caller());
-                      return query.apply(catalog);
+                      return query.apply(taken);
                     }));
   }
 

@@ -16,6 +16,7 @@ import dev.tern.stream.StreamSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -24,6 +25,9 @@ import java.util.function.Consumer;
  * HTTP, so it also runs under simulation. Its methods are called on the machine's thread.
  */
 public final class GroupPublisher implements SnapshotSource {
+  /** What a fault in the leader's link can add to a change, under load. */
+  private static final long FOLLOWER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final Loop loop;
   private final ConfigMachine machine;
   private final Executor machineThread;
@@ -31,6 +35,8 @@ public final class GroupPublisher implements SnapshotSource {
   private final BooleanSupplier caughtUp;
   private final StreamSender sender;
   private boolean flushDue;
+  private boolean lateFlushDue;
+  private long flushedNanos;
 
   /**
    * Listens at once, and serves from the first {@link #restart}.
@@ -52,6 +58,7 @@ public final class GroupPublisher implements SnapshotSource {
     this.background = background;
     this.caughtUp = caughtUp;
     this.sender = new StreamSender(loop, local, this, tuning);
+    flushedNanos = loop.nanoTime() - FOLLOWER_GAP_NANOS;
   }
 
   /** The machine was founded or loaded: serves from where it stands now. */
@@ -64,13 +71,33 @@ public final class GroupPublisher implements SnapshotSource {
         });
   }
 
-  /** Sends the group that the machine has just applied. */
-  public void publish(Group group) {
+  /**
+   * Sends the group that the machine has just applied. The leader's copy comes first as a rule, so
+   * the others send several at a time.
+   */
+  public void publish(Group group, boolean leading) {
     loop.execute(
         () -> {
           sender.publish(group.position(), Output.of(group));
-          flushSoon();
+          long earlyNanos = flushedNanos + FOLLOWER_GAP_NANOS - loop.nanoTime();
+          if (leading || earlyNanos <= 0) {
+            flushSoon();
+          } else {
+            flushIn(earlyNanos);
+          }
         });
+  }
+
+  private void flushIn(long nanos) {
+    if (!lateFlushDue) {
+      lateFlushDue = true;
+      loop.schedule(
+          nanos,
+          () -> {
+            lateFlushDue = false;
+            flushSoon();
+          });
+    }
   }
 
   /** Groups that are already queued on the loop share one write. */
@@ -80,6 +107,7 @@ public final class GroupPublisher implements SnapshotSource {
       loop.execute(
           () -> {
             flushDue = false;
+            flushedNanos = loop.nanoTime();
             sender.flush();
           });
     }

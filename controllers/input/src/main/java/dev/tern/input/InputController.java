@@ -100,7 +100,7 @@ public final class InputController implements AutoCloseable {
               System::nanoTime);
       var sizes = new Sizes(machine);
       var meter = new Meter(sizes, admission, this::logReady);
-      state = new AppliedState(machine, publisher, history, sampler, meter);
+      state = new AppliedState(machine, publisher, this::leading, history, sampler, meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
@@ -110,8 +110,7 @@ public final class InputController implements AutoCloseable {
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(configuration, workers.housekeeping());
-      installs.recordSeatsIn(
-          new LoggedSeats(configuration, () -> log.status().role().equals("leader")));
+      installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls());
       closers.push(probes::close);
       var rollout =
@@ -183,6 +182,10 @@ public final class InputController implements AutoCloseable {
     } else if (logReady()) {
       configuration.submit(command);
     }
+  }
+
+  private boolean leading() {
+    return startedLog.isDone() && startedLog.join().leads();
   }
 
   private boolean logReady() {

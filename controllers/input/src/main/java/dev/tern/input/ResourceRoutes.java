@@ -69,12 +69,12 @@ record ResourceRoutes(
     return configuration.read(
         call,
         workers.bulk(call),
-        catalog -> {
-          View view =
-              ports.show(
-                  catalog.view(call.access(), catalog.resource(call.access(), name)), foundUp);
+        name,
+        saved -> {
+          View view = ports.show(saved, foundUp);
           byte[] body = view.toJson().getBytes(StandardCharsets.UTF_8);
-          return tagged(catalog, view.revision(), Response.of(Response.JSON, body));
+          return Etags.tagged(
+              Response.of(Response.JSON, body), configuration.cluster(), view.revision(), body);
         });
   }
 

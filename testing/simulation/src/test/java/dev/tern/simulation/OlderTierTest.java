@@ -66,7 +66,7 @@ class OlderTierTest {
   private void apply(Command command) {
     Group group = machine.apply(0, List.of(command.encode())).group();
     if (group != null) {
-      publisher.publish(group);
+      publisher.publish(group, true);
     }
     world.run(ofSeconds(3));
   }

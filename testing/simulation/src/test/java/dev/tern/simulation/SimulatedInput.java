@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 final class SimulatedInput {
   final Installs installs;
   private final CommittedLog log;
+  private final boolean leading;
   private final Loop applier;
   private final ConfigMachine machine = new ConfigMachine();
   private final GroupPublisher publisher;
@@ -31,6 +32,7 @@ final class SimulatedInput {
    */
   SimulatedInput(Host host, ClusterFile cluster, Member self, CommittedLog log, int onDisk) {
     this.log = log;
+    this.leading = self.equals(cluster.inputs().getFirst());
     this.applier = host.newLoop("apply");
     machine.found(CommittedLog.CLUSTER);
     for (; applied < onDisk; applied++) {
@@ -62,7 +64,7 @@ final class SimulatedInput {
           if (!cutFromLeader && applied < log.size()) {
             Group group = machine.apply(applied, log.entry(applied++)).group();
             if (group != null) {
-              publisher.publish(group);
+              publisher.publish(group, leading);
             }
             follow();
           }

@@ -73,7 +73,7 @@ public final class LinkRpcFactory implements RaftRpcFactory {
      */
     @Override
     public int getLeaderLeaseTimeoutMs() {
-      return 10 * getElectionTimeoutMs() + (congested ? PeerLink.CONGESTED_EXTRA_MILLIS : 0);
+      return 15 * getElectionTimeoutMs() + (congested ? PeerLink.CONGESTED_EXTRA_MILLIS : 0);
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.function.BooleanSupplier;
  * but as leader it would save nothing until it had applied all of it. Safety depends on neither.
  */
 public final class PreVoteOrder {
-  private static final int TICKS_FOR_OTHERS = 4 * RaftNodes.TICKS_PER_ELECTION_TIMEOUT;
+  private static final int TICKS_FOR_OTHERS = 6 * RaftNodes.TICKS_PER_ELECTION_TIMEOUT;
 
   private final String self;
   private final long momentNanos;

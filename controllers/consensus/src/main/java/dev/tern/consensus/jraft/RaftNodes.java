@@ -11,7 +11,7 @@ import java.util.List;
 /** How JRaft is set up. */
 public final class RaftNodes {
   /** A tick is the period of heartbeats, and of every check for lateness. */
-  public static final int TICKS_PER_ELECTION_TIMEOUT = 6;
+  public static final int TICKS_PER_ELECTION_TIMEOUT = 4;
 
   private static final int SNAPSHOT_PIECE_BYTES = 128 << 10;
 
