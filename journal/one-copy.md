@@ -16,7 +16,7 @@ runs, and footprints for prices ([views](views.md)). Each of the last three foll
 | a library's persistent maps as the only store | not built: the catalog's three maps cost 9 µs a change, and a change writes to about twenty |
 | **tables that are written in place until someone takes a copy** | kept |
 
-A `Table` is a tree of small hash tables, each stamped with the *edition* that made it. The store writes in place to parts of its own
+A `SharedTable` is a tree of small hash tables, each stamped with the *edition* that made it. The store writes in place to parts of its own
 edition, and copies any other part first. Taking a copy only starts a new edition, so it takes microseconds at any size. A `Catalog` is such a
 copy that nobody writes to. A dry run is a change made in a copy, which is then dropped: nothing is undone, nothing follows the log, and
 an exception spoils nothing. A snapshot starts from one too. What allocation remembers is in the same tables.

@@ -8,7 +8,7 @@ import java.util.function.LongConsumer;
  * one kind. An owner is a {@link Store#id}.
  */
 final class Claims {
-  private Table<Table<Void>> byScope = Table.ofObjects();
+  private SharedTable<SharedTable<Void>> byScope = SharedTable.ofObjects();
 
   /** The owner, or {@link Resource#NO_KEY}. */
   long owner(int scope, long value) {
@@ -23,8 +23,8 @@ final class Claims {
   /** Gives the value to the owner. {@link Resource#NO_KEY} frees it. */
   @SuppressWarnings("ReferenceEquality")
   void set(long edition, int scope, long value, long owner) {
-    Table<Void> before = in(scope);
-    Table<Void> after = before.withNumber(edition, value, owner);
+    SharedTable<Void> before = in(scope);
+    SharedTable<Void> after = before.withNumber(edition, value, owner);
     if (after != before || after.size() == 0) {
       byScope = byScope.with(edition, scope, after.size() == 0 ? null : after);
     }
@@ -37,8 +37,8 @@ final class Claims {
     return copy;
   }
 
-  private Table<Void> in(int scope) {
-    Table<Void> table = byScope.get(scope);
-    return table == null ? Table.ofNumbers() : table;
+  private SharedTable<Void> in(int scope) {
+    SharedTable<Void> table = byScope.get(scope);
+    return table == null ? SharedTable.ofNumbers() : table;
   }
 }

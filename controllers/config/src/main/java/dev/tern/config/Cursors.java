@@ -9,9 +9,9 @@ import java.util.TreeMap;
 /** For each subnet or switch, where allocation stopped in its ring of numbers. */
 final class Cursors {
   /** Each is one higher here, since a table takes 0 for nothing. */
-  private Table<Void> places = Table.ofNumbers();
+  private SharedTable<Void> places = SharedTable.ofNumbers();
 
-  private long edition = Table.newEdition();
+  private long edition = SharedTable.newEdition();
 
   int getOrDefault(int scope, int otherwise) {
     long stored = places.number(scope);
@@ -41,7 +41,7 @@ final class Cursors {
   Cursors copy() {
     var copy = new Cursors();
     copy.places = places;
-    edition = Table.newEdition();
+    edition = SharedTable.newEdition();
     return copy;
   }
 

@@ -17,14 +17,14 @@ import org.pcollections.TreePMap;
 
 /**
  * One tenant's resources by name, and its subnets by range. The system tenant holds the switches
- * and the tenants. Only its own {@link Table edition} may write to it.
+ * and the tenants. Only its own {@link SharedTable edition} may write to it.
  */
 final class Holdings {
   /** How many names on each side of a missing one are compared with it. */
   static final int NEIGHBOURS = 100;
 
   /** Seeded anew in each process, so that no tenant can choose names that collide. */
-  private static final Hasher64 HASHER = Hashing.komihash5_0(Table.SCATTER);
+  private static final Hasher64 HASHER = Hashing.komihash5_0(SharedTable.SCATTER);
 
   private record Sorted(Kind kind, NavigableMap<String, Resource> names) {}
 
@@ -38,9 +38,9 @@ final class Holdings {
   private final RuleEstimate estimate;
 
   /** Ports and switches are kept apart, so that the few things they refer to lie close together. */
-  private Table<Resource> many = Table.ofObjects();
+  private SharedTable<Resource> many = SharedTable.ofObjects();
 
-  private Table<Resource> few = Table.ofObjects();
+  private SharedTable<Resource> few = SharedTable.ofObjects();
 
   /** Subnets by the key of their network or router, and then by first address. */
   private TreePMap<Long, Subnet> ranges = TreePMap.empty();
@@ -61,7 +61,7 @@ final class Holdings {
 
   Holdings(Holdings other, long writer) {
     this.writer = writer;
-    edition = Table.newEdition();
+    edition = SharedTable.newEdition();
     counts = other.counts.clone();
     estimate = new RuleEstimate(other.estimate, edition);
     many = other.many;
@@ -186,7 +186,7 @@ final class Holdings {
   void name(Resource resource, @Nullable Resource now) {
     Kind kind = resource.kind();
     String name = resource.name();
-    Table<Resource> written = table(kind).with(edition, hash(kind, name), now);
+    SharedTable<Resource> written = table(kind).with(edition, hash(kind, name), now);
     if (kind == Kind.PORT || kind == Kind.SWITCH) {
       many = written;
     } else {
@@ -200,7 +200,7 @@ final class Holdings {
     sorted = null;
   }
 
-  private Table<Resource> table(Kind kind) {
+  private SharedTable<Resource> table(Kind kind) {
     return kind == Kind.PORT || kind == Kind.SWITCH ? many : few;
   }
 

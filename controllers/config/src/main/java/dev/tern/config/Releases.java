@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class Releases {
   record Entry(long slot, Release release, long order) {}
 
-  private Table<Entry> bySlot = Table.ofObjects();
-  private long edition = Table.newEdition();
+  private SharedTable<Entry> bySlot = SharedTable.ofObjects();
+  private long edition = SharedTable.newEdition();
   private long added;
 
   void add(long slot, Release release) {
@@ -50,7 +50,7 @@ final class Releases {
     var copy = new Releases();
     copy.bySlot = bySlot;
     copy.added = added;
-    edition = Table.newEdition();
+    edition = SharedTable.newEdition();
     return copy;
   }
 }

@@ -31,7 +31,7 @@ public final class RuleEstimate {
    * By group and switch, the ports; and by group, its switches and its rules. One table takes fewer
    * cache misses than four.
    */
-  private Table<Void> counts = Table.ofNumbers();
+  private SharedTable<Void> counts = SharedTable.ofNumbers();
 
   private final long edition;
   private int switches;
@@ -48,7 +48,7 @@ public final class RuleEstimate {
   private long placedFilters;
 
   RuleEstimate() {
-    edition = Table.newEdition();
+    edition = SharedTable.newEdition();
   }
 
   /** Goes on from another, which must count no more. */

@@ -30,8 +30,8 @@ final class Store implements Resources {
   private static final int FILLED_AT_ONCE = 50_000;
   static final Holdings NOTHING = new Holdings();
 
-  private final List<Table<Resource>> byKey;
-  private Table<Holdings> byHolder = Table.ofObjects();
+  private final List<SharedTable<Resource>> byKey;
+  private SharedTable<Holdings> byHolder = SharedTable.ofObjects();
 
   /** By {@link Unique#index}. */
   private final Claims[] claims;
@@ -39,7 +39,7 @@ final class Store implements Resources {
   /** By the kind and key that are referred to. A referrer is both the value and its owner. */
   private final Claims[] references;
 
-  private long edition = Table.newEdition();
+  private long edition = SharedTable.newEdition();
 
   /** By kind, the key that was used last, and its resource or null if it has none. */
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
@@ -48,7 +48,7 @@ final class Store implements Resources {
   private final int[] recentHolders = new int[recent.length];
 
   Store() {
-    byKey = new ArrayList<>(Collections.nCopies(recent.length, Table.ofObjects()));
+    byKey = new ArrayList<>(Collections.nCopies(recent.length, SharedTable.ofObjects()));
     claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
     references = Stream.generate(Claims::new).limit(recent.length).toArray(Claims[]::new);
   }
@@ -68,7 +68,7 @@ final class Store implements Resources {
 
   /** It takes the same short time at any size. Each of the two then copies what it writes to. */
   Store copy() {
-    edition = Table.newEdition();
+    edition = SharedTable.newEdition();
     return new Store(this);
   }
 
@@ -282,7 +282,7 @@ final class Store implements Resources {
     return keyed(kind).inOrder();
   }
 
-  Table<Resource> keyed(Kind kind) {
+  SharedTable<Resource> keyed(Kind kind) {
     return byKey.get(index(kind));
   }
 

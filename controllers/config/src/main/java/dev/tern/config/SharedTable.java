@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A change visits about twenty tables, and few are in the processor's cache. A library's
  * persistent map waits for memory at each of its many levels, and copies them at every write.
  */
-final class Table<V> {
+final class SharedTable<V> {
   /** Odd, so keys stay distinct; and random, so no tenant can choose keys that collide. */
   static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
 
@@ -33,8 +33,8 @@ final class Table<V> {
   private static final int MOST_UNSPLIT = 384;
 
   private static final AtomicLong EDITIONS = new AtomicLong();
-  private static final Table<Void> NUMBERS = new Table<>(0, new long[2], null, null);
-  private static final Table<?> OBJECTS = new Table<>(0, new long[1], new Object[1], null);
+  private static final SharedTable<Void> NUMBERS = new SharedTable<>(0, new long[2], null, null);
+  private static final SharedTable<?> OBJECTS = new SharedTable<>(0, new long[1], new Object[1], null);
 
   private final long edition;
 
@@ -44,28 +44,28 @@ final class Table<V> {
   private final @Nullable Object @Nullable [] objects;
 
   /** If it is split. Its own arrays are then those of an empty table. */
-  private final Table<V> @Nullable [] parts;
+  private final SharedTable<V> @Nullable [] parts;
 
   private int size;
 
-  private Table(
+  private SharedTable(
       long edition,
       long[] words,
       @Nullable Object @Nullable [] objects,
-      Table<V> @Nullable [] parts) {
+      SharedTable<V> @Nullable [] parts) {
     this.edition = edition;
     this.words = words;
     this.objects = objects;
     this.parts = parts;
   }
 
-  static Table<Void> ofNumbers() {
+  static SharedTable<Void> ofNumbers() {
     return NUMBERS;
   }
 
   @SuppressWarnings("unchecked")
-  static <V> Table<V> ofObjects() {
-    return (Table<V>) OBJECTS;
+  static <V> SharedTable<V> ofObjects() {
+    return (SharedTable<V>) OBJECTS;
   }
 
   static long newEdition() {
@@ -78,24 +78,24 @@ final class Table<V> {
 
   @Nullable V get(long key) {
     long hash = hash(key);
-    Table<V> leaf = leaf(hash);
+    SharedTable<V> leaf = leaf(hash);
     return leaf.objectAt(leaf.find(key, hash));
   }
 
   /** The key's number, or 0. */
   long number(long key) {
     long hash = hash(key);
-    Table<V> leaf = leaf(hash);
+    SharedTable<V> leaf = leaf(hash);
     return leaf.numberAt(leaf.find(key, hash));
   }
 
   /** Null removes the key. */
-  Table<V> with(long writer, long key, @Nullable V object) {
+  SharedTable<V> with(long writer, long key, @Nullable V object) {
     return put(writer, 0, key, 0, object);
   }
 
   /** 0 removes the key. */
-  Table<V> withNumber(long writer, long key, long number) {
+  SharedTable<V> withNumber(long writer, long key, long number) {
     return put(writer, 0, key, number, null);
   }
 
@@ -126,7 +126,7 @@ final class Table<V> {
   }
 
   private interface Visitor<V> {
-    void accept(Table<V> leaf, int slot);
+    void accept(SharedTable<V> leaf, int slot);
   }
 
   private void visit(Visitor<V> visitor) {
@@ -140,8 +140,8 @@ final class Table<V> {
     }
   }
 
-  private Table<V> leaf(long hash) {
-    Table<V> table = this;
+  private SharedTable<V> leaf(long hash) {
+    SharedTable<V> table = this;
     for (int depth = 0; table.parts != null; depth++) {
       table = table.parts[part(hash, depth)];
     }
@@ -149,14 +149,14 @@ final class Table<V> {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private Table<V> put(long writer, int depth, long key, long number, @Nullable V object) {
+  private SharedTable<V> put(long writer, int depth, long key, long number, @Nullable V object) {
     long hash = hash(key);
-    Table<V> table = edition == writer ? this : copy(writer);
-    Table<V>[] split = table.parts;
+    SharedTable<V> table = edition == writer ? this : copy(writer);
+    SharedTable<V>[] split = table.parts;
     if (split != null) {
-      Table<V> part = split[part(hash, depth)];
+      SharedTable<V> part = split[part(hash, depth)];
       table.size -= part.size;
-      Table<V> written = part.put(writer, depth + 1, key, number, object);
+      SharedTable<V> written = part.put(writer, depth + 1, key, number, object);
       table.size += written.size;
       if (written != part) {
         split[part(hash, depth)] = written;
@@ -175,13 +175,13 @@ final class Table<V> {
     return table.size < table.slots() / 8 ? table.rebuilt(depth) : table;
   }
 
-  private Table<V> copy(long writer) {
-    Table<V> copy =
+  private SharedTable<V> copy(long writer) {
+    SharedTable<V> copy =
         parts != null
-            ? new Table<>(writer, words, objects, parts.clone())
+            ? new SharedTable<>(writer, words, objects, parts.clone())
             : size == 0
                 ? unsplit(writer, 4)
-                : new Table<>(
+                : new SharedTable<>(
                     writer,
                     words.clone(),
                     objects == null ? null : Arrays.copyOf(objects, objects.length),
@@ -190,17 +190,17 @@ final class Table<V> {
     return copy;
   }
 
-  private Table<V> unsplit(long writer, int slots) {
+  private SharedTable<V> unsplit(long writer, int slots) {
     return objects == null
-        ? new Table<>(writer, new long[2 * slots], null, null)
-        : new Table<>(writer, new long[slots], new Object[slots], null);
+        ? new SharedTable<>(writer, new long[2 * slots], null, null)
+        : new SharedTable<>(writer, new long[slots], new Object[slots], null);
   }
 
   /** The same entries, in the shape that suits their count. */
   @SuppressWarnings({"unchecked", "rawtypes"})
-  private Table<V> rebuilt(int depth) {
+  private SharedTable<V> rebuilt(int depth) {
     if (size <= MOST_UNSPLIT) {
-      Table<V> table = unsplit(edition, HashCommon.arraySize(size + 1, 0.75f));
+      SharedTable<V> table = unsplit(edition, HashCommon.arraySize(size + 1, 0.75f));
       visit(
           (from, slot) -> {
             long key = from.keyAt(slot);
@@ -209,8 +209,8 @@ final class Table<V> {
       table.size = size;
       return table;
     }
-    Table<V> empty = (Table<V>) (objects == null ? NUMBERS : OBJECTS);
-    Table<V>[] split = new Table[PARTS];
+    SharedTable<V> empty = (SharedTable<V>) (objects == null ? NUMBERS : OBJECTS);
+    SharedTable<V>[] split = new SharedTable[PARTS];
     Arrays.fill(split, empty);
     visit(
         (from, slot) -> {
@@ -219,7 +219,7 @@ final class Table<V> {
           split[i] =
               split[i].put(edition, depth + 1, key, from.numberAt(slot), from.objectAt(slot));
         });
-    Table<V> table = new Table<>(edition, empty.words, empty.objects, split);
+    SharedTable<V> table = new SharedTable<>(edition, empty.words, empty.objects, split);
     table.size = size;
     return table;
   }

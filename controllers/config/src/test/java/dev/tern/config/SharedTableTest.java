@@ -10,20 +10,20 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class TableTest {
+class SharedTableTest {
   /** A table of each sort, and what both should hold. */
   private static final class Copy {
     final Map<Long, Long> expected = new HashMap<>();
-    Table<Void> numbers = Table.ofNumbers();
-    Table<Long> objects = Table.ofObjects();
-    long edition = Table.newEdition();
+    SharedTable<Void> numbers = SharedTable.ofNumbers();
+    SharedTable<Long> objects = SharedTable.ofObjects();
+    long edition = SharedTable.newEdition();
 
     Copy fork() {
       var other = new Copy();
       other.expected.putAll(expected);
       other.numbers = numbers;
       other.objects = objects;
-      edition = Table.newEdition();
+      edition = SharedTable.newEdition();
       return other;
     }
 
