@@ -9,7 +9,8 @@ record Claim(Unique unique, int scope, long value) {
   @Override
   public int hashCode() {
     return (int)
-        (((value + ((long) scope << 32) + unique.field.bit()) * SharedTable.SCATTER) >>> Integer.SIZE);
+        (((value + ((long) scope << 32) + unique.field.bit()) * SharedTable.SCATTER)
+            >>> Integer.SIZE);
   }
 
   @Override

@@ -34,7 +34,8 @@ final class SharedTable<V> {
 
   private static final AtomicLong EDITIONS = new AtomicLong();
   private static final SharedTable<Void> NUMBERS = new SharedTable<>(0, new long[2], null, null);
-  private static final SharedTable<?> OBJECTS = new SharedTable<>(0, new long[1], new Object[1], null);
+  private static final SharedTable<?> OBJECTS =
+      new SharedTable<>(0, new long[1], new Object[1], null);
 
   private final long edition;
 
