@@ -33,6 +33,8 @@ One run each of `tern bench --scenario pause --targets leader`, and of `kill`, a
 | killed | 78 | 93 | 129 | 140 | 177 | 177 |
 
 Waiting is most of it, so with the margins in place the default went from 150 to 100 ms. Pings are still 25 ms apart.
+With one controller of each layer paused, and then cut off, the worst change then took 286 and 274 ms on a slow host, one run each. **The target of 250 was missed.**
+The followers noticed after about 130 ms, the election took 65 to 75 more, and the waiting changes were applied 55 ms later.
 
 ## A slow path
 
