@@ -28,6 +28,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |
 | [spread](spread.md) | Many twins and one stream for each chassis node, against pairs of neighbours |
 | [hot-standbys](hot-standbys.md) | Both replicas compute, against recomputing at takeover |
+| [takeovers](takeovers.md) | Stepping in only to do better, with no table read; what makes the API refuse |
 | [one-trip](one-trip.md) | No barrier for shapes that a connection has accepted; a seal against expiry; echoes against lost packets |
 | [ruled-out](ruled-out.md) | Twenty prototypes for a cheaper install, of which three gained |
 | [switch-control](switch-control.md) | One loop decides for a shard's switches; takeover without roles |
@@ -66,7 +67,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [queues](queues.md) | Fair queues in place of turns and prices; measuring work afterwards; the baton for large changes |
 | [cost-of-isolation](cost-of-isolation.md) | Alternating runs against 0.2.0; a fault that a fix brought |
 | [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |
-| [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch, and checks it after each gap |
+| [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch |
 | [changing-the-rules](changing-the-rules.md) | A second tier takes each switch over, marked so that the first leaves it |
 | [schema](schema.md) | Declaring each kind of resource once |
 | [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |

@@ -260,7 +260,8 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 | `RuleStore` | the compute loop | Holds each universal rule once. A switch is only its tenants and a digest |
 | `Backlog` | the compute loop | The updates that one switch has not confirmed |
 | `SwitchControl`, `JobChooser` | the compute loop | Follow one switch, and decide its next job |
-| `Twin`, `Duty` | the compute loop | Decide which replica drives which switch |
+| `Twin`, `Lead`, `Duty` | the compute loop | Decide which replica drives which switch |
+| `Pulse` | the compute loop | Measures how quick the node is |
 | `Session`, `JobRun` | a driver loop | The connection; translates, merges and sends a bundle |
 | `Usher` | a driver loop | [Seats](#seats) a real switch's interfaces |
 | `JobQueue`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
@@ -337,7 +338,7 @@ the connection has accepted every rule's shape and the bundle is [sealed](one-tr
 A replica that has just loaded cannot know which earlier groups touched a switch. It moves each
 version that it drives up to its own first group, and rewrites no rule if the digests are equal.
 
-A deleted switch is emptied and keeps a version, so that a lagging replica cannot fill it again. A
+A deleted switch is emptied by a resync, and keeps a version, so that a lagging replica cannot fill it again. A
 switch whose datapath id is not the registered one is never written to. Changing a switch's
 `datapath_id` counts as deleting the former datapath.
 
@@ -347,29 +348,34 @@ If another datapath answers at its address, it holds up no wait even before that
 
 ### Edits by hand
 
-The replica that drives a switch keeps an OpenFlow flow monitor on it, until 10 s after it stops. A flush, an edit or restored old flows are reported
+The replica that drives a switch keeps an OpenFlow flow monitor on it. A flush, an edit or restored old flows are reported
 by the switch itself, and repaired with a resync. Until then no change to its tenants counts as installed, not even an old one.
 
 | The monitor may have missed something | The replica |
 | --- | --- |
 | after connecting, unless its twin serves the switch | resyncs before it confirms anything |
-| when its monitor starts, after a takeover or hand-back | goes on with changes, and audits the switch, four at a time. One that has waited 0.3 to 0.9 s is listed in the status |
+| when its monitor starts, after a takeover or hand-back | reads the version, which shows a flush. Any other edit in that gap waits for the routine audit |
+| the switch is out of reach for a second, with no monitor in place | resyncs before it confirms anything |
 | an idle switch is silent for 0.5 s after a probe, which it gets each second | reports it, and leaves it to the twin |
 
 Open vSwitch has this monitor since 3.0. With an older one the controller logs a warning, and only routine audits find edits.
 
 ### Takeover and hand-back
 
-Every 10 ms the replicas tell each other their last group, their confirmations and the switches that
-they serve. A replica drives each switch that its twin does not serve.
+Every 10 ms the replicas tell each other their last group, their confirmations, their delay, and changes in which switches
+they serve and have checked. One of them leads, by a term that either may raise. The other drives only what the leader does not serve.
 
-| Event | The second replica takes |
+| The leader | Its twin takes |
 | --- | --- |
-| the link to the first closes | every switch, at once |
-| the first is silent, or stays behind in groups, for 70 ms; or stays behind in large parts for 3 s | every switch |
-| the first loses a switch's connection, or gets no answer from it for 80 ms (plus 10 ms for each 400 rules, and eight times the usual time of a bundle) | that switch |
+| closes the link | the lead, at once |
+| is silent, or stays behind in groups, for 70 ms; for up to 1 s if the twin's own bundles are slow | the lead |
+| stays behind in large parts for 1 to 3 s | the lead |
+| has a delay of twice the twin's plus 8 ms, and over twice what the twin's bundles spend in line | the lead |
+| loses a switch's connection, or gets no answer from it for 80 ms (plus 10 ms for each 400 rules, and eight times the usual time of a bundle) | that switch |
 
-Once the first has been well for a second it takes its switches back, 800 a second. None of this
+A node's delay is the best of its last 16 echoes from switches picked at random, plus the upper quartile of its ticks' lateness.
+Once the first replica has been as good for a second it takes the lead back, and 1,600 switches a second. One that was relieved for its delay
+stays out twice as long each time, up to 64 s. [Takeovers](takeovers.md) has the reasons. None of this
 bears on safety. If the twins cannot hear each other, or a second tier runs beside the first, several
 replicas write, and the slower ones' bundles are refused (`overtaken`).
 
@@ -411,7 +417,7 @@ confirmed that group. So a dead switch holds up only the tenants whose rules it 
 they leave it.
 
 Each replica reports to every input controller its last group, the tenants with updates in flight,
-and what each lagging switch lacks. A switch lags once an update is 250 ms old, or at once if it is in
+and what each lagging switch lacks. A switch lags once an update is 250 ms old (on a busy node, 16 usual bundles), or at once if it is in
 trouble. A report repeats only what switches have proved, so for each switch the word of one replica,
 of any tier, is enough. A replica that has restarted cannot know what a dead switch lacks. The input controllers know
 which tenants have left it, so older changes wait for it only if it carries or carried their tenant.

@@ -66,6 +66,32 @@ The API went by each shard's median switch, so a minority could starve unseen. T
 switch stop every tenant. It now goes by the oldest that waits *for the controller*: on a switch that answers, takes its bundles and has
 under 1,000 rules to write. Heavier switches hold back their own tenants, and the median still covers the case where most switches are slow.
 
+With the settings above, `--rate 12000 --retry-for 0 --targets leader,logical,chassis --hold 6s` saved half of what was offered, and refused the rest.
+The checker found no change later than 10 s after it was sent, and 0.7% of bundles were overtaken. The run still fails the benchmark's own bound, which counts
+from the schedule: the generator shared the 8 cores, and sent up to 30 s late. New ports, which wait for no earlier change, took 6.9 s at worst even so.
+
+With every chassis controller running a tenth of the time (`--scenario slow --targets chassis:all --scale 0.1 --rate 5000 --retry-for 0`), 7% were refused.
+New ports took 3.5 s at worst, and any change 9.0 s with the generator's lag. What is left is the floor: 8,000 changes may be saved before the first sign
+of a slowdown, so a cluster that suddenly drops below 800 a second can still pass 10 s.
+
+## Slow and stopped controllers
+
+One run each, on 8 cores of a crowded machine, whose noise made `calm` the slowest. The first three have `--partitionable --scale 0.1 --rate 400 --duration 10s`.
+The others have `--scale 0.15 --duration 10s --hold 3s --targets chassis`.
+
+| `--scenario` | p50 / p90 / p99 / worst, ms | bundles overtaken |
+| --- | --- | --- |
+| `calm` | 5.8 / 14.2 / 34 / 70 | 8 |
+| `stutter` | 4.1 / 9.7 / 22 / 51 | 33 |
+| `delay` | 4.0 / 9.3 / 48 / 59 | 47 |
+| `pause` | 9.2 / - / 47 / 116 | 201 |
+| `cut` | 9.4 / - / 60 / 139 | 88 |
+
+With the leader, a logical and a chassis controller hit at once (`--scale 0.1 --rate 400`), the worst change took 142 ms for `kill`, 228 ms for `pause` and 189 ms for `cut`.
+The worst acknowledgements took 126, 229 and 183 ms, so the input layer bounds all three.
+
+The calm run had two takeovers for slowness. On a crowded machine a node that often gets no core looks like one that stutters.
+
 ## Wrong guesses
 
 - That cheap takeovers would end the loop. They doubled the wasted bundles, because nothing slowed the trading any more.

@@ -43,6 +43,8 @@ So the driver alone monitors, and each gap in that is followed by a dump. Anothe
 | Never dump | An edit in the 70 ms of a takeover stays for 200 s |
 | **Dump first if nobody may have been watching. Otherwise go on, dump soon, and list the switch until then** | After all chassis controllers were killed, 4,000 switches were checked 5.6 s after loading |
 
+That dump later [gave way](takeovers.md) to the routine audit.
+
 `experiments/edit-under-load.py` adds a stray rule to 40 switches:
 
 | | Median repair | Longest neither repaired nor listed |

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How far the lower layers have come, for judging overload. It goes by each chassis shard's median
- * switch, so dead switches and a few slow ones hold nothing up. Nor does a shard with no loaded
- * replica, which will load a snapshot and needs no backlog.
+ * How far the lower layers have come, for judging overload. It goes by the oldest update that waits
+ * for a chassis controller, so dead switches and a few slow ones hold nothing up. Nor does a shard
+ * with no loaded replica, which will load a snapshot and needs no backlog.
  */
 record ChassisProgress(List<Reporter> reporters) {
   /** What is {@link #written} while no replica is loaded: there is nothing to wait for. */
