@@ -416,8 +416,8 @@ confirmed all of that tenant's updates through the change's group, and each swit
 confirmed that group. So a dead switch holds up only the tenants whose rules it lacks, and only until
 they leave it.
 
-Each replica reports to every input controller its last group, the tenants with updates in flight,
-and what each lagging switch lacks. A switch lags once an update is 250 ms old (on a busy node, 16 usual bundles), or at once if it is in
+Each chassis node reports to every input controller, on one link, what has changed in each of its replicas: the last group,
+the tenants with updates in flight, and what each lagging switch lacks. A switch lags once an update is 250 ms old (on a busy node, 16 usual bundles), or at once if it is in
 trouble. A report repeats only what switches have proved, so for each switch the word of one replica,
 of any tier, is enough. A replica that has restarted cannot know what a dead switch lacks. The input controllers know
 which tenants have left it, so older changes wait for it only if it carries or carried their tenant.
