@@ -12,6 +12,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
 | [election-timeout](election-timeout.md) | A short timeout that grows while peers' pings come late |
 | [failing-leaders](failing-leaders.md) | Electing when a crashed leader's links close; a slow leader hands over |
+| [steady-leader](steady-leader.md) | Keeping a live leader through stalls; moving the lead off a slow path |
 | [restart-gate](restart-gate.md) | The proofs that let a member vote after its disk may have forgotten |
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
@@ -23,6 +24,7 @@ Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes
 | [two-senders](two-senders.md) | Every replica sends, against asking the peer when late |
 | [flood](flood.md) | Where the time goes under overload; refusing late, fairly and not too quickly |
 | [batching](batching.md) | Groups closed by load, against one change each and a timer; a rest that grows with load and shards |
+| [pace](pace.md) | A rest between groups that wide changes skip; the apply thread at high rates |
 | [pipeline](pipeline.md) | Two span-wide rules for each port; revoking connections without a flush |
 | [remote-groups](remote-groups.md) | An address book, against conjunctions and expansion |
 | [incremental-compiler](incremental-compiler.md) | Keeping resources and no rules |

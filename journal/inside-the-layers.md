@@ -8,7 +8,7 @@ How the mechanisms fit together, in the detail that a maintainer needs, as of co
 ### A change's way into the log
 
 Any input controller takes a change and sends it to the leader. The leader makes one entry of
-whatever arrived while the last entry was being saved. An entry is committed once a majority has
+whatever arrived during its [rest](pace.md) after the last, and saves up to two at once. An entry is committed once a majority has
 written and synced it. The leader tells the followers at once, every member applies it, and the
 member that took the change answers from its own result.
 
@@ -29,8 +29,8 @@ A read first confirms the leader's commit point with a majority, and waits until
 applied that far. It relies on no clock. A leader that is removing itself confirms no read.
 
 Followers elect a new leader when the old one has been silent for the election timeout, or at once when its
-links close, as in a crash. A leader that runs at under half the pace of a follower asks that follower to lead,
-at most once in 10 s.
+links close, as in a crash. A leader that runs at under half the pace of a follower, or is [much farther from the rest](steady-leader.md),
+asks that follower to lead, at most once in 10 s.
 The followers commit without the leader's disk, so one that hangs delays nothing until 16,384 writes or
 256 MB wait for it. The leader then holds new entries back, and hands over in the same way.
 
