@@ -42,7 +42,7 @@ def arguments():
         step.add_argument("--scratch", type=Path, default="fleet-scratch", help="for switch logs and records")
         step.add_argument("--results", type=Path, default="fleet-results")
     steps.choices["load"].add_argument("options", nargs="*")
-    steps.choices["check"].add_argument("--clients-only", action="store_true", help="skip the switches' logs")
+    steps.choices["check"].add_argument("--times-only", action="store_true", help="save the times, and check nothing yet")
 
     reporting = steps.add_parser("report", help="print times, CPU and memory, and the joined check")
     reporting.add_argument("--window", action="append", default=[], metavar="FROM:TO",

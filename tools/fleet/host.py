@@ -110,8 +110,8 @@ class Host:
             self.save_times()
             if self.index == 0:
                 self.serve_groups()
-            return self.judge()
-        if self.role == "switches" and not self.args.clients_only:
+            return None if self.args.times_only else self.judge()
+        if self.role == "switches" and not self.args.times_only:
             wait_for("the saved groups", self.fetch_groups)
             return self.judge("--logs", self.args.scratch / "switches")
 
@@ -123,7 +123,8 @@ class Host:
                 waited = "wait=installed" in line
                 change = json.loads(line) if waited or number % 10 == 0 else {}
                 if change.get("key") and change["attempts"]:
-                    last = change["attempts"][-1]
+                    # A slow change is sent to several nodes, and the first 200 ends it.
+                    last = min(change["attempts"], key=lambda attempt: (attempt["status"] != 200, attempt["answered_us"]))
                     late = waited and last["status"] == 200 and not json.loads(last["answer"])["installed"]
                     end = "unsaved" if last["status"] != 200 else "late" if late else "installed" if waited else "saved"
                     print(change["scheduled_us"], last["answered_us"] - change["scheduled_us"], end,

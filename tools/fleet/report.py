@@ -99,4 +99,5 @@ def show(args):
             show_role(role, [[sample for sample in samples if first <= sample["at"] < last]
                              for name, samples in nodes.items() if name.startswith(role)])
     print(flush=True)
-    return subprocess.run([args.tern, "check", "--merge", *args.gathered.rglob("check.json")]).returncode
+    checks = list(args.gathered.rglob("check.json"))
+    return subprocess.run([args.tern, "check", "--merge", *checks]).returncode if checks else "nothing was checked"
