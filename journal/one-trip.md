@@ -99,10 +99,21 @@ Designs took turns of 410 ms within one run (`experiments/one-trip/`), and the c
 | a window 4 times as large | 2.9 / 12.8 | 6.6 | 52 |
 | 32 times | 2.8 / 14.9 | 5.8 | 51 |
 
+At full size, one run each. The host took much of the machine's time, so only the ratios count:
+
+| | 2,000 a second: p50 / p99, ms | Driver, µs | 8,000 a second: p50 / p99, ms | Driver, µs |
+| --- | --- | --- | --- | --- |
+| two trips | 25 / 92 | 96 | 76 / 331 | 83 |
+| **one trip** | 15 / 57 | 60 | 48 / 164 | 51 |
+| with no seal | 13 / 48 | 59 | | |
+| a window 4 times as large | 15 / 49 | 54 | 58 / 152 | 47 |
+| gathering outcomes 4 times as long | 13 / 49 | 59 | | |
+| leaving `TCP_QUICKACK` alone | 15 / 46 | 59 | | |
+
 A bundle of two rules cost Open vSwitch 209 to 249 µs of CPU, against 240 to 286 with two trips (`real-cost.py`, four rounds each).
 
 **The driver's own cost was not cut further.** Its profile is flat. A quarter is `send`, a sixth is sleeping and waking, and no Java method
-has over 2%. The window stays too: a larger one gained nothing in calm, and tripled the median in a run whose switches were overloaded.
+has over 2%. The window stays too: a larger one saves a driver up to a tenth, but showed no clear gain in time, and tripled the median in a run whose switches were overloaded.
 
 ## A lost packet
 
