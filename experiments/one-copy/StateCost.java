@@ -14,7 +14,8 @@ import java.util.function.BiConsumer;
 /**
  * What an input controller's state costs, with either design. "image LOG IMAGE" saves a log's end.
  * "load IMAGE" times a start, lists and dry runs. "apply LOG BUILD[,N]..." has builds apply a log in
- * turns, with a read after every N entries. At N = 0 release d01a660 keeps no catalog.
+ * turns, with a read after every N entries. At N = 0 release d01a660 keeps no catalog. A negative N
+ * captures a snapshot instead.
  */
 public final class StateCost {
   static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -46,7 +47,9 @@ public final class StateCost {
     long[] entries = {0};
     return (time, commands) -> {
       Group group = machine.apply(time, commands).group();
-      if (COPIES && view > 0 && group != null) {
+      if (view < 0 && ++entries[0] % view == 0) {
+        catalog = machine.capture();
+      } else if (COPIES && view > 0 && group != null) {
         catalog = call(catalog, "after", group.position(), group.records());
       } else if (!COPIES && view > 0 && ++entries[0] % view == 0) {
         catalog = call(machine, "catalog");
@@ -60,7 +63,7 @@ public final class StateCost {
 
   @SuppressWarnings("unchecked")
   static void apply(String[] args) throws Exception {
-    record Side(String name, Class<?> type, BiConsumer<Long, List<byte[]>> path, List<Double> times) {}
+    record Side(String name, Class<?> type, BiConsumer<Long, List<byte[]>> path, List<Double> times, List<Long> bytes) {}
     List<Side> sides = new ArrayList<>();
     for (String name : Arrays.copyOfRange(args, 2, args.length)) {
       String[] words = (name + ",0").split(",");
@@ -70,7 +73,7 @@ public final class StateCost {
       }
       var type = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()).loadClass("StateCost");
       var path = type.getMethod("path", int.class).invoke(null, Integer.parseInt(words[1]));
-      sides.add(new Side(name, type, (BiConsumer<Long, List<byte[]>>) path, new ArrayList<>()));
+      sides.add(new Side(name, type, (BiConsumer<Long, List<byte[]>>) path, new ArrayList<>(), new ArrayList<>()));
     }
     List<LogFile.Entry> turn = new ArrayList<>();
     int changes = 0;
@@ -79,9 +82,11 @@ public final class StateCost {
         turn.add(entry);
         if ((changes += entry.commands().size()) >= 5_000) {
           for (Side side : sides) {
+            long allocated = THREADS.getCurrentThreadAllocatedBytes();
             long start = THREADS.getCurrentThreadCpuTime();
             turn.forEach(each -> side.path.accept(each.timeMillis(), each.commands()));
             side.times.add((THREADS.getCurrentThreadCpuTime() - start) / 1e3 / changes);
+            side.bytes.add((THREADS.getCurrentThreadAllocatedBytes() - allocated) / changes);
           }
           turn.clear();
           changes = 0;
@@ -91,7 +96,12 @@ public final class StateCost {
     for (Side side : sides) {
       var warm = side.times.stream().skip(side.times.size() / 2).sorted().toList();
       System.out.printf(
-          "%.1f us a change: %s, %s%n", warm.get(warm.size() / 2), side.name, side.type.getMethod("position").invoke(null));
+          "%.1f us a change (mean %.1f), %.0f bytes: %s, %s%n",
+          warm.get(warm.size() / 2),
+          warm.stream().mapToDouble(us -> us).average().orElseThrow(),
+          side.bytes.stream().skip(side.bytes.size() / 2).mapToLong(n -> n).average().orElseThrow(),
+          side.name,
+          side.type.getMethod("position").invoke(null));
     }
   }
 

@@ -15,14 +15,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine. One thread owns it, and others may call only {@link #catalog},
- * {@link #lookUp}, {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link #appliedLog},
- * {@link #levels} and {@link #rulesPerChange}. All that it returns is immutable. It reads no clock
- * and depends on no hash order. Whatever writes holds its lock, and others take that only for the
- * moment of a copy or of one look-up.
+ * {@link #lookUp}, {@link #switches}, {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link
+ * #appliedLog}, {@link #levels} and {@link #rulesPerChange}. All that it returns is immutable. It
+ * reads no clock and depends on no hash order. Whatever writes holds its lock, and others take that
+ * only for the moment of a copy or of one look-up.
  */
 public final class ConfigMachine {
   /**
@@ -140,6 +141,11 @@ public final class ConfigMachine {
     }
     Catalog whole = catalog();
     return () -> whole.view(access, whole.resource(access, name));
+  }
+
+  /** The switches as of the last whole entry, by name. Later writes copy no table for this. */
+  public synchronized Stream<Resource> switches() {
+    return state.store.holdings(Resource.SYSTEM_TENANT).named(Kind.SWITCH).values().stream();
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

@@ -90,7 +90,7 @@ public final class Image {
   private final long revision;
   private final long historyBegan;
   private final @Nullable Long rulesPerChange;
-  private final Store live;
+  private final Function<Kind, List<Resource>> live;
   private final List<Switch> deletedSwitches;
   private final byte[] tombstones;
   private final byte[] successions;
@@ -106,7 +106,7 @@ public final class Image {
     historyBegan = state.historyBegan;
     revision = state.revision;
     rulesPerChange = state.rulesPerChange;
-    live = state.store.copy();
+    live = state.store.freezeResources();
     deletedSwitches = state.tombstones.switches();
     tombstones = Wire.toBytes(out -> state.tombstones.write(out, this::writeResource));
     successions = Wire.toBytes(state.successions::write);
@@ -123,10 +123,10 @@ public final class Image {
   /** Every resource and tombstone, by kind and then key. */
   public List<Resource> resources() {
     Stream<Resource> switches =
-        Stream.concat(live.all(Kind.SWITCH).stream(), deletedSwitches.stream())
+        Stream.concat(live.apply(Kind.SWITCH).stream(), deletedSwitches.stream())
             .sorted(Comparator.comparingInt(Resource::key));
     return Operation.KINDS.stream()
-        .flatMap(kind -> kind == Kind.SWITCH ? switches : live.all(kind).stream())
+        .flatMap(kind -> kind == Kind.SWITCH ? switches : live.apply(kind).stream())
         .toList();
   }
 
@@ -201,7 +201,7 @@ public final class Image {
           out, Wire.toBytes(block -> upPorts.writeReportedAt(block.writeLong(historyBegan))));
     }
     List<Resource> sorted =
-        Operation.KINDS.stream().flatMap(kind -> live.all(kind).stream()).toList();
+        Operation.KINDS.stream().flatMap(kind -> live.apply(kind).stream()).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
     for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
       List<Resource> some =

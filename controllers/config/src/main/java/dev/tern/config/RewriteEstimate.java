@@ -182,17 +182,21 @@ final class RewriteEstimate {
    */
   private void addGroup(int key, Spread group) {
     RuleEstimate after = store.holdings(group.tenant).estimate();
-    int joined = (int) group.ports.values().intStream().filter(gain -> gain > 0).count();
-    int left = (int) group.ports.values().intStream().filter(gain -> gain < 0).count();
+    long rules = after.filtersOf(key);
+    int switches = after.switchesOf(key);
+    int joined = 0;
+    int left = 0;
+    for (Int2IntMap.Entry entry : group.ports.int2IntEntrySet()) {
+      int gain = entry.getIntValue();
+      joined += gain > 0 ? 1 : 0;
+      left += gain < 0 ? 1 : 0;
+      load(entry.getIntKey(), gain == 0 ? 0 : rules - (gain < 0 ? group.gained : 0));
+    }
     // New rules count on every switch with a member, so those that join are among them.
     int others = group.rewritten > 0 ? 0 : joined;
-    work += group.work(after.filtersOf(key), after.switchesOf(key), others, left, FILTER_WEIGHT);
-    spared += FILTER_WEIGHT * group.unchanged * after.switchesOf(key);
+    work += group.work(rules, switches, others, left, FILTER_WEIGHT);
+    spared += FILTER_WEIGHT * group.unchanged * switches;
     loadAll(group, after, key);
-    for (Int2IntMap.Entry gain : group.ports.int2IntEntrySet()) {
-      long rules = after.filtersOf(key) - (gain.getIntValue() < 0 ? group.gained : 0);
-      load(gain.getIntKey(), gain.getIntValue() == 0 ? 0 : rules);
-    }
   }
 
   private void loadAll(Spread spread, RuleEstimate after, int group) {

@@ -47,6 +47,9 @@ final class SharedTable<V> {
   /** If it is split. Its own arrays are then those of an empty table. */
   private final SharedTable<V> @Nullable [] parts;
 
+  /** Kept here, so that a search need not wait for the array's length before it fetches a slot. */
+  private final int slots;
+
   private int size;
 
   private SharedTable(
@@ -58,6 +61,7 @@ final class SharedTable<V> {
     this.words = words;
     this.objects = objects;
     this.parts = parts;
+    this.slots = objects == null ? words.length >> 1 : words.length;
   }
 
   static SharedTable<Void> ofNumbers() {
@@ -134,7 +138,7 @@ final class SharedTable<V> {
     for (int i = 0; parts != null && i < PARTS; i++) {
       parts[i].visit(visitor);
     }
-    for (int slot = 0; slot < slots(); slot++) {
+    for (int slot = 0; slot < slots; slot++) {
       if (isUsed(slot)) {
         visitor.accept(this, slot);
       }
@@ -168,12 +172,12 @@ final class SharedTable<V> {
     if (number != 0 || object != null) {
       table.size += table.isUsed(slot) ? 0 : 1;
       table.set(slot, key, number, object);
-      return table.size * 4 > table.slots() * 3 ? table.rebuilt(depth) : table;
+      return table.size * 4 > table.slots * 3 ? table.rebuilt(depth) : table;
     }
     if (table.isUsed(slot)) {
       table.free(slot);
     }
-    return table.size < table.slots() / 8 ? table.rebuilt(depth) : table;
+    return table.size < table.slots / 8 ? table.rebuilt(depth) : table;
   }
 
   private SharedTable<V> copy(long writer) {
@@ -191,10 +195,10 @@ final class SharedTable<V> {
     return copy;
   }
 
-  private SharedTable<V> unsplit(long writer, int slots) {
+  private SharedTable<V> unsplit(long writer, int room) {
     return objects == null
-        ? new SharedTable<>(writer, new long[2 * slots], null, null)
-        : new SharedTable<>(writer, new long[slots], new Object[slots], null);
+        ? new SharedTable<>(writer, new long[2 * room], null, null)
+        : new SharedTable<>(writer, new long[room], new Object[room], null);
   }
 
   /** The same entries, in the shape that suits their count. */
@@ -227,7 +231,7 @@ final class SharedTable<V> {
 
   /** The key's slot, or else the free one where it belongs. */
   private int find(long key, long hash) {
-    int mask = slots() - 1;
+    int mask = slots - 1;
     int slot = (int) hash & mask;
     while (isUsed(slot) && keyAt(slot) != key) {
       slot = (slot + 1) & mask;
@@ -237,7 +241,7 @@ final class SharedTable<V> {
 
   /** Moves later entries up, so that no search ends early at the gap. */
   private void free(int used) {
-    int mask = slots() - 1;
+    int mask = slots - 1;
     int gap = used;
     for (int slot = (gap + 1) & mask; isUsed(slot); slot = (slot + 1) & mask) {
       if (((slot - (int) hash(keyAt(slot))) & mask) >= ((slot - gap) & mask)) {
@@ -259,12 +263,9 @@ final class SharedTable<V> {
     }
   }
 
-  private int slots() {
-    return objects == null ? words.length >> 1 : words.length;
-  }
-
+  /** A free slot has key 0. Loading another key's object would make the collector visit it. */
   private boolean isUsed(int slot) {
-    return objects == null ? words[2 * slot + 1] != 0 : objects[slot] != null;
+    return objects == null ? words[2 * slot + 1] != 0 : words[slot] != 0 || objects[slot] != null;
   }
 
   private long keyAt(int slot) {

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,9 @@ final class Store implements Resources {
   private final Claims[] references;
 
   private long edition = SharedTable.newEdition();
+
+  /** That of {@link #byKey}, which is its own, so that it can be frozen alone. */
+  private long keysEdition = SharedTable.newEdition();
 
   /** By kind, the key that was used last, and its resource or null if it has none. */
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
@@ -69,7 +73,15 @@ final class Store implements Resources {
   /** It takes the same short time at any size. Each of the two then copies what it writes to. */
   Store copy() {
     edition = SharedTable.newEdition();
+    keysEdition = SharedTable.newEdition();
     return new Store(this);
+  }
+
+  /** The resources as they are now. Unlike a {@link #copy}, it shares none of the indexes. */
+  Function<Kind, List<Resource>> freezeResources() {
+    keysEdition = SharedTable.newEdition();
+    List<SharedTable<Resource>> frozen = List.copyOf(byKey);
+    return kind -> frozen.get(index(kind)).inOrder();
   }
 
   /** A kind's place in memory, after the kinds that it refers to. It is never stored. */
@@ -266,7 +278,7 @@ final class Store implements Resources {
   /** Lets a resource's key stand for a form of it, or for nothing. */
   private void key(Resource resource, @Nullable Resource now) {
     int index = index(resource.kind());
-    byKey.set(index, byKey.get(index).with(edition, resource.key(), now));
+    byKey.set(index, byKey.get(index).with(keysEdition, resource.key(), now));
     recent[index] = now;
     recentKeys[index] = resource.key();
     recentHolders[index] = holder(resource);

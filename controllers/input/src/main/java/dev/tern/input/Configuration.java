@@ -16,12 +16,14 @@ import dev.tern.config.View;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.model.Resource;
 import dev.tern.node.http.Conditions;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,11 @@ final class Configuration {
   /** All that this node has applied. It may wait for a large change, so call it on a worker. */
   Catalog current() {
     return machine.catalog();
+  }
+
+  /** The same for the switches alone, at no cost to the changes that follow. */
+  Stream<Resource> switches() {
+    return machine.switches();
   }
 
   /** Tries a change after all that this node has applied. Call it on a worker. */

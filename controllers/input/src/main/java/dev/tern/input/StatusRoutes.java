@@ -3,7 +3,6 @@ package dev.tern.input;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.LaggingSwitch;
-import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
@@ -75,7 +74,9 @@ record StatusRoutes(
         "GET /v1/status/switches",
         _ ->
             CompletableFuture.supplyAsync(
-                () -> Response.json(Map.of("names", switches().map(Resource::name).toList())),
+                () ->
+                    Response.json(
+                        Map.of("names", configuration.switches().map(Resource::name).toList())),
                 workers.bulk()));
     routes.forOperators(
         "GET /v1/status/timing",
@@ -162,15 +163,12 @@ record StatusRoutes(
     return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
   }
 
-  private Stream<Resource> switches() {
-    return configuration.current().all(Resource.SYSTEM_TENANT, Kind.SWITCH);
-  }
-
   /** No news of a switch is good news only while its chassis shard is heard. */
   private List<Lagging> lagging(InstallStatus heard, @Nullable Long committed, long installed) {
     var byKey = new TreeMap<Integer, Lagging>();
     var unknown = "unknown: no chassis controller speaks for it";
-    switches()
+    configuration
+        .switches()
         .filter(node -> !heard.knows(node.key()))
         .forEach(
             node ->
