@@ -57,6 +57,12 @@ final class Admission {
   /** Tenants over their share get one part in this many of the apply thread for large changes. */
   private static final int APPLY_PARTS = 10;
 
+  /** The queue that a stall of the log leaves, as in an election, has this long to drain. */
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
+
+  /** What the usual load leaves waiting in a stall of 1.5 s. More is a flood all the same. */
+  private static final int MOST_AFTER_STALL = 3000;
+
   static final Response BACKLOGGED =
       Response.problem(429, "too many changes have yet to reach the switches");
   private static final Response HELD_TOO_LONG =
@@ -119,6 +125,9 @@ final class Admission {
   private long newestGroup;
   private long restUntilNanos;
   private long sweptNanos;
+  private long logMovedNanos;
+  private long catchUpUntilNanos;
+  private boolean logMoved;
 
   /** Whether changes wait for room in the backlog, so that no new one may pass them. */
   private boolean crowded;
@@ -143,7 +152,7 @@ final class Admission {
     this.installs = installs;
     this.loop = loop;
     this.nanoTime = nanoTime;
-    restUntilNanos = sweptNanos = nanoTime.getAsLong();
+    restUntilNanos = sweptNanos = logMovedNanos = catchUpUntilNanos = nanoTime.getAsLong();
     shares = new Shares(tuning);
     largeShares = new Shares(tuning);
     backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), sweptNanos);
@@ -206,6 +215,7 @@ final class Admission {
     Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
     queue.unsaved--;
     unsaved--;
+    logMoved = true;
     if (ask.scope != null) {
       baton.done(nanoTime.getAsLong());
     }
@@ -245,6 +255,9 @@ final class Admission {
         round.removeIf(queue -> !serveSmall(queue, unlocked));
       }
       crowded = !order.isEmpty() && backlog.fullness(unsaved) >= 1;
+      boolean stalled =
+          logStalledLately(now)
+              && order.stream().mapToInt(queue -> queue.small.size()).sum() <= MOST_AFTER_STALL;
       int ofOperators = 0;
       boolean old = false;
       for (Queue queue : order) {
@@ -252,9 +265,9 @@ final class Admission {
         boolean operator = first != null && first.ask.byOperator;
         if (operator && queue.filled == SwitchLoads.NONE) {
           ofOperators += queue.small.size();
-          old |= now - first.ask.sinceNanos > floodHoldNanos / 2;
+          old |= !stalled && now - first.ask.sinceNanos > floodHoldNanos / 2;
         }
-        boolean floods = crowded && !operator && queue.small.size() > SEATS;
+        boolean floods = crowded && !stalled && !operator && queue.small.size() > SEATS;
         refuseOld(queue.small, floods ? floodHoldNanos : LONGEST_HOLD_NANOS, now, unlocked);
         refuseOld(queue.large, LONGEST_HOLD_NANOS, now, unlocked);
       }
@@ -263,6 +276,17 @@ final class Admission {
       waiting.removeIf(this::tidy);
     }
     unlocked.forEach(Runnable::run);
+  }
+
+  /** If so, an old queue is no sign of a flood. */
+  private boolean logStalledLately(long now) {
+    if (logMoved || unsaved == 0) {
+      logMoved = false;
+      logMovedNanos = now;
+    } else if (now - logMovedNanos > floodHoldNanos / 2) {
+      catchUpUntilNanos = now + CATCH_UP_NANOS;
+    }
+    return now - catchUpUntilNanos < 0;
   }
 
   private boolean serveSmall(Queue queue, List<Runnable> unlocked) {

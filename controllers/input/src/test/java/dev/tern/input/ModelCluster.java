@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -83,6 +84,9 @@ final class ModelCluster {
   double changesSavedASecond = 1e9;
   double changesWrittenASecond = 1e9;
 
+  /** What the controllers are told is written, given what really is. */
+  LongUnaryOperator reported = written -> written;
+
   ModelCluster(int controllers) {
     nodes = IntStream.range(0, controllers).mapToObj(this::controller).toList();
     nodes.forEach(node -> node.lowerLayers(0, false));
@@ -112,14 +116,20 @@ final class ModelCluster {
     at(Math.floor(logFreeMs), action);
   }
 
+  /** The log saves nothing for so long. */
+  void stallLog(int millis) {
+    logFreeMs = Math.max(logFreeMs, (double) ms) + millis;
+  }
+
   void run(int millis) {
     for (long end = ms + millis; ms < end; ms++) {
       while (!computedMs.isEmpty() && computedMs.element() <= ms) {
         computedMs.remove();
       }
+      long written = reported.applyAsLong(group - computedMs.size());
       for (int i = 0; i < nodes.size(); i++) {
         if (ms % 50 == i) {
-          nodes.get(i).lowerLayers(i == deaf ? 0 : group - computedMs.size(), i == deaf);
+          nodes.get(i).lowerLayers(i == deaf ? 0 : written, i == deaf);
         }
         if (ms % 10 == i) {
           nodes.get(i).serve();
