@@ -86,7 +86,21 @@ With one controller of each layer killed, `bully` at scale 0.25 on 8 cores gave 
 switches, in two runs. A trace showed why. Under load a switch was often overtaken, and then listed as "being checked". Admission took
 that for unreachable, forgot the switch's load, and let the next move in. Reports now tell a switch that is being mended from one that cannot be
 reached, and the first keeps its load. That was not the whole cause: the next run still gave 6.1 s on the same switches and 1.2 s on others,
-against the 3 s and 500 ms that are wanted. On those cores one move alone took up to 3.5 s. It has not been run at full size.
+against the 3 s and 500 ms that are wanted. On those cores one move alone took up to 3.5 s.
+
+At full size on 32 idle cores, both runs keep every bound, so that miss was probably a lack of cores. Each is one run of
+`tern bench --scenario bully --duration 30s`, and the second adds `--targets leader,logical,chassis --jvm=-Xmx2g`.
+
+| ms | bound | calm | one of each layer killed |
+| --- | --- | --- | --- |
+| other switches: p99; worst | 500 | 119; 201 | 133; 254 |
+| same switches, worst | 3,000 | 1,560 | 1,966 |
+| worst revocation: other switches; the same | 1,000; 3,000 | 181; 1,576 | 226; 2,118 |
+| any change, worst (a bully's own) | 10,000 | 5,435 | 5,620 |
+| bullies' subnet moves saved | | 50 | 47 |
+| 429s to others; reloads; deaths | none | 0; 0; 0 | 0; 0; 0 |
+
+In both, the worst change before the bullies began took about a second. I did not look for the cause.
 
 ## Refusing a flood quickly
 
@@ -105,6 +119,16 @@ changes a second a healthy controller has up to 1,400 unsaved, so the 500 grows 
 "Behind" first meant 100 ms late for 100 ms. One stall of half a second beside the bullies then gave the usual load 127 refusals.
 It now means 1,500 late changes in a row, which takes a flood or a pause of two seconds.
 The test passes with both changes. With the load generator in a cold process of its own, refusals still took up to 2.4 s in the first seconds, and 1.8 s at p99 overall.
+
+## An election is no flood
+
+Three tests went with the old design: an election, a cold shard, and layers that keep up with a delay must refuse no ordinary load.
+`OrdinaryLoadTest` brings them back, and the first failed. A stalled log makes a queue old, just as a flood does. With 2,100 changes a second
+at one controller, the model refused 355 of an operator's changes in a stall of 0.6 s, and 2,035 in one of 1.4 s. Tenants' tokens lost 25 and 148.
+
+Now, if the log has saved nothing for 250 ms, a queue's age counts for nothing until 2 s after the stall. That holds only while at most
+3,000 changes wait. Without that limit, a flood during an election built so long a queue that some of its refusals took over a second.
+The two full-size runs above had the rule but not yet the limit.
 
 ## What I got wrong
 

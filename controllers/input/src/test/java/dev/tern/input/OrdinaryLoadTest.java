@@ -36,16 +36,16 @@ class OrdinaryLoadTest {
   }
 
   @Test
-  void aFloodIsRefusedQuicklyAgainSoonAfterAnElection() {
+  void aFloodIsStillRefusedQuicklyDuringAndAfterAnElection() {
     cluster.changesSavedASecond = 3000;
     cluster.stallLog(1400);
-    send(15_000, 1, 7000);
-    assertThat(load).filteredOn(Sent::refused).allMatch(sent -> sent.endMs - sent.startMs < 1000);
-    load.clear();
-    send(15_000, 1, 3000);
-    cluster.run(1000);
-    assertThat(refused()).isPositive();
-    assertThat(load).allMatch(sent -> sent.endMs >= 0 && sent.endMs - sent.startMs < 1000);
+    send(15_000, 1, 10_000);
+    cluster.run(10_000);
+    assertThat(refused()).isGreaterThan(load.size() / 2);
+    assertThat(load)
+        .allMatch(
+            sent ->
+                sent.endMs >= 0 && sent.endMs - sent.startMs < (sent.refused() ? 1000 : 10_000));
   }
 
   @ParameterizedTest
