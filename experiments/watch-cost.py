@@ -106,7 +106,7 @@ def measure(folder, switch):
         polls("dump the rules", DUMP)
 
 
-def main():
+def main(measure):
     with tempfile.TemporaryDirectory() as folder:
         os.environ.update({f"OVS_{kind}DIR": folder for kind in ("RUN", "LOG", "DB", "SYSCONF")})
         subprocess.run(["ovsdb-tool", "create"], check=True)
@@ -122,4 +122,5 @@ def main():
                 process.wait()
 
 
-main()
+if __name__ == "__main__":
+    main(measure)
