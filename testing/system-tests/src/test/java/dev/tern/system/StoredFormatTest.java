@@ -40,8 +40,8 @@ import tools.jackson.databind.node.ObjectNode;
  * controller after both files in examples/ and a token: a snapshot, and log entries after it.
  * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
  * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
- * kind and field added. When a format changes, add a folder with tools/make-fixture, and keep the
- * others.
+ * kind and field added. Format 4 is format 3 restored, with the same again and two ports that are
+ * up. When a format changes, add a folder with tools/make-fixture, and keep the others.
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("testing/system-tests/src/test/resources");
@@ -50,7 +50,16 @@ class StoredFormatTest {
   @TempDir Path data;
 
   @ParameterizedTest
-  @CsvSource({"1, data", "1, backup", "2, data", "2, backup", "3, data", "3, backup"})
+  @CsvSource({
+    "1, data",
+    "1, backup",
+    "2, data",
+    "2, backup",
+    "3, data",
+    "3, backup",
+    "4, data",
+    "4, backup"
+  })
   void stillGivesTheSameResources(int format, String source) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
     try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
@@ -66,7 +75,7 @@ class StoredFormatTest {
       try (var _ = InputController.start(cluster, input.name(), data, false);
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
-        JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));
+        JsonNode expected = expected(format);
         if (format < 3 && source.equals("data")) {
           assertThat(listed(client, expected)).isEqualTo(expected);
           assertThat(
@@ -85,7 +94,8 @@ class StoredFormatTest {
           listed.path("ports").forEach(port -> ((ObjectNode) port).remove(SINCE_FORMAT_3));
         }
         if (source.equals("backup")) {
-          // A restored cluster trusts no number.
+          // A restored cluster trusts no number, and knows of no port that is up.
+          expected.findParents("up").forEach(port -> ((ObjectNode) port).put("up", false));
           expected
               .findParents("by_number")
               .forEach(port -> ((ObjectNode) port).remove("by_number"));
@@ -109,7 +119,7 @@ class StoredFormatTest {
 
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
     var written = new ByteArrayOutputStream();
     loaded(format).writeTo(written);
@@ -129,9 +139,18 @@ class StoredFormatTest {
         .anyMatch(at -> at.seat() >= Port.Binding.FIRST_SEAT && at.zone() == at.seat());
   }
 
+  /** One came up before the snapshot, and one in the log after it. */
   @Test
-  void theNewestFormatHasEveryKindAndField() throws IOException {
-    JsonNode stored = Json.MAPPER.readTree(RESOURCES.resolve("format-3/expected.json"));
+  void format4HasPortsThatAreUp() {
+    assertThat(expected(4).findParents("up"))
+        .filteredOn(port -> port.path("up").asBoolean())
+        .extracting(port -> port.path("name").asString())
+        .containsExactly("app-2", "db-1");
+  }
+
+  @Test
+  void theStoredFoldersHaveEveryKindAndField() {
+    JsonNode stored = Json.MAPPER.createArrayNode().add(expected(3)).add(expected(4));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =
@@ -145,6 +164,10 @@ class StoredFormatTest {
                         .stream())
             .toList();
     assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
+  }
+
+  private static JsonNode expected(int format) {
+    return Json.MAPPER.readTree(RESOURCES.resolve("format-" + format + "/expected.json"));
   }
 
   private static Image loaded(int format) throws IOException {
