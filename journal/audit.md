@@ -36,7 +36,7 @@ All on a shared machine, with 50 to 200 runnable threads for 32 cores. Later run
 
 ## The check of 0.3.0
 
-Fair queues, one round trip and cheap takeovers were checked by someone who had written none of them.
+Fair queues, one round trip and cheap takeovers were checked from outside, apart from the work that built them.
 
 ### What the audit now tries too
 

@@ -1,6 +1,6 @@
 # Inside the layers
 
-How the mechanisms fit together, in the detail that a maintainer needs, as of commit `4d3ee78`.
+How the mechanisms fit together, in the detail that a maintainer needs, as of release 0.3.0.
 [The architecture page](../docs/architecture.md) is the place to start, and the other entries here give the reasons.
 
 ## The log
@@ -136,15 +136,21 @@ out to be empty too. Members with different cluster ids refuse each other's link
 | `SnapshotScheduleTest`, `CatchingUpTest` | when a snapshot is due, and when a member is ready |
 | `LogCertificatesTest` | whose certificates open a link |
 | `StoredFormatTest` | data folders and backups written by each release still load |
+| `NewHistoryTest` | what clients get after saved changes are lost |
 | `InputFaultsTest`, `RecoveryTest` | real processes with empty, old, damaged and full disks; replacement, backup and restore |
 
 ## Reads
 
 One thread of each input controller applies the log. Reads, lists and traces run on workers, which
 tenants share fairly. A read first waits until its controller has applied every acknowledged change,
-and then uses a **catalog**: the resources after one group, which never changes. Dry runs use a copy
-of the state machine. The first one makes that copy, which takes about a second at 60,000 ports, and
-it is kept until none has come for five minutes.
+and then uses a **catalog**: the resources after one group, which never changes. A catalog
+[shares the state's tables](one-copy.md), so taking one copies nothing. A dry run is a change made in such a copy, which is then dropped.
+
+## Admission
+
+Before the log, a change may wait in [its tenant's queue](../docs/architecture.md#queues). Every input controller measures each change's work as it
+applies it, so all know each tenant's use without reports. Changes that may be large enter the log one at a time, under a baton that is asked
+for through the log. [Queues](queues.md#what-is-bounded) lists each bound, and who waits for it.
 
 ## Invariants
 
@@ -253,7 +259,7 @@ second on one of the next d nodes of other hosts (`Placement`). A node's replica
 compute every group and stay connected to every switch of the shard. Some times and bounds on this
 page are [tunable](../docs/tuning.md#chassis-controllers).
 
-### Inside a replica
+### Inside a node
 
 | Part | Runs on | Job |
 | --- | --- | --- |
@@ -550,40 +556,40 @@ and is not checked.
 ## The audit in full
 
 ```sh
-python3 tools/audit --seed 1                 # full size: about 9 minutes on 32 cores, and 50 GB
-python3 tools/audit --seed 1 --scale 0.05    # 200 switches
+python3 testing/audit --seed 1                 # full size: about 9 minutes on 32 cores, and 50 GB
+python3 testing/audit --seed 1 --scale 0.05    # 200 switches
 ```
 
 It starts a cluster with TLS and `tern load`, runs clients of its own beside the load, and plays a shuffled
 deck of faults. It judges only what those clients were told and what the switches logged. It needs Python 3,
-`ovs-ofctl` and, for cuts, root.
+`ovs-ofctl`, `nft` and, for cuts, root.
 
 Its changes each rewrite several tenants, and every address in one spells the change's number. So any read
 or rule shows which change it came from, and the audit knows from [the pipeline](../docs/pipeline.md#how-many-rules)
 which rules each switch should hold. Of the load's own rules it checks only the versions, and the last
-tables of 200 switches. Other clients race with one `ETag`, rehearse with dry runs, send large changes, spend a
-tenant's budget, poll the status, and edit, flush and restore six switches' tables by hand throughout.
+tables of 200 switches. Other clients race with one `ETag`, rehearse with dry runs, send large changes, fill a
+tenant's queue, poll the status, and edit, flush and restore six switches' tables by hand throughout.
 
 | faults | |
 | --- | --- |
 | one controller in each layer | killed, wiped, paused, cut off or cut off one way for 11 s; slowed; a leader that only its followers cannot reach |
 | the same, in part | each loses the controllers of one or two roles, while switches restart empty |
+| slow paths | delay with stutter; 1% loss everywhere, while the leader loses one peer in each layer |
 | more than that | two input controllers; all three; all nine controllers; both replicas of a shard; short overlapping pauses of all |
 | disks | one of the two nodes that hold a change returns with an old or empty disk, while the other is down |
 | snapshots | the sender or the receiver dies during a transfer |
 | switches | paused; restarted; deleted and registered again while paused; edited while no controller reaches them; refusing a repair |
 
 It prints a verdict for each promise, with the number of cases that tried it. The 10 s bound runs from a change's
-first sending, or from the end of a larger outage, and spares stalled switches. For a change that is large or over
-its tenant's budget, it runs from when the client was last told to return. A late change is shown with the machine's
-load, which excuses nothing. The audit then corrupts its evidence in 45 ways, each of which the judge must catch, and
+first sending, or from the end of a larger outage, and spares stalled switches. A late change is shown with the machine's
+load, which excuses nothing. The audit then corrupts its evidence in over 50 ways, each of which the judge must catch, and
 runs `tern check` on the switches that it did not edit. It exits with 1 if a promise
 was broken, and then keeps its folders; with 2 if a promise was never tried.
 
 | option | |
 | --- | --- |
 | `--seed`, `--scale`, `--rate` | as for `tern load`. The seed also fixes the faults, but not the timing |
-| `--duration` | seconds in which faults begin: 330. The verdicts name any fault that found no time |
+| `--duration` | seconds in which faults begin: 370. The verdicts name any fault that found no time |
 | `--only WORD,…` | only the faults with these words in their names. `resize` is played only if named |
 | `--upgrade-from TERN` | start with the `tern` of an older release with the same rules version, and upgrade it under load before the first fault |
 | `--set NAME=NUMBER`, `--plaintext` | [tuning](../docs/tuning.md); no TLS |
@@ -607,6 +613,7 @@ tools/kernel-test -Dtest=PluggingTest                   # one class
 | `ConnectionsTest` | connections outlast migrations and restarts, whichever end speaks next; revoking stops them; no port inherits one |
 | `OddPacketTest` | fragments pass, forged replies do not, and no odd packet changes another's verdict |
 | `NoisyNeighbourTest` | one tenant's connections and floods leave room for another |
+| `UpkeepTest` | saved rules forward after a restart with no controller; `tern-attach` leaves another controller's settings alone |
 | `ForwardingTest` | every frame agrees with a model, through seeded changes, plugging mistakes, migrations and odd packets. `-Dtern.seeds=N` runs more seeds |
 
 All but the last use Linux's own TCP/IP stack as the machines. `tools/rack` makes three hypervisors and their machines as
@@ -638,8 +645,8 @@ namespaces.
 
 `InputFaultsTest` has the empty, old, damaged and full disks. `PipelineSimulationTest` runs the same
 controller code over a simulated network, and checks the promises after every step; `tools/mutants`
-removes each safety mechanism in turn and expects simulation to notice. Each of its three stories passes
-100,000 seeds, as does `GateSimulationTest`.
+removes each safety mechanism in turn and expects simulation to notice. Each of its three stories, and `GateSimulationTest`,
+passed [100,000 seeds](simulation.md) in an earlier release.
 
 A killed process loses no written data, so these tests cannot notice a missing `fsync`. That takes
 machines whose power can be cut; [the figures of 0.2.0](figures-0.2.0.md#thirty-minutes-of-faults) have such a run.
