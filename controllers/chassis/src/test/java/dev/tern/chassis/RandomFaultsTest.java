@@ -82,7 +82,7 @@ class RandomFaultsTest {
                   "chassis_bundles",
                   places));
       random = bed.world.random();
-      if (twist.byHand()) {
+      if (twist == Twist.EDITS) {
         bed.machines.forEach(
             machine -> machine.afterCommit(_ -> {})); // An edited table is no prefix.
       }
@@ -97,7 +97,7 @@ class RandomFaultsTest {
         } else if (twist == Twist.EDITS && random.nextInt(8) == 0) {
           edit(pick(bed.cloud.liveSwitches()));
         } else if (twist == Twist.FLUSHES && random.nextInt(8) == 0) {
-          bed.machine(pick(bed.cloud.liveSwitches())).replaceByHand(List.of());
+          bed.flushByHand(pick(bed.cloud.liveSwitches()));
         } else {
           change();
         }

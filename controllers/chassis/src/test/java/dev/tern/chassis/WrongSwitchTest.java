@@ -113,6 +113,29 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
+  /** The other replica is behind, and puts back a rule that a newer change removes. */
+  @Test
+  void aRepairThatCrossesAnotherReplicasIsCheckedAgain() {
+    var before = bed.plan().rulesOn(2);
+    machine.afterCommit(_ -> {});
+    machine.reject(_ -> true);
+    bed.unplug(2, 2);
+    EncodedRule obsolete =
+        before.stream()
+            .filter(rule -> !bed.plan().rulesOn(2).contains(rule))
+            .findFirst()
+            .orElseThrow();
+    machine.deleteByHand(obsolete);
+    bed.world.run(ofSeconds(1));
+    machine.reject(
+        _ -> {
+          machine.reject(_ -> false);
+          machine.addInASwap(obsolete);
+          return false;
+        });
+    bed.converge();
+  }
+
   @Test
   void anEditThatTheDeadPrimaryHadFoundIsNotForgotten() {
     machine.reject(rule -> rule.table() != Version.TABLE);

@@ -169,6 +169,12 @@ final class JobQueue implements BundleWindow.Holder {
         });
   }
 
+  void anotherReplicaWrote() {
+    if (run != null) {
+      run.anotherReplicaWrote();
+    }
+  }
+
   /** Returns whether the reply ended a run. */
   boolean handle(Reply reply) {
     JobRun current = run;

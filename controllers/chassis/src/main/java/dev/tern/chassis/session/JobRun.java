@@ -81,6 +81,7 @@ final class JobRun {
   private @Nullable Delta difference;
   private boolean rejected;
   private boolean torn;
+  private boolean dumpOutdated;
   private Delta delta = NOTHING;
   private Form form = Form.PLAIN;
   private long phaseBegan;
@@ -156,6 +157,11 @@ final class JobRun {
     }
   }
 
+  /** A repair may keep the version, and then the swap does not show that the table has changed. */
+  void anotherReplicaWrote() {
+    dumpOutdated |= job instanceof Job.Resync && phase != Phase.DUMPING;
+  }
+
   /** Returns the outcome once the job is over. */
   @Nullable Outcome handle(Reply reply) {
     if (reply instanceof Reply.Failure(int _, ErrorCode error)) {
@@ -195,7 +201,9 @@ final class JobRun {
         link.send(Messages.deleteMeters(link.buffer(16), xid));
       }
       SessionMetrics.committed(job, size());
-      return new Outcome(to, null, difference, job instanceof Job.Resync);
+      return dumpOutdated
+          ? new Outcome(to, null, delta, false)
+          : new Outcome(to, null, difference, job instanceof Job.Resync);
     } else if (reply instanceof Reply.Flows flows
         && (phase == Phase.READING || phase == Phase.DUMPING)) {
       if (dumped.size() > MAX_DUMPED_RULES) {

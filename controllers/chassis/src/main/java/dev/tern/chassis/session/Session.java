@@ -197,7 +197,12 @@ public final class Session {
   }
 
   private final class Connection implements LinkHandler {
-    private final Watch watch = new Watch(address, listener, Session.this::tell);
+    private final Watch watch =
+        new Watch(
+            address,
+            listener,
+            Session.this::tell,
+            () -> Objects.requireNonNull(this.jobs).anotherReplicaWrote());
     private @Nullable Link link;
 
     /** Null until the handshake is over. */

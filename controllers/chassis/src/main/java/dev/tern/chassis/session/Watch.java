@@ -17,14 +17,17 @@ final class Watch {
   private final Endpoint address;
   private final Session.Listener listener;
   private final Consumer<Runnable> toCompute;
+  private final Runnable swapped;
   private boolean midCommit;
   private boolean paused;
   private boolean refused;
 
-  Watch(Endpoint address, Session.Listener listener, Consumer<Runnable> toCompute) {
+  Watch(
+      Endpoint address, Session.Listener listener, Consumer<Runnable> toCompute, Runnable swapped) {
     this.address = address;
     this.listener = listener;
     this.toCompute = toCompute;
+    this.swapped = swapped;
   }
 
   /** Returns whether the reply was about the monitor. */
@@ -53,8 +56,12 @@ final class Watch {
         toCompute.accept(listener::missedEdits);
       }
       case INITIAL, ADDED, REMOVED, MODIFIED -> {
-        if (!midCommit && !paused && !Swap.begins(edits.events())) {
-          toCompute.accept(listener::edited);
+        if (!midCommit && !paused) {
+          if (Swap.begins(edits.events())) {
+            swapped.run();
+          } else {
+            toCompute.accept(listener::edited);
+          }
         }
       }
     }

@@ -172,6 +172,18 @@ public final class ModelSwitch {
     announce(null, List.of(new FlowEvent(Kind.REMOVED, rule.table())));
   }
 
+  /** Adds a rule as a replica's repair does, in a swap that keeps the version. */
+  public void addInASwap(EncodedRule rule) {
+    rules.put(rule.key(), rule);
+    announce(
+        null,
+        List.of(
+            new FlowEvent(Kind.ADDED, Version.TABLE),
+            new FlowEvent(Kind.REMOVED, Version.TABLE),
+            new FlowEvent(Kind.ADDED, rule.table()),
+            new FlowEvent(Kind.ADDED, Version.TABLE)));
+  }
+
   /** Every rule, the version too. */
   public List<EncodedRule> saveByHand() {
     return dump(Messages.ALL_TABLES);
