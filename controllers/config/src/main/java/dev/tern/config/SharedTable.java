@@ -26,7 +26,7 @@ final class SharedTable<V> {
   /** Odd, so keys stay distinct; and random, so no tenant can choose keys that collide. */
   static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
 
-  private static final int PART_BITS = 5;
+  private static final int PART_BITS = 4;
   private static final int PARTS = 1 << PART_BITS;
 
   /** A table with more entries is split into parts. This bounds what a write may have to copy. */

@@ -75,6 +75,20 @@ class CatalogTest {
   }
 
   @Test
+  void theListOfSwitchesKeepsItsContentThroughLaterChanges() {
+    Driver driver = Driver.withTenants();
+    var before = driver.catalog().all(Resource.SYSTEM_TENANT, Kind.SWITCH).toList();
+    driver.accept(
+        "put switch new {address: 'tcp:h:1', datapath_id: '0000000000000777', tunnel_ip: '10.7.7.7'}");
+    var listed = driver.machine.switches();
+
+    driver.accept("delete switch new");
+
+    assertThat(listed).containsAll(before).hasSize(before.size() + 1);
+    assertThat(driver.machine.switches()).containsExactlyElementsOf(before);
+  }
+
+  @Test
   void otherThreadsSeeOnlyWholeChangesWhileTheMachineApplies() {
     Driver driver = Driver.withTenants();
     driver.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");
