@@ -119,3 +119,44 @@ gave up are one candidate; that was not checked.
 - Subnet moves were thought to write a third of the ports. Each moves 21, which makes about 1%.
 - The first runs of `run inputs` collapsed under every collector. They had too few cores. And with no layer below,
   nothing settled, so released port numbers stayed unusable and changes were refused. It now records the settling itself.
+
+## After the state became shared
+
+With [one copy of the state](one-copy.md), this thread took 0.55 to 0.8 cores at 15,000 changes a second, where `d01a660` took 0.35,
+and that rate collapsed ([pace](pace.md)). With 1.5 million ports it stalled for up to 800 ms while the heap grew by 1 GB.
+
+- **A snapshot froze every index**, though it writes only the resources. So after each, the changes copied most of the state.
+  Now it freezes the tables of keys and those of allocation, and no index.
+- **So did each call for the status**, to list the switches. That list is a persistent map, and needs no freezing.
+- **A search waited for its array's length** before it could fetch a slot, and loaded the objects of the keys that it passed.
+- **Tables split 32 ways had many small parts**, few of them in the cache. They now split 16 ways.
+
+`experiments/one-copy/run BUILD apply` gave these, on 8 cores of a shared machine. The builds took turns on a log of 15,000 changes a second, and
+ended on the same hash chain. A snapshot was captured after each second of log at 60,000 ports, and after every three at 600,000.
+
+| mean µs, and KB allocated, for a change | 60,000 ports | 600,000 ports | 60,000, with a list after every entry |
+| --- | --- | --- | --- |
+| `d01a660`, without its catalog | 13.6; 7.1 | 14.8; 7.3 | |
+| before | 19.4; 10.5 | 25.3; 12.5 | 26.2; 48 |
+| without the copies, and with the shorter search | 18.0; 8.6 | 22.9; 9.1 | |
+| **and split 16 ways** | 18.1; 8.6 | 21.6; 9.1 | 26.4; 60 |
+
+Parts of up to 768 or 1,536 entries took about a tenth less time than the third row at 600,000 ports, and 13 or 20% more with a list after
+every entry. At 768 a dry run copied more than its test allows, so the bound stays at 384.
+
+`tern bench --rate 15000 --duration 15s` ran twice on an idle 32-core machine, and the checker passed.
+
+| | install p50 / p99, ms | acknowledge p99, ms | cores for each apply thread |
+| --- | --- | --- | --- |
+| with parts of 768 | 27 / 89 | 36 | 0.47 |
+| as kept | 29 / 68 | 32 | 0.50 |
+
+The host stole under a second in each, against 41 and 55 s in the runs that collapsed, and the build from before was not run beside them. So **these
+runs do not show that the changes cured the collapse**: the first table gives them only 7% at this size. A thread that is half busy can still fall behind on a
+slow host. Nor was the stall at 1.5 million ports looked for again. The copies after a snapshot are only its likely cause.
+
+**`d01a660`'s cost was not reached.** A table is still a tree where it was flat, and a third of the time goes on searching tables.
+
+The wrong guess was that copying and metering made most of the gap. Sparing the copies saved a tenth or more of the garbage, but no time that could be measured
+at 60,000 ports. In a running controller `RewriteEstimate` took 6% of the samples, charging the payers 3%, and handing on the answers 2%. On a calm
+load nothing takes a catalog. Lists, traces, waits for ports and dry runs still freeze everything.

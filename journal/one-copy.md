@@ -19,7 +19,7 @@ runs, and footprints for prices ([views](views.md)). Each of the last three foll
 A `SharedTable` is a tree of small hash tables, each stamped with the *edition* that made it. The store writes in place to parts of its own
 edition, and copies any other part first. Taking a copy only starts a new edition, so it takes microseconds at any size. A `Catalog` is such a
 copy that nobody writes to. A dry run is a change made in a copy, which is then dropped: nothing is undone, nothing follows the log, and
-an exception spoils nothing. A snapshot starts from one too. What allocation remembers is in the same tables.
+an exception spoils nothing. A snapshot freezes the resources in the same way. What allocation remembers is in the same tables.
 
 [views](views.md) rejected copying on write, because readers then decide how often the apply thread copies. They still do, but two things bound it.
 All readers between two entries share one catalog, and a write copies at most 384 entries of each table, however large the tenant.
@@ -49,7 +49,7 @@ CPU time for a change at 60,000 ports. The builds took turns on one log, and all
 | 0.2.0, which has no interface ids or seats | 7.7 |
 | `d01a660`: the store; with its catalog | 10.7; 20.0 |
 | tables split 32 ways at 96 entries | 14.1 |
-| **32 ways at 384** | 12.6 |
+| **32 ways at 384**, later [16 ways](apply-thread.md) | 12.6 |
 | 16 ways at 768 | 12.3 |
 
 With a read after every entry, the worst that readers can do, the three shapes took 1.9, 1.6 and 1.7 times the old store's time.
