@@ -115,3 +115,49 @@ My first version of that case missed the mutant: the first write after a reconne
 | `WrongSwitchTest`, `RandomFaultsTest` | Weaker as the guarantee is: an edit in a takeover may wait for an audit. A flush still may not |
 | The model and simulated switches | Right. They reject an add only where Open vSwitch can, and otherwise the commit |
 | The deleted tests of turns and budgets | They went with their code. **Nothing replaces** those that held that an election, a cold shard or slow layers that keep up refuse nothing. The audit prints the modest tenants' 429s by fault |
+
+## The last check of 0.3.0
+
+The fault tests that changed late were reviewed by someone who had written none of them. The simulations ran with many more seeds, and the audit at full size.
+
+### What more seeds found
+
+| Finding | Cause | Outcome |
+| --- | --- | --- |
+| After an edit by hand, an obsolete rule stayed on a switch that was called good; 1 seed in 1,500 | Two replicas repaired it at once. The one that was behind put the rule back and kept the version, so the other's swap passed on an outdated dump | Fixed. A resync that hears of another replica's bundle after its dump is done again. 6,000 seeds pass |
+| After a flush by hand, a switch was filled with an older group than it had held; 13 seeds in 1,500 | A replica stalled while filling an empty switch, its twin filled it, and the flush emptied it again. A restart ends the stalled connection, but a flush does not, and leaves no rule to compare with | Not fixed, and now a stated limit. The table is whole, and is then brought up to date |
+
+The other chassis stories passed 2,700 seeds each, and the pipeline's three 2,400 each. The slow ones, of bulky bundles and busy twins, passed 150.
+Upgrades under load from 0.2.0 and from `d01a660` passed at scale 0.02.
+
+### The late tests
+
+| Test | Verdict |
+| --- | --- |
+| `RandomFaultsTest`'s flushes | **Too lax:** the second finding had turned off every check of a commit. Prefix is back for all, and Forward only for all but the first after a flush |
+| `RandomFaultsTest`'s edits | Weaker than the guarantee. Audits run every 0.5 s, so they would hide a monitor that misses edits. `WrongSwitchTest` covers that, in fixed cases only |
+| The audit's excuse for an edit in a takeover | **Wider than the guarantee.** Any node's takeover excuses all six edited switches, since the counter names none. Nor must an excused edit ever be repaired. The verdict prints how many needed the excuse |
+| Switches that refuse at the commit; the pause that expires a bundle | As strict. Without the seal 3 of 150 seeds tear a table, and with every shape taken as proved, 10 do |
+| `UpgradeTest`'s switch in line | Stricter. The limit is the same, and all five seeds fail without the read that it guards |
+| `SeatingTest`'s delayed write | Rightly changed, since no chart names a seat that was never given. Both cases fail if a reuse leaves the fence alone |
+| A new seat with no write to the fence | Safe. Only a chart from before the last reuse can give that number to another, and the fence must already stand there |
+| Two to four chassis nodes in `Story`; `OneTripTest`'s echoes | Wider; right. The second counts echoes, and does not show that they cure a loss |
+| `PluggingTest` and the audit's status reader, as mended | Right |
+
+In a run that is mostly outage, the audit can say that it missed a corruption: some pick the middle of the evidence, which then lies after the last write.
+
+### The run at full size
+
+`python3 testing/audit --seed 1 --duration 290` ran once, on `0c17c62`, with 32 cores to itself: 4,000 switches and 2,000 changes a second.
+It **passed** in 393 s. Every promise held, `tern check` agreed, and the judge caught 55 of 55 corruptions.
+
+| | |
+| --- | --- |
+| Judged | 17.5 million bundles; 27,564 changes of the audit's own, beside the load's 613,886, which were all saved |
+| The audit's slowest change | 3.25 s during a fault; 3.56 s from the end of a larger outage |
+| The load's slowest change | 15.2 s, with outages included that the bound does not cover. Only the audit's own changes are held to the 10 s |
+| Edits by hand | The slowest repair outside an outage took 0.46 s. Of 187 edits near a takeover, 2 needed the excuse |
+| Bullies | They saved 143, 144 and 144 changes. The modest tenants got no 429 in the whole run |
+
+The run was shortened from 370 s, and played 22 of 28 faults. It left out a kill and a slowing of one controller in each layer with the leader among them,
+a pause of one in each layer with a follower, the loss of both replicas of a chassis shard, and two of the three partial cuts.
