@@ -46,6 +46,9 @@ final class SwitchControl implements Session.Listener {
 
   boolean queuedToReport;
 
+  /** For how many ticks in a row it has had updates to write, and no job at the switch. */
+  private int ticksInLine;
+
   /** Its place in {@link SwitchesToTick}, or -1. */
   int tickIndex = -1;
 
@@ -92,13 +95,16 @@ final class SwitchControl implements Session.Listener {
 
   /**
    * Whether only a controller's own load keeps its updates waiting: the switch answers, takes its
-   * bundles, and has little to write.
+   * bundles, has little to write, and has no bundle out. The leading replica leaves out what it has
+   * left to its twin, so that slow switches, which the two trade, hold back at most one's report.
    */
   boolean waitsForItsTurn() {
     boolean well =
         known.duty.driving()
-            ? claim == Cover.VOUCHES && diagnosis.trouble().harmless()
-            : fleet.twin().claim(key) == Cover.VOUCHES && !fleet.twin().findsDoubtful(key);
+            ? claim == Cover.VOUCHES && diagnosis.trouble().harmless() && ticksInLine > 1
+            : known.duty.standsBy()
+                && fleet.twin().claim(key) == Cover.VOUCHES
+                && !fleet.twin().findsDoubtful(key);
     return well
         && known.backlog.complete()
         && Math.max(known.backlog.rules(), known.attempts.rules()) < HEAVY_RULES;
@@ -291,6 +297,9 @@ final class SwitchControl implements Session.Listener {
   void tick() {
     if (known.session != null && known.session.awaitsSwitch()) {
       known.attempts.tick();
+      ticksInLine = 0;
+    } else {
+      ticksInLine = known.duty.driving() && !known.backlog.isEmpty() ? ticksInLine + 1 : 0;
     }
     if (!known.backlog.isEmpty()) {
       long head = known.head();

@@ -25,6 +25,31 @@ class OverloadSignalTest {
     assertThat(groupsBehindAfter(4, machine -> machine.host().pause())).isZero();
   }
 
+  /**
+   * Each of them looks well for a moment after every answer, and at any moment one of them does.
+   */
+  @Test
+  void switchesThatAnswerLateDoNotHoldItBack() {
+    var many = new Bed(1, 100, Map.of());
+    for (int key = 1; key <= 100; key++) {
+      many.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    many.commit();
+    many.converge();
+    many.world.run(Duration.ofSeconds(2));
+    for (int i = 0; i < 20; i++) {
+      many.machines.get(i).host().delay(Duration.ofMillis(300 + 10 * i));
+    }
+    for (int step = 0; step < 100; step++) {
+      many.cloud.policies.put(1, 1 + step % 3);
+      long group = many.commit();
+      many.world.run(Duration.ofMillis(50));
+      long written =
+          many.status().reporters().stream().mapToLong(Reporter::written).max().orElse(0);
+      assertThat(group - written).as("at step %d", step).isLessThanOrEqualTo(4);
+    }
+  }
+
   @Test
   void deadSwitchesDoNotHoldItBack() {
     assertThat(groupsBehindAfter(SWITCHES, ModelSwitch::kill)).isZero();
