@@ -18,6 +18,9 @@ final class Attempts {
   /** A job may take one more tick for this many rules before it counts as stuck. */
   private static final int RULES_PER_TICK = 400;
 
+  /** Bounds how long a slow switch that is then cut off waits for the twin. */
+  private static final int MOST_EXTRA_TICKS = 600;
+
   private static final int SMALL_BUNDLE = 100;
 
   private final Allowance allowance;
@@ -26,6 +29,10 @@ final class Attempts {
   private int rules;
   private int ticks;
   private boolean stuck;
+
+  /** A switch that answered late is slow for the twin too, so its next job gets more time. */
+  private int extraTicks;
+
   private boolean holdsResyncRoom;
   private String refusal = "";
   private long backoffNanos;
@@ -102,10 +109,9 @@ final class Attempts {
 
   /** Counts a tick in which the job waited for the switch, and not for its turn here. */
   void tick() {
-    if (job != null
-        && !stuck
-        && ++ticks >= allowance.pulse().switchTicks() + rules / RULES_PER_TICK) {
-      stuck = true;
+    int usual = allowance.pulse().switchTicks() + rules / RULES_PER_TICK;
+    if (job != null && ++ticks >= usual) {
+      stuck |= ticks >= usual + extraTicks;
       releaseResyncRoom();
     }
   }
@@ -115,6 +121,7 @@ final class Attempts {
     if (rules <= SMALL_BUNDLE) {
       allowance.liveBundleTook(now - startedAt);
     }
+    answered();
     forgetRefusal();
     if (job instanceof Job.Advance last && !last.to().equals(reached)) {
       restart(rules - ruleCount, now);
@@ -127,6 +134,7 @@ final class Attempts {
     if (job instanceof Job.Advance && rules <= SMALL_BUNDLE) {
       allowance.liveBundleTook(now - startedAt);
     }
+    answered();
     if (refusedBecause != null) {
       refusal = refusedBecause;
       refusedAt = now;
@@ -135,6 +143,13 @@ final class Attempts {
       forgetRefusal();
     }
     end();
+  }
+
+  private void answered() {
+    extraTicks =
+        stuck || extraTicks > 0
+            ? Math.min(Math.max(3 * ticks, extraTicks / 2), MOST_EXTRA_TICKS)
+            : 0;
   }
 
   /** The connection is gone, and the job with it. */

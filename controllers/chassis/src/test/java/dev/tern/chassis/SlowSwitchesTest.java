@@ -1,0 +1,39 @@
+package dev.tern.chassis;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A switch that is slow for both twins must not be traded between them, and so starve. */
+class SlowSwitchesTest {
+  private static final int SWITCHES = 400;
+  private static final Duration GAP = Duration.ofMillis(200);
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 800, 1500})
+  void aQuarterOfTheSwitchesAnswerLate(int millis) {
+    var bed = new Bed(1, SWITCHES, Map.of());
+    for (int key = 1; key <= SWITCHES; key++) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    bed.commit();
+    bed.converge();
+    bed.world.run(Duration.ofSeconds(2));
+    for (int i = 0; i < SWITCHES / 4; i++) {
+      bed.machines.get(i).host().delay(Duration.ofMillis(millis + i));
+    }
+    for (int step = 1; step <= 150; step++) {
+      bed.cloud.policies.put(1, 1 + step % 3);
+      long group = bed.commit();
+      bed.world.run(GAP);
+      long slowest =
+          bed.machines.stream().mapToLong(it -> it.version().group()).min().orElseThrow();
+      assertThat(GAP.multipliedBy(group - slowest))
+          .as("at step %d", step)
+          .isLessThan(Duration.ofSeconds(10));
+    }
+  }
+}
