@@ -161,3 +161,33 @@ It **passed** in 393 s. Every promise held, `tern check` agreed, and the judge c
 
 The run was shortened from 370 s, and played 22 of 28 faults. It left out a kill and a slowing of one controller in each layer with the leader among them,
 a pause of one in each layer with a follower, the loss of both replicas of a chassis shard, and two of the three partial cuts.
+
+### A second run, after two late fixes
+
+`python3 testing/audit --seed 2 --duration 330` ran once, on `0458d00`, at the same size and with 32 cores to itself.
+It **passed** in 444 s. Every promise held, `tern check` agreed, and the judge caught 55 of 55 corruptions.
+
+| | |
+| --- | --- |
+| Judged | 20.5 million bundles; 31,909 acknowledged changes of the audit's own, beside the load's 691,420, which were all saved |
+| The audit's slowest change | 3.72 s during a fault; 4.13 s from the end of a larger outage |
+| The load's slowest change | 13.8 s, with outages included that the bound does not cover |
+| Edits by hand | The slowest repair outside an outage took 0.64 s. Of 203 edits near a takeover, 3 needed the excuse |
+| Refusals | The bullies saved 155 changes each, and the modest tenants got no 429. The load got 125,401, so the cluster still refuses when it is behind |
+
+It played 26 of 28 faults. It left out `each_layer wipe follower` and `lose_roles chassis chassis logical`.
+
+### Three late fixes, by reading only
+
+None of them can tear a table or call a change installed too soon. No test was run without its fix for this review, and none of these cases was reproduced.
+
+| Fix | Finding | Its test |
+| --- | --- | --- |
+| `37db40a`: late answers refuse nobody | Overload still shows, in the groups computed, the median switch, and any switch that stands in line for two ticks. A line of only those switches that the leading replica has left to its twin no longer counts, unless they are most of the shard | Real, and the older cases still demand the signal. None covers that line |
+| `0458d00`: more time after a late answer | **It can break the 2 s for edits by hand; see below.** The takeover from a replica that is dead, paused or behind does not use the extra time | Real for starvation. Nothing tests the 6 s cap, its decay, or a cut after a stall |
+| `f2d7344`: a crossed repair is checked again | It can only cause another check. It needs the monitor, so a replica that gives the switch up in mid-repair can still miss the other's bundle. That is the stated limit for a switch that changes controllers | Real: it ends by comparing whole tables |
+
+**Still open.** One late answer earns a switch up to 6 s more for its next job. That halves with each prompt answer, but not with time or a new connection.
+If only the driver's link to that switch is then cut with a job out, the twin steps in after up to 6 s, where it took 0.1 s. That is within the 10 s for a change.
+But the twin does not watch meanwhile. A flush in that time can stay unrepaired past the 2 s, and a smaller edit waits for a routine audit.
+At best the status lists the switch as behind. The guarantees excuse only an edit "just as the switch changes controllers", and never a flush.
