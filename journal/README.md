@@ -4,8 +4,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 failed. Figures are those of the time; [performance.md](../docs/performance.md) has the current ones.
 Options that were built and lost are in [experiments/](../experiments).
 
-Two pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
-[figures-0.2.0](figures-0.2.0.md) keeps that release's runs.
+Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
+[figures-0.2.0](figures-0.2.0.md) and [figures-0.3.0](figures-0.3.0.md) keep those releases' runs.
 
 | entry | decision |
 | --- | --- |
