@@ -5,7 +5,7 @@ failed. Figures are those of the time; [performance.md](../docs/performance.md) 
 Options that were built and lost are in [experiments/](../experiments).
 
 Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describes the mechanisms for a maintainer, and
-[figures-0.2.0](figures-0.2.0.md) and [figures-0.3.0](figures-0.3.0.md) keep those releases' runs.
+[figures-0.2.0](figures-0.2.0.md) and [figures-0.3.0](figures-0.3.0.md) keep those releases' runs. [open-faults](open-faults.md) lists what is known to be wrong.
 
 | entry | decision |
 | --- | --- |
@@ -75,3 +75,4 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [one-entry](one-entry.md) | One function gives a resource's rules, where they go and what they depend on |
 | [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
+| [separate-machines](separate-machines.md) | Runs on 25 to 74 machines; slow switches neither starve nor make the API refuse |

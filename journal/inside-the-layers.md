@@ -377,7 +377,7 @@ they serve and have checked. One of them leads, by a term that either may raise.
 | is silent, or stays behind in groups, for 70 ms; for up to 1 s if the twin's own bundles are slow | the lead |
 | stays behind in large parts for 1 to 3 s | the lead |
 | has a delay of twice the twin's plus 8 ms, and over twice what the twin's bundles spend in line | the lead |
-| loses a switch's connection, or gets no answer from it for 80 ms (plus 10 ms for each 400 rules, and eight times the usual time of a bundle) | that switch |
+| loses a switch's connection, or gets no answer from it for 80 ms (plus 10 ms for each 400 rules, eight times the usual time of a bundle, and up to 6 s if the switch's last answers were late) | that switch |
 
 A node's delay is the best of its last 16 echoes from switches picked at random, plus the upper quartile of its ticks' lateness.
 Once the first replica has been as good for a second it takes the lead back, and 1,600 switches a second. One that was relieved for its delay

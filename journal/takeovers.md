@@ -63,7 +63,7 @@ for the routine audit. The dump after each takeover had hidden five faults:
 ## Refusing
 
 The API went by each shard's median switch, so a minority could starve unseen. The oldest update on any switch would let one paused or refusing
-switch stop every tenant. It now goes by the oldest that waits *for the controller*: on a switch that answers, takes its bundles and has
+switch stop every tenant. It now goes by the oldest that waits *for the controller*: on a switch that answers, takes its bundles, has [none out](separate-machines.md) and has
 under 1,000 rules to write. Heavier switches hold back their own tenants, and the median still covers the case where most switches are slow.
 
 With the settings above, `--rate 12000 --retry-for 0 --targets leader,logical,chassis --hold 6s` saved half of what was offered, and refused the rest.
