@@ -23,6 +23,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * block: tombstones | block: successions, from version 2 on
  * block: feature levels, seats, the ports that are up and later kinds' keys, from version 3 on
  * block: where the history began, and when each switch's ports were reported, from version 4 on
+ * count | sections, each an id and a block, from version 5 on
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
@@ -48,7 +51,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
 
@@ -98,6 +101,7 @@ public final class Image {
   private final UpPorts upPorts;
   private final Consumer<ByteBuf> tokens;
   private final Answers.Captured answers;
+  private final Map<Integer, Consumer<ByteBuf>> sections = new TreeMap<>();
 
   Image(State state) {
     position = state.position;
@@ -114,6 +118,7 @@ public final class Image {
     upPorts = state.upPorts.copy();
     tokens = state.tokens.capture();
     answers = state.answers.capture();
+    state.sections().forEach((id, section) -> sections.put(id, section.capture()));
   }
 
   public Position position() {
@@ -200,6 +205,13 @@ public final class Image {
       writeBlock(
           out, Wire.toBytes(block -> upPorts.writeReportedAt(block.writeLong(historyBegan))));
     }
+    if (version >= 5) {
+      out.writeInt(sections.size());
+      for (var section : sections.entrySet()) {
+        out.writeInt(section.getKey());
+        writeBlock(out, Wire.toBytes(section.getValue()));
+      }
+    }
     List<Resource> sorted =
         Operation.KINDS.stream().flatMap(kind -> live.apply(kind).stream()).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
@@ -262,6 +274,14 @@ public final class Image {
       ByteBuf block = Unpooled.wrappedBuffer(readBlock(in));
       state.historyBegan = block.readLong();
       state.upPorts.readReportedAt(block);
+    }
+    for (int left = version >= 5 ? in.readInt() : 0; left > 0; left--) {
+      int id = in.readInt();
+      Section section = state.sections().get(id);
+      if (section == null) {
+        throw new IOException("the snapshot has section " + id + ", which needs a newer Tern");
+      }
+      section.read(Unpooled.wrappedBuffer(readBlock(in)));
     }
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,12 @@ final class State {
     this.answers = answers;
     this.store = store;
     this.numbers = numbers;
+  }
+
+  /** By stored id, which is never used again. */
+  Map<Integer, Section> sections() {
+    Map<Integer, Section> sections = new TreeMap<>();
+    return sections;
   }
 
   /** A copy of what a {@link Transaction} reads before it commits, and of nothing else. */

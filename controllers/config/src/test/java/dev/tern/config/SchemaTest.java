@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What the declaration of any kind must keep to, and the compiler cannot see. */
 class SchemaTest {
-  /** Every stored id at feature level 3. Logs hold these, so none may change. */
+  /** Every stored id at feature level 4. Logs hold these, so none may change. */
   private static final List<String> STORED =
       List.of(
           """
@@ -59,7 +59,7 @@ class SchemaTest {
   @Test
   void aNewKindOrFieldWaitsForANewFeatureLevel() {
     for (Declared each : declared()) {
-      int least = STORED.contains(each.toString()) ? FeatureLevel.FIRST : FeatureLevel.IDENTITY + 1;
+      int least = STORED.contains(each.toString()) ? FeatureLevel.FIRST : FeatureLevel.HISTORY + 1;
       assertThat(each.level)
           .as("the level of " + each.path)
           .isBetween(least, Math.max(least, FeatureLevel.TOP));

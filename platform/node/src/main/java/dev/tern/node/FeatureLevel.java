@@ -15,8 +15,11 @@ public final class FeatureLevel {
   /** Release 0.3.0. A restore or a forced recovery skips group numbers and revisions. */
   public static final int HISTORY = 4;
 
+  /** Release 0.4.0. The changelog lists what it adds, and what it judges differently. */
+  public static final int GUESTS = 5;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = HISTORY;
+  public static final int TOP = GUESTS;
 
   private FeatureLevel() {}
 }
