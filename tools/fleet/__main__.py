@@ -9,6 +9,7 @@ import socket
 import sys
 from pathlib import Path
 
+import floor
 import plan
 import report
 import watch
@@ -19,6 +20,7 @@ HOST_STEPS = {
     "start": "start this host's controller or switches; also after a crash",
     "load": "start 'tern load' with the options after --, and return when it begins to measure",
     "check": "wait for the load to end, and check this host's record or switch logs",
+    "floor": "run the floor on these hosts, with its client's options after --; only while Tern is stopped",
     "stop": "stop all that this host runs, and delete its data",
     "watch": "sample this host and its round trips until stopped; start runs this",
 }
@@ -41,7 +43,10 @@ def arguments():
         step.add_argument("--data", type=Path, default="fleet-data", help="an input controller's disk")
         step.add_argument("--scratch", type=Path, default="fleet-scratch", help="for switch logs and records")
         step.add_argument("--results", type=Path, default="fleet-results")
-    steps.choices["load"].add_argument("options", nargs="*")
+    for name in ("load", "floor"):
+        steps.choices[name].add_argument("options", nargs="*")
+    steps.choices["check"].add_argument("--on-chassis", action="store_true",
+                                        help="check the switches' logs on the chassis hosts, if their own are too small")
     steps.choices["check"].add_argument("--times-only", action="store_true", help="save the times, and check nothing yet")
 
     reporting = steps.add_parser("report", help="print times, CPU and memory, and the joined check")
@@ -63,6 +68,8 @@ def main():
             return plan.make(args)
         case "report":
             return report.show(args)
+        case "floor":
+            return floor.run(Host(args))
         case "watch":
             return watch.run(Host(args))
         case step:

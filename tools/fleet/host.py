@@ -8,6 +8,7 @@ import signal
 import ssl
 import subprocess
 import sys
+import tarfile
 import time
 import urllib.request
 from pathlib import Path
@@ -29,6 +30,17 @@ def wait_for(what, condition):
     sys.exit(f"gave up waiting for {what}")
 
 
+def pack(folder, out):
+    with tarfile.open(fileobj=out, mode="w|") as archive:
+        archive.add(folder, ".")
+
+
+def birth(pid):
+    """When a running process began, which tells it from a later one with its number."""
+    state, *fields = Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1].split()
+    return None if state == "Z" else fields[18]
+
+
 class Host:
     def __init__(self, args):
         self.args = args
@@ -36,6 +48,8 @@ class Host:
         self.role, self.index = self.plan.place(args.host)
         self.name = f"{self.role}-{self.index}"
         self.results, self.record, self.served = args.results, args.scratch / "record", args.scratch / "served"
+        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         self.tls = ssl.create_default_context(cafile=args.plan / "tls/ca.pem")
         for folder in (self.results, self.record, self.served):
             folder.mkdir(parents=True, exist_ok=True)
@@ -47,20 +61,20 @@ class Host:
             return answer.read().decode()
 
     def pid(self, job):
-        """None unless the job runs."""
+        """None unless the job runs. Its command line would not tell, being empty during an exec."""
         try:
-            pid = int((self.args.scratch / f"{job}.pid").read_text())
-            return pid if Path(f"/proc/{pid}/cmdline").read_bytes() else None
+            pid, born = (self.args.scratch / f"{job}.pid").read_text().split()
+            return int(pid) if birth(pid) == born else None
         except OSError:
             return None
 
-    def spawn(self, job, *command):
+    def spawn(self, job, *command, log=None):
         if self.pid(job):
             return
-        with open(self.results / f"{job}.log", "a") as log:
-            child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+        with open(self.results / f"{log or job}.log", "a") as out:
+            child = subprocess.Popen(list(map(str, command)), stdin=subprocess.DEVNULL, stdout=out, stderr=out,
                                      start_new_session=True)
-        (self.args.scratch / f"{job}.pid").write_text(str(child.pid))
+        (self.args.scratch / f"{job}.pid").write_text(f"{child.pid} {birth(child.pid)}")
 
     def said(self, job, words):
         """Whether the job has logged the words. It is an error if the job ended without."""
@@ -77,8 +91,6 @@ class Host:
         return [self.args.tern, *words]
 
     def start(self):
-        _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
-        resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
         if self.role in CONTROLLERS:
             command = [self.args.tern, self.role, "--cluster", self.args.plan / "deployment.json", "--name", self.name]
             if self.role == "input":
@@ -109,11 +121,21 @@ class Host:
             wait_for("the load to end", lambda: not self.pid("load"))
             self.save_times()
             if self.index == 0:
-                self.serve_groups()
+                with open(self.record / "groups.jsonl", "rb") as groups:
+                    self.serve("groups.gz", lambda out: shutil.copyfileobj(groups, out))
             return None if self.args.times_only else self.judge()
-        if self.role == "switches" and not self.args.times_only:
-            wait_for("the saved groups", self.fetch_groups)
-            return self.judge("--logs", self.args.scratch / "switches")
+        judges = "chassis" if self.args.on_chassis else "switches"
+        if self.args.times_only or self.role not in (judges, "switches"):
+            return None
+        logs = self.args.scratch / "switches"
+        if self.role != judges:
+            wait_for("the load to end", lambda: self.download(self.plan.roles["generator"][0], "groups.gz").close() or True)
+            return self.serve("logs.tar.gz", lambda out: pack(logs, out))
+        wait_for("the saved groups", self.fetch_groups)
+        if self.args.on_chassis:
+            for host in self.plan.roles["switches"][self.index::len(self.plan.roles["chassis"])]:
+                wait_for(f"the logs of {host}", lambda: self.fetch_logs(host, logs))
+        return self.judge("--logs", logs) if logs.exists() else None
 
     def save_times(self):
         """For each change that waited, and a tenth of the rest: when due, µs taken, how it ended, its 429s."""
@@ -130,18 +152,27 @@ class Host:
                     print(change["scheduled_us"], last["answered_us"] - change["scheduled_us"], end,
                           sum(attempt["status"] == 429 for attempt in change["attempts"]), file=out)
 
-    def serve_groups(self):
-        with open(self.record / "groups.jsonl", "rb") as groups, \
-                gzip.open(self.served / "partial", "wb", compresslevel=1) as out:
-            shutil.copyfileobj(groups, out)
-        (self.served / "partial").rename(self.served / "groups.gz")
+    def serve(self, name, write):
+        """Offers the other hosts a compressed file, once it is whole."""
+        with gzip.open(self.served / "partial", "wb", compresslevel=1) as out:
+            write(out)
+        (self.served / "partial").rename(self.served / name)
         self.spawn("files", sys.executable, "-m", "http.server", "--bind", self.args.host,
                    "--directory", self.served, FILES_PORT)
 
+    @staticmethod
+    def download(host, name):
+        return urllib.request.urlopen(f"http://{host}:{FILES_PORT}/{name}", timeout=60)
+
     def fetch_groups(self):
-        url = f"http://{self.plan.roles['generator'][0]}:{FILES_PORT}/groups.gz"
-        with urllib.request.urlopen(url, timeout=60) as answer, open(self.record / "groups.jsonl", "wb") as out:
+        with self.download(self.plan.roles["generator"][0], "groups.gz") as answer, \
+                open(self.record / "groups.jsonl", "wb") as out:
             shutil.copyfileobj(gzip.open(answer), out)
+        return True
+
+    def fetch_logs(self, host, folder):
+        with self.download(host, "logs.tar.gz") as answer, tarfile.open(fileobj=answer, mode="r|gz") as logs:
+            logs.extractall(folder)
         return True
 
     def judge(self, *options):
