@@ -4,16 +4,65 @@ import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.StoredId;
+import dev.tern.model.StoredIds;
+import java.util.List;
+import java.util.Locale;
 
 /**
  * What an authenticated caller may see and do. A tenant is refused before anything is looked up, so
  * a refusal never shows whether another's resource exists.
  *
- * @param key the caller's tenant, or the system tenant for an operator
+ * @param key the caller's tenant, or the system tenant for an operator or a compute service
+ * @param name of an operator's or a compute service's token, or the id of a tenant's. It is empty
+ *     for the token in the cluster file
  */
-public record Access(int key, String tenant) {
-  static final Access OPERATOR = new Access(Resource.SYSTEM_TENANT, "");
+public record Access(int key, String tenant, Role role, String name) {
+  static final Access OPERATOR = named(Role.OPERATOR, "");
 
+  /** What a token is for. */
+  public enum Role implements StoredId {
+    TENANT(0),
+    OPERATOR(1),
+    /** It reads ports and events, and patches where ports are bound. */
+    COMPUTE(2);
+
+    static final StoredIds<Role> BY_ID = new StoredIds<>("role", List.of(values()));
+
+    private final int id;
+
+    Role(int id) {
+      this.id = id;
+    }
+
+    @Override
+    public int id() {
+      return id;
+    }
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  static Access named(Role role, String name) {
+    return new Access(Resource.SYSTEM_TENANT, "", role, name);
+  }
+
+  /** Such as {@code operator:alice} or {@code tenant:acme/5c0ffee5a1b2c3d4}. */
+  public String who() {
+    return role == Role.TENANT
+        ? "tenant:" + tenant + "/" + name
+        : name.isEmpty() ? "operator" : role + ":" + name;
+  }
+
+  /** Callers with the same scope share their idempotency keys. */
+  String keyScope() {
+    return role == Role.TENANT || name.isEmpty() ? Integer.toString(key) : who();
+  }
+
+  /** Whether it works across tenants and sees placement, as a compute service does too. */
   public boolean isOperator() {
     return key == Resource.SYSTEM_TENANT;
   }
@@ -29,6 +78,9 @@ public record Access(int key, String tenant) {
   }
 
   void checkWrite(Operation op) {
+    if (role == Role.COMPUTE) {
+      checkBinds(op);
+    }
     if (isOperator()) {
       return;
     }
@@ -39,6 +91,19 @@ public record Access(int key, String tenant) {
     for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
       if (field.operatorsOnly && op.fields().mentions(field)) {
         throw operatorsOnly(field);
+      }
+    }
+  }
+
+  private static void checkBinds(Operation op) {
+    var refusal =
+        new Refusal(Code.FORBIDDEN, "a compute service may only patch where a port is bound");
+    if (op.target().kind() != Kind.PORT || op.verb() != Verb.PATCH) {
+      throw refusal;
+    }
+    for (Field<?> field : PortSchema.INSTANCE.fields.members()) {
+      if (!field.operatorsOnly && !field.readOnly && op.fields().mentions(field)) {
+        throw refusal.in(field);
       }
     }
   }

@@ -49,7 +49,7 @@ final class Answers {
   /** The hashes of a caller with its idempotency key, and of the operations. */
   record Key(int caller, long high, long low, long ops) {
     static Key of(Access caller, String key, long ops) {
-      ByteBuffer hash = Sha256.of(caller.key() + " " + key);
+      ByteBuffer hash = Sha256.of(caller.keyScope() + " " + key);
       return new Key(caller.key(), hash.getLong(), hash.getLong(), ops);
     }
   }

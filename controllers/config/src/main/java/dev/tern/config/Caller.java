@@ -2,11 +2,13 @@ package dev.tern.config;
 
 import dev.tern.node.Sha256;
 import java.nio.ByteBuffer;
-import java.security.SecureRandom;
+import java.security.GeneralSecurityException;
 import java.util.Base64;
 import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
-/** Who asks. The API checks the operator's token; the state machine checks tenants' tokens. */
+/** Who asks. The API checks the operator's token; the state machine checks all others. */
 public sealed interface Caller {
   Caller OPERATOR = new Operator();
 
@@ -22,11 +24,16 @@ public sealed interface Caller {
       return new Token(hash.getLong(), hash.getLong());
     }
 
-    /** Makes the text that is shown once, to whoever asked for the token. */
-    public static String newSecret(SecureRandom random) {
-      byte[] bytes = new byte[32];
-      random.nextBytes(bytes);
-      return "tern_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    /** The text that is shown to whoever asked for the token: an HMAC of the salt. */
+    public static String secret(byte[] seed, long salt) {
+      try {
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec(seed, "HmacSHA256"));
+        byte[] bytes = mac.doFinal(ByteBuffer.allocate(Long.BYTES).putLong(salt).array());
+        return "tern_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
     }
 
     /** What operators list and revoke the token by. It is no secret. */

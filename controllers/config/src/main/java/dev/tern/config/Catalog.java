@@ -49,6 +49,15 @@ public final class Catalog implements Resources {
     return requireNonNull(find(kind, key));
   }
 
+  @Override
+  public Fields notes(Resource resource) {
+    return store.notes(resource);
+  }
+
+  public Labels labels(Resource resource) {
+    return notes(resource).getOr(Schema.of(resource.kind()).labels, Labels.NONE);
+  }
+
   public @Nullable Resource find(ResourceName name) {
     return around(name).find(name.kind(), name.name());
   }

@@ -84,8 +84,33 @@ public sealed interface Command {
   /** Lets a token act as a tenant. The API takes this from operators only. */
   record IssueToken(String tenant, Token token) implements Command {}
 
-  /** Ends a token, given by {@link Token#id}. The API takes this from operators only. */
-  record RevokeToken(String tenant, String id) implements Command {}
+  /**
+   * Issues a token in any role, once for each request. The API takes this from operators only.
+   *
+   * @param name the tenant, or the name of an operator or a compute service
+   * @see Grant
+   */
+  record GrantToken(Access.Role role, String name, Token token, long request, long salt)
+      implements Command {
+    static final byte TYPE = 30;
+
+    @Override
+    public int level() {
+      return FeatureLevel.GUESTS;
+    }
+  }
+
+  /**
+   * Ends a token, given by {@link Token#id}. The API takes this from operators only.
+   *
+   * @param tenant empty for an operator's or a compute service's
+   */
+  record RevokeToken(String tenant, String id) implements Command {
+    @Override
+    public int level() {
+      return tenant.isEmpty() ? FeatureLevel.GUESTS : FeatureLevel.FIRST;
+    }
+  }
 
   /** From here on, a change that would add and remove more rules than this is refused. */
   record LimitRules(long perChange) implements Command {}
@@ -153,6 +178,10 @@ public sealed interface Command {
               Wire.writeString(out.writeByte(4), tenant);
               out.writeLong(token.high()).writeLong(token.low());
             }
+            case GrantToken(var role, String name, Token token, long request, long salt) -> {
+              Wire.writeString(out.writeByte(GrantToken.TYPE).writeByte(role.id()), name);
+              out.writeLong(token.high()).writeLong(token.low()).writeLong(request).writeLong(salt);
+            }
             case RevokeToken(String tenant, String id) -> {
               Wire.writeString(out.writeByte(5), tenant);
               Wire.writeString(out, id);
@@ -191,6 +220,13 @@ public sealed interface Command {
       case 3 -> new Settle(in.readLong(), Wire.readList(in, Wire::readVarInt));
       case 4 -> new IssueToken(Wire.readString(in), new Token(in.readLong(), in.readLong()));
       case 5 -> new RevokeToken(Wire.readString(in), Wire.readString(in));
+      case GrantToken.TYPE ->
+          new GrantToken(
+              Access.Role.BY_ID.read(in),
+              Wire.readString(in),
+              new Token(in.readLong(), in.readLong()),
+              in.readLong(),
+              in.readLong());
       case 6 -> new LimitRules(in.readLong());
       case Usage.TYPE -> new ReportUsage(Usage.read(in));
       case Forget.TYPE -> new Forget(Wire.readString(in));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state machine. One thread owns it, and others may call only {@link #catalog},
- * {@link #lookUp}, {@link #switches}, {@link #dryRun}, {@link #accessOf}, {@link #tokenIds}, {@link
+ * {@link #lookUp}, {@link #switches}, {@link #dryRun}, {@link #accessOf}, {@link #grants}, {@link
  * #appliedLog}, {@link #levels} and {@link #rulesPerChange}. All that it returns is immutable. It
  * reads no clock and depends on no hash order. Whatever writes holds its lock, and others take that
  * only for the moment of a copy or of one look-up.
@@ -186,7 +186,7 @@ public final class ConfigMachine {
     List<Result> results = new ArrayList<>(commands.size());
     for (byte[] command : commands) {
       try {
-        results.add(apply(new Logged(command), group));
+        results.add(apply(new Logged(command), group, timeMillis));
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
       }
@@ -256,7 +256,7 @@ public final class ConfigMachine {
     access.checkRead(name);
     Resource resource = state.store.find(name);
     if (resource == null) {
-      throw new Drafts(state.store, access, 0, false).missing(name);
+      throw new Drafts(state.store, access, 0, FeatureLevel.TOP).missing(name);
     }
     return resource;
   }
@@ -277,9 +277,9 @@ public final class ConfigMachine {
     return resources;
   }
 
-  /** The ids of a tenant's tokens, oldest first. */
-  public List<String> tokenIds(int tenant) {
-    return state.tokens.of(tenant).stream().map(Token::id).toList();
+  /** A tenant's tokens, or the system tenant's, oldest first. */
+  public List<Grant> grants(int tenant) {
+    return state.tokens.of(tenant);
   }
 
   /** How many live resources of a kind there are. */
@@ -304,7 +304,7 @@ public final class ConfigMachine {
     showApplied();
   }
 
-  private Result apply(Logged logged, OpenGroup group) {
+  private Result apply(Logged logged, OpenGroup group, long timeMillis) {
     switch (logged.command) {
       case Command.Submit(Caller caller, Change change) -> {
         Access access = authenticate(caller);
@@ -321,8 +321,18 @@ public final class ConfigMachine {
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
       case Command.IssueToken(String name, Token token) ->
-          state.tokens.issue(new Access(tenant(name).key(), name), token);
-      case Command.RevokeToken(String name, String id) -> state.tokens.revoke(tenant(name), id);
+          state.tokens.issue(
+              new Grant(token, Tokens.ofTenant(tenant(name).key(), name, token), 0, 0, 0));
+      case Command.GrantToken(var role, String name, Token token, long request, long salt) -> {
+        Access access =
+            role == Access.Role.TENANT
+                ? Tokens.ofTenant(tenant(name).key(), name, token)
+                : Access.named(role, name);
+        state.tokens.issue(new Grant(token, access, timeMillis, request, salt));
+      }
+      case Command.RevokeToken(String name, String id) ->
+          state.tokens.revoke(
+              name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
       case Command.Forget(String name) -> group.forget(name);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}

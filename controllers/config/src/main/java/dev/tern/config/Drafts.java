@@ -6,6 +6,7 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -35,6 +36,9 @@ final class Drafts {
    */
   private final boolean suggests;
 
+  /** Whether an operator's put keeps a port's switch that it leaves out, as a tenant's does. */
+  private final boolean keepsPlacement;
+
   private final Map<ResourceName, Draft> byName = new HashMap<>(4);
   private final List<Draft> all = new ArrayList<>(2);
   private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
@@ -50,18 +54,19 @@ final class Drafts {
   private boolean lone;
   private int reached;
 
-  Drafts(Store store, Access access, long revision, boolean suggests) {
-    this(store, access, revision, suggests, _ -> null);
+  Drafts(Store store, Access access, long revision, int level) {
+    this(store, access, revision, level, _ -> null);
   }
 
   Drafts(
       Store store,
       Access access,
       long revision,
-      boolean suggests,
+      int level,
       Function<Draft, @Nullable SubnetMove> planner) {
     this.planner = planner;
-    this.suggests = suggests;
+    this.suggests = level < FeatureLevel.IDENTITY;
+    this.keepsPlacement = level >= FeatureLevel.GUESTS;
     this.store = store;
     this.access = access;
     this.revision = revision;
@@ -134,6 +139,9 @@ final class Drafts {
     if (!draft.live && op.verb() != Verb.PUT) {
       throw missing(op.target());
     }
+    if (!access.isOperator() && op.target().kind() == Kind.PORT) {
+      checkLock(op, draft);
+    }
     checkRevision(op, draft);
     draft.writtenBy = index;
     draft.blame = index;
@@ -158,6 +166,26 @@ final class Drafts {
                   ? "it exists already"
                   : "its revision is " + current + ", not " + op.ifRevision();
       throw new Refusal(Code.REVISION, reason).in("if_revision");
+    }
+  }
+
+  private static void checkLock(Operation op, Draft port) {
+    boolean locked = port.live && port.fields().getOr(PortSchema.LOCKED, false);
+    Fields given = op.fields();
+    if (given.mentions(PortSchema.LOCKED) && given.getOr(PortSchema.LOCKED, false) != locked) {
+      throw Access.operatorsOnly(PortSchema.LOCKED);
+    }
+    if (locked && op.verb() == Verb.DELETE) {
+      throw new Refusal(
+          Code.FORBIDDEN, "an operator has locked it, so only operators may delete it");
+    }
+    if (locked
+        && !port.fields().getOr(PortSchema.ENABLED, true)
+        && (op.verb() == Verb.PUT || given.mentions(PortSchema.ENABLED))
+        && given.getOr(PortSchema.ENABLED, true)) {
+      throw new Refusal(
+              Code.FORBIDDEN, "an operator has locked it, so only operators may enable it")
+          .in(PortSchema.ENABLED);
     }
   }
 
@@ -203,12 +231,16 @@ final class Drafts {
     draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
     for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
-      if (field.kept && op.verb() == Verb.PUT && !given.mentions(field)) {
+      if ((field.kept || (field.operatorsOnly && keepsPlacement))
+          && op.verb() == Verb.PUT
+          && !given.mentions(field)) {
         draft.set(draft.fields().orFrom(old, field));
       }
     }
     if (op.target().kind() == Kind.PORT) {
       writePort(draft, old, given);
+    } else if (op.target().kind() == Kind.SECURITY_GROUP) {
+      draft.set(SecurityGroupSchema.edited(draft.fields()));
     } else if (last.get(SubnetSchema.CIDR) != null
         && !last.sameIn(draft.fields(), SubnetSchema.CIDR)) {
       move(draft, last.require(SubnetSchema.CIDR), given);

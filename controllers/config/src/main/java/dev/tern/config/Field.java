@@ -34,6 +34,7 @@ final class Field<T> {
   boolean operatorsOnly;
   boolean readOnly;
   boolean echoed;
+  boolean patchOnly;
 
   /** The CLI sorts its columns by this, and leaves out those below 0. */
   int column;

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.node.ProtocolException;
 import java.util.ArrayList;
@@ -49,6 +50,8 @@ final class FieldSet<R> {
   private final List<Listed<?>> lists = new ArrayList<>();
   private final List<BiConsumer<R, References>> referring = new ArrayList<>();
 
+  private long notes;
+
   /** A plain value. It is left out where {@code value} gives null. */
   <T> Field<T> value(int id, String name, ValueType<T> type, Function<R, @Nullable T> value) {
     return show(add(id, name, type), (saved, _) -> value.apply(saved));
@@ -60,6 +63,25 @@ final class FieldSet<R> {
   <T> Field<T> readOnly(int id, String name, ValueType<T> type) {
     Field<T> field = add(id, name, type);
     field.readOnly = true;
+    return field;
+  }
+
+  /** One of the {@link Notes}. */
+  <T> Field<T> note(int id, String name, ValueType<T> type) {
+    Field<T> field = add(id, name, type).since(FeatureLevel.GUESTS);
+    notes |= field.bit();
+    return field;
+  }
+
+  /** The bits of its {@link Notes}. */
+  long notes() {
+    return notes;
+  }
+
+  /** Says how to change another field. Only a patch may hold it, and it is never saved. */
+  <T> Field<T> edit(int id, String name, Field<T> of) {
+    Field<T> field = add(id, name, of.type()).since(FeatureLevel.GUESTS).noColumn();
+    field.patchOnly = true;
     return field;
   }
 
@@ -201,7 +223,9 @@ final class FieldSet<R> {
     ObjectNode schema = Json.MAPPER.createObjectNode().put("type", "object");
     ObjectNode properties = schema.putObject("properties");
     for (Field<?> field : members) {
-      properties.set(field.name(), field.describe(form));
+      if (!field.patchOnly || form == Schema.Form.PATCH) {
+        properties.set(field.name(), field.describe(form));
+      }
       if (field.required && form != Schema.Form.PATCH) {
         schema.withArrayProperty("required").add(field.name());
       }

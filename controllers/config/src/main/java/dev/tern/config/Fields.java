@@ -185,6 +185,22 @@ public final class Fields {
     return get(field) == null ? with(field, earlier.get(field)) : this;
   }
 
+  boolean isEmpty() {
+    return (set | cleared) == 0;
+  }
+
+  /** The fields that are set and have one of these bits. */
+  Fields only(long bits) {
+    if ((set & bits) == 0) {
+      return EMPTY;
+    }
+    Builder some = new Builder(of, values.length);
+    for (long rest = set & bits; rest != 0; rest &= rest - 1) {
+      copy(lowest(rest), some);
+    }
+    return some.build();
+  }
+
   /** Equal fields, in which long lists take little memory. */
   Fields packed() {
     return of == null ? this : of.packed(this);
@@ -230,7 +246,9 @@ public final class Fields {
       merged[i] =
           deep && above instanceof Fields nested
               ? (below instanceof Fields base ? base : EMPTY).patched(nested)
-              : Objects.requireNonNullElse(above, below);
+              : deep && above instanceof Labels labels
+                  ? (below instanceof Labels base ? base : Labels.NONE).patched(labels)
+                  : Objects.requireNonNullElse(above, below);
     }
     return new Fields(of == null ? top.of : of, kept, 0, merged);
   }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param changes in order. Replayed as an operator's, they give the same resources
  * @param encodedChanges each of {@code changes} as bytes
  * @param answers one for each change
+ * @param callers who sent each change
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  */
@@ -18,5 +19,6 @@ public record Group(
     List<Change> changes,
     List<byte[]> encodedChanges,
     List<Result.Accepted> answers,
+    List<Access> callers,
     List<ConfigRecord> records,
     List<byte[]> encoded) {}

@@ -95,6 +95,7 @@ public final class Image {
   private final @Nullable Long rulesPerChange;
   private final Function<Kind, List<Resource>> live;
   private final List<Switch> deletedSwitches;
+
   private final byte[] tombstones;
   private final byte[] successions;
   private final Numbers numbers;
@@ -116,7 +117,8 @@ public final class Image {
     successions = Wire.toBytes(state.successions::write);
     numbers = state.numbers.copy();
     upPorts = state.upPorts.copy();
-    tokens = state.tokens.capture();
+    tokens = state.tokens.capture(version);
+
     answers = state.answers.capture();
     state.sections().forEach((id, section) -> sections.put(id, section.capture()));
   }
@@ -212,6 +214,7 @@ public final class Image {
         writeBlock(out, Wire.toBytes(section.getValue()));
       }
     }
+
     List<Resource> sorted =
         Operation.KINDS.stream().flatMap(kind -> live.apply(kind).stream()).toList();
     out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
@@ -253,7 +256,7 @@ public final class Image {
     state.position = new Position(head.readLong(), head.readLong(), head.readLong());
     state.revision = head.readLong();
     state.numbers.read(head);
-    state.tokens.read(head);
+    state.tokens.read(head, version);
     state.rulesPerChange = head.isReadable() ? head.readLong() : null;
     Function<ByteBuf, Resource> resource =
         version >= 3
@@ -283,6 +286,7 @@ public final class Image {
       }
       section.read(Unpooled.wrappedBuffer(readBlock(in)));
     }
+
     List<byte[]> blocks = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       blocks.add(readBlock(in));

@@ -12,10 +12,14 @@ public final class Limits {
 
   public static final int JSON_DEPTH = 16;
   public static final int NAME_LENGTH = 128;
+  public static final int DESCRIPTION_LENGTH = 255;
+  public static final int LABELS = 32;
+  public static final int LABELS_LENGTH = 1_024;
   public static final int GROUPS_PER_PORT = 16;
   public static final int RULES_PER_GROUP = 1_000;
   public static final int ROUTES_PER_ROUTER = 1_000;
   public static final int TOKENS_PER_TENANT = 32;
+  public static final int NAMED_TOKENS = 1_000;
 
   /** These two bound the {@link RuleEstimate}. */
   public static final long RULES_PER_TENANT = 50_000_000;

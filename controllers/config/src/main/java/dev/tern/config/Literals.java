@@ -48,6 +48,16 @@ public final class Literals {
     return name;
   }
 
+  static String description(String text) {
+    if (text.codePointCount(0, text.length()) > Limits.DESCRIPTION_LENGTH) {
+      throw invalid("a description has at most " + Limits.DESCRIPTION_LENGTH + " characters");
+    }
+    if (text.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE)) {
+      throw invalid("it has half of a UTF-16 surrogate pair");
+    }
+    return text;
+  }
+
   /** Kept as it is written, since it must equal what the hypervisor wrote. */
   static String ifaceId(String text) {
     if (!IFACE_ID.matcher(text).matches()) {

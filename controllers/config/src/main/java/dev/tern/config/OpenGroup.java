@@ -26,6 +26,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Change> changes = new ArrayList<>();
   private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
+  private final List<Access> callers = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
   /** Whether this becomes a group even with no change. */
@@ -48,6 +49,7 @@ final class OpenGroup implements Transaction.Effects {
       List<Operation> taken = transaction.run(change.ops());
       Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
+      callers.add(access);
       encodedChanges.add(
           access.isOperator() && logged != null
               ? logged.change()
@@ -184,6 +186,6 @@ final class OpenGroup implements Transaction.Effects {
       chain = Digests.chain(chain, encoded.getLast());
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
-    return new Group(state.position, changes, encodedChanges, answers, records, encoded);
+    return new Group(state.position, changes, encodedChanges, answers, callers, records, encoded);
   }
 }

@@ -140,6 +140,9 @@ public final class OperationParser {
         if (field.required && (verb == Verb.PUT || fields.clears(field))) {
           fields.require(field);
         }
+        if (field.patchOnly && verb != Verb.PATCH && fields.get(field) != null) {
+          throw invalid("goes only in a patch").in(field);
+        }
       }
       long ifRevision =
           node.hasNonNull("if_revision")

@@ -60,6 +60,13 @@ final class PortSchema extends Schema<Port> {
       FIELDS.value(6, "filtered", ValueType.FLAG, Port::filtered).byDefault(true);
   static final Field<Boolean> ENABLED =
       FIELDS.value(7, "enabled", ValueType.FLAG, Port::enabled).byDefault(true);
+  static final Field<Boolean> LOCKED =
+      FIELDS
+          .note(57, "locked", ValueType.FLAG)
+          .kept()
+          .column(4)
+          .about(
+              "Set by operators. The port's tenant can then neither enable nor delete it. Kept if left out.");
   static final Field<Boolean> UP =
       FIELDS
           .readOnly(34, "up", ValueType.FLAG)

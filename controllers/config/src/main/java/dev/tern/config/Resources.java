@@ -8,6 +8,11 @@ interface Resources {
   /** The key must be in use. */
   Resource get(Kind kind, int key);
 
+  /** Its {@link Notes}. */
+  default Fields notes(Resource resource) {
+    return Fields.EMPTY;
+  }
+
   default ResourceName nameOf(Resource resource) {
     String tenant = resource.kind().inTenant() ? get(Kind.TENANT, resource.tenant()).name() : "";
     return new ResourceName(resource.kind(), tenant, resource.name());

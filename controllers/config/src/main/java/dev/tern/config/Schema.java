@@ -20,10 +20,18 @@ public abstract class Schema<R extends Resource> {
 
   final Class<R> type;
   final FieldSet<R> fields;
+  final Field<Labels> labels;
+  final Field<String> description;
 
   Schema(Class<R> type, FieldSet<R> fields) {
     this.type = type;
     this.fields = fields;
+    labels =
+        fields
+            .note(60, "labels", Labels.TYPE)
+            .column(8)
+            .about("For selecting resources. A patch merges them, and null removes one.");
+    description = fields.note(61, "description", ValueType.DESCRIPTION).noColumn();
   }
 
   public static Schema<?> of(Kind kind) {
@@ -64,7 +72,9 @@ public abstract class Schema<R extends Resource> {
   }
 
   final Fields fieldsOf(Resource resource, Resources others) {
-    return fields.of(type.cast(resource), others);
+    Fields own = fields.of(type.cast(resource), others);
+    Fields notes = others.notes(resource);
+    return notes.isEmpty() ? own : own.withChanges(notes);
   }
 
   final List<Claim> claimsOf(Resource resource, Resources others) {

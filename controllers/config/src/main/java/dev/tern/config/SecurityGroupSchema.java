@@ -12,7 +12,9 @@ import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.model.SecurityGroup.Rule;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A security group in the API. */
 final class SecurityGroupSchema extends Schema<SecurityGroup> {
@@ -59,6 +61,11 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
           SecurityGroupSchema::checkRule,
           _ -> {});
 
+  static final Field<List<Fields>> ADD_RULES =
+      FIELDS.edit(58, "add_rules", RULES).about("Rules to append, unless the group has them.");
+  static final Field<List<Fields>> REMOVE_RULES =
+      FIELDS.edit(59, "remove_rules", RULES).about("Rules to take out first. Each must be there.");
+
   static final SecurityGroupSchema INSTANCE = new SecurityGroupSchema();
 
   private SecurityGroupSchema() {
@@ -92,6 +99,50 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
   @Override
   List<Claim> claims(SecurityGroup group, Resources others) {
     return List.of();
+  }
+
+  /** Carries out {@code remove_rules} and {@code add_rules}, if the fields have them. */
+  static Fields edited(Fields group) {
+    if (group.get(ADD_RULES) == null && group.get(REMOVE_RULES) == null) {
+      return group;
+    }
+    List<Fields> rules =
+        new ArrayList<>(
+            group.getOr(RULES, List.of()).stream().map(SecurityGroupSchema::spelledOut).toList());
+    Set<Fields> had = new HashSet<>(rules);
+    Set<Fields> has = new HashSet<>(had);
+    List<Fields> unwanted = group.getOr(REMOVE_RULES, List.of());
+    for (int i = 0; i < unwanted.size(); i++) {
+      Fields rule = spelledOut(unwanted.get(i));
+      if (!had.contains(rule)) {
+        throw new Refusal(Problem.Code.NOT_FOUND, "the group has no such rule")
+            .in("[" + i + "]")
+            .in(REMOVE_RULES);
+      }
+      has.remove(rule);
+    }
+    rules.retainAll(has);
+    group.getOr(ADD_RULES, List.of()).stream()
+        .map(SecurityGroupSchema::spelledOut)
+        .filter(has::add)
+        .forEach(rules::add);
+    if (rules.size() > Limits.RULES_PER_GROUP) {
+      throw new Refusal(
+              Problem.Code.TOO_LARGE,
+              "the group would have "
+                  + rules.size()
+                  + " rules, and the limit is "
+                  + Limits.RULES_PER_GROUP)
+          .in(ADD_RULES);
+    }
+    return group.with(ADD_RULES, null).with(REMOVE_RULES, null).with(RULES, rules);
+  }
+
+  /** One spelling for all the ways to write a rule's ports. */
+  private static Fields spelledOut(Fields rule) {
+    int min = rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0));
+    int max = rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT));
+    return rule.only(-1).with(PORT_MIN, min).with(PORT_MAX, max);
   }
 
   private static void checkRule(Fields rule) {

@@ -51,6 +51,7 @@ final class State {
   /** By stored id, which is never used again. */
   Map<Integer, Section> sections() {
     Map<Integer, Section> sections = new TreeMap<>();
+    sections.put(1, Notes.of(store));
     return sections;
   }
 

@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ final class Store implements Resources {
 
   private final List<SharedTable<Resource>> byKey;
   private SharedTable<Holdings> byHolder = SharedTable.ofObjects();
+
+  /** By {@link #id}, and of {@link #keysEdition}. */
+  private SharedTable<Notes> notes = SharedTable.ofObjects();
 
   /** By {@link Unique#index}. */
   private final Claims[] claims;
@@ -60,6 +64,7 @@ final class Store implements Resources {
   private Store(Store other) {
     byKey = new ArrayList<>(other.byKey);
     byHolder = other.byHolder;
+    notes = other.notes;
     claims = copies(other.claims);
     references = copies(other.references);
   }
@@ -82,6 +87,27 @@ final class Store implements Resources {
     keysEdition = SharedTable.newEdition();
     List<SharedTable<Resource>> frozen = List.copyOf(byKey);
     return kind -> frozen.get(index(kind)).inOrder();
+  }
+
+  /** The same for their notes. */
+  Supplier<List<Notes>> freezeNotes() {
+    keysEdition = SharedTable.newEdition();
+    return notes::inOrder;
+  }
+
+  @Override
+  public Fields notes(Resource resource) {
+    Notes found = notes.size() == 0 ? null : notes.get(id(resource));
+    return found == null ? Fields.EMPTY : found.fields();
+  }
+
+  /** Neither {@link #add} nor {@link #remove} touches a resource's notes. */
+  void note(Kind kind, int key, Fields fields) {
+    if (!fields.isEmpty()) {
+      notes = notes.with(keysEdition, id(kind, key), new Notes(kind, key, fields));
+    } else if (notes.size() > 0 && notes.get(id(kind, key)) != null) {
+      notes = notes.with(keysEdition, id(kind, key), null);
+    }
   }
 
   /** A kind's place in memory, after the kinds that it refers to. It is never stored. */

@@ -1,8 +1,8 @@
 package dev.tern.config;
 
+import dev.tern.config.Access.Role;
 import dev.tern.config.Caller.Token;
 import dev.tern.config.Problem.Code;
-import dev.tern.model.Resource;
 import dev.tern.node.Suggestions;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -16,89 +16,112 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The hashes of tenants' tokens. Any thread may call {@link #find} and {@link #of}. */
+/**
+ * The hashes of the issued tokens. The system tenant holds those of operators and compute services.
+ * Any thread may call {@link #find} and {@link #of}.
+ */
 final class Tokens {
-  private record Issued(Access access, List<Token> tokens) {}
-
   private final Map<Token, Access> byHash = new ConcurrentHashMap<>();
-  private final Map<Integer, Issued> byTenant = new ConcurrentHashMap<>();
+  private final Map<Integer, List<Grant>> byHolder = new ConcurrentHashMap<>();
 
   @Nullable Access find(Caller caller) {
     return caller instanceof Token token ? byHash.get(token) : Access.OPERATOR;
   }
 
   /** Oldest first. */
-  List<Token> of(int tenant) {
-    Issued issued = byTenant.get(tenant);
-    return issued == null ? List.of() : issued.tokens;
+  List<Grant> of(int holder) {
+    return byHolder.getOrDefault(holder, List.of());
   }
 
-  void issue(Access tenant, Token token) {
-    if (byHash.containsKey(token)) {
+  static Access ofTenant(int key, String name, Token token) {
+    return new Access(key, name, Role.TENANT, token.id());
+  }
+
+  /** It does nothing if the same request has a token already. */
+  void issue(Grant grant) {
+    Access access = grant.access();
+    List<Grant> held = of(access.key());
+    if (grant.request() != 0 && held.stream().anyMatch(each -> each.request() == grant.request())) {
+      return;
+    }
+    if (byHash.containsKey(grant.token())) {
       throw new Refusal(Code.CONFLICT, "this token was issued already");
     }
-    if (of(tenant.key()).size() >= Limits.TOKENS_PER_TENANT) {
+    int most = access.isOperator() ? Limits.NAMED_TOKENS : Limits.TOKENS_PER_TENANT;
+    if (held.size() >= most) {
       throw new Refusal(
           Code.TOO_LARGE,
-          "tenant "
-              + tenant.tenant()
-              + " has "
-              + Limits.TOKENS_PER_TENANT
-              + " tokens, which is the limit; revoke one");
+          holder(access.tenant()) + " has " + most + " tokens, which is the limit; revoke one");
     }
-    byHash.put(token, tenant);
-    byTenant.put(
-        tenant.key(),
-        new Issued(tenant, Stream.concat(of(tenant.key()).stream(), Stream.of(token)).toList()));
+    byHash.put(grant.token(), access);
+    byHolder.put(access.key(), Stream.concat(held.stream(), Stream.of(grant)).toList());
   }
 
-  void revoke(Resource tenant, String id) {
-    List<Token> tokens = new ArrayList<>(of(tenant.key()));
-    Token token =
-        tokens.stream()
-            .filter(each -> each.id().equalsIgnoreCase(id))
+  void revoke(int holder, String tenant, String id) {
+    List<Grant> held = new ArrayList<>(of(holder));
+    Grant grant =
+        held.stream()
+            .filter(each -> each.token().id().equalsIgnoreCase(id))
             .findFirst()
             .orElseThrow(
                 () ->
                     new Refusal(
                         Code.NOT_FOUND,
-                        "tenant "
-                            + tenant.name()
-                            + " has no token with the id "
-                            + Suggestions.quote(id)));
-    tokens.remove(token);
-    byHash.remove(token);
-    byTenant.put(
-        tenant.key(), new Issued(new Access(tenant.key(), tenant.name()), List.copyOf(tokens)));
+                        holder(tenant) + " has no token with the id " + Suggestions.quote(id)));
+    held.remove(grant);
+    byHash.remove(grant.token());
+    var _ = held.isEmpty() ? byHolder.remove(holder) : byHolder.put(holder, List.copyOf(held));
   }
 
-  void revokeAll(int tenant) {
-    of(tenant).forEach(byHash::remove);
-    byTenant.remove(tenant);
+  void revokeAll(int holder) {
+    of(holder).forEach(grant -> byHash.remove(grant.token()));
+    byHolder.remove(holder);
   }
 
-  /** Returns what will write the tokens as they are now. */
-  Consumer<ByteBuf> capture() {
-    Map<Integer, Issued> copy = new HashMap<>(byTenant);
+  void revokeEverything() {
+    byHash.clear();
+    byHolder.clear();
+  }
+
+  private static String holder(String tenant) {
+    return tenant.isEmpty() ? "the cluster" : "tenant " + tenant;
+  }
+
+  /** Returns what will write the tokens as they are now, in this format of {@link Image}. */
+  Consumer<ByteBuf> capture(int format) {
+    Map<Integer, List<Grant>> copy = new HashMap<>(byHolder);
     return out ->
         Wire.writeList(
             out,
-            new TreeMap<>(copy)
-                .values().stream().filter(issued -> !issued.tokens.isEmpty()).toList(),
-            (to, issued) -> {
-              Wire.writeString(to.writeInt(issued.access.key()), issued.access.tenant());
-              Wire.writeList(
-                  to,
-                  issued.tokens,
-                  (buffer, token) -> buffer.writeLong(token.high()).writeLong(token.low()));
-            });
+            new TreeMap<>(copy).values(),
+            format >= 5
+                ? (to, held) -> Wire.writeList(to, held, Grant::write)
+                : Tokens::writeHashes);
   }
 
-  void read(ByteBuf in) {
+  private static void writeHashes(ByteBuf out, List<Grant> held) {
+    Access tenant = held.getFirst().access();
+    Wire.writeString(out.writeInt(tenant.key()), tenant.tenant());
+    Wire.writeList(
+        out,
+        held,
+        (to, grant) -> to.writeLong(grant.token().high()).writeLong(grant.token().low()));
+  }
+
+  void read(ByteBuf in, int format) {
     for (int count = Wire.readCount(in); count > 0; count--) {
-      Access access = new Access(in.readInt(), Wire.readString(in));
-      Wire.readList(in, from -> new Token(from.readLong(), from.readLong()))
-          .forEach(token -> issue(access, token));
+      (format >= 5 ? Wire.readList(in, Grant::read) : readHashes(in)).forEach(this::issue);
     }
+  }
+
+  private static List<Grant> readHashes(ByteBuf in) {
+    int key = in.readInt();
+    String tenant = Wire.readString(in);
+    return Wire.readList(
+        in,
+        from -> {
+          var token = new Token(from.readLong(), from.readLong());
+          return new Grant(token, ofTenant(key, tenant, token), 0, 0, 0);
+        });
   }
 }

@@ -55,11 +55,7 @@ final class Transaction {
     this.mostRules = state.rulesPerChange;
     this.drafts =
         new Drafts(
-            store,
-            access,
-            revision,
-            levels.current() < FeatureLevel.IDENTITY,
-            draft -> SubnetMove.plan(state, draft));
+            store, access, revision, levels.current(), draft -> SubnetMove.plan(state, draft));
     this.ports = new PortAllocator(state);
     this.seating = levels.current() < FeatureLevel.IDENTITY ? null : new Seating(state);
   }
@@ -102,6 +98,7 @@ final class Transaction {
       if (mostRules != null && (drafts.all().size() > 1 || carried != null)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
       }
+      Notes.save(drafts.all(), store);
       return taken;
     } catch (Refusal refusal) {
       rollBack();

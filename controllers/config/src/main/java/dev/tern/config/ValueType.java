@@ -50,6 +50,8 @@ record ValueType<T>(
   static final ValueType<String> IFACE_ID =
       text(Literals::ifaceId, id -> id, ValueType::writeId, ValueType::readId)
           .with("pattern", "^[A-Za-z0-9_][A-Za-z0-9_.:-]{0,127}$");
+  static final ValueType<String> DESCRIPTION =
+      text(Literals::description, text -> text, Wire::writeString, Wire::readString);
   static final ValueType<Integer> IP =
       text(Literals::hostIp, Addresses::ip, ByteBuf::writeInt, ByteBuf::readInt)
           .with("format", "ipv4");

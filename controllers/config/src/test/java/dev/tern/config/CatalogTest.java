@@ -131,7 +131,12 @@ class CatalogTest {
   @Test
   void aTokenThatWasCheckedEarlierDoesNotOpenALaterTenantOfItsName() {
     Driver driver = Driver.withTenants();
-    var earlier = new Access(driver.catalog().find(ResourceName.ofTenant("acme")).key(), "acme");
+    var earlier =
+        new Access(
+            driver.catalog().find(ResourceName.ofTenant("acme")).key(),
+            "acme",
+            Access.Role.TENANT,
+            "");
     driver.accept("delete tenant acme {cascade: true}");
     driver.accept("put tenant acme", "put network acme/secret");
     assertThatThrownBy(() -> driver.catalog().list(earlier, Kind.NETWORK, "acme", null))

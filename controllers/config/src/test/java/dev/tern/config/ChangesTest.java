@@ -44,7 +44,7 @@ class ChangesTest {
     driver.accept("put port acme/a {subnet: 'web'}");
     assertThat(driver.get("port acme/a").toString())
         .contains("10.0.0.9", "\"filtered\":true")
-        .doesNotContain("switch", "ofport");
+        .contains("\"switch\":\"hv-1");
   }
 
   @Test

@@ -78,7 +78,8 @@ class TenantAccessTest {
   @Test
   void aTokenIsStoredHashedAndEndsWhenRevoked() {
     assertThat(new String(driver.image(), StandardCharsets.ISO_8859_1)).doesNotContain(SECRET);
-    assertThat(driver.machine.tokenIds(driver.machine.accessOf(acme).key()))
+    assertThat(driver.machine.grants(driver.machine.accessOf(acme).key()))
+        .map(grant -> grant.token().id())
         .containsExactly(acme.id());
     assertThat(Driver.refused(driver.apply(new Command.RevokeToken("bolt", acme.id()))))
         .startsWith("404");

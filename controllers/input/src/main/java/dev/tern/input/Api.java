@@ -75,11 +75,11 @@ final class Api implements RequestHandler {
   }
 
   private CompletableFuture<Identity> identify(Request request) {
-    String header = request.header("Authorization");
-    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+    String secret = secret(request);
+    if (secret.isEmpty()) {
       return failedFuture(unauthenticated("send the header Authorization: Bearer <token>"));
     }
-    Caller.Token token = Caller.Token.of(header.substring(BEARER.length()).strip());
+    Caller.Token token = Caller.Token.of(secret);
     Caller caller = token.equals(operatorToken) ? Caller.OPERATOR : token;
     Access known = configuration.accessOf(caller);
     if (known != null) {
@@ -91,6 +91,14 @@ final class Api implements RequestHandler {
         .thenApplyAsync(
             _ -> identified(request, caller, authenticate(configuration, caller)),
             request.thread());
+  }
+
+  /** The token that the request shows, or the empty string. */
+  static String secret(Request request) {
+    String header = request.header("Authorization");
+    return header != null && header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+        ? header.substring(BEARER.length()).strip()
+        : "";
   }
 
   private static Identity identified(Request request, Caller caller, Access access) {
@@ -115,6 +123,11 @@ final class Api implements RequestHandler {
     Routes.Match match = routes.match(request);
     Routes.Route route = match.route();
     Call call = new Call(request, who.caller, who.access, match.variables());
+    if (who.access.role() == Access.Role.COMPUTE && !route.forCompute()) {
+      throw new Refusal(
+          Problem.Code.FORBIDDEN,
+          "a compute service may only read ports and events, and bind ports");
+    }
     if (who.access.isOperator()) {
       return route.handler().answer(call);
     }

@@ -2,14 +2,17 @@ package dev.tern.input;
 
 import dev.tern.config.Access;
 import dev.tern.config.Caller;
+import dev.tern.config.Refusal;
 import dev.tern.node.Durations;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authenticated request that matched a route. A parameter that cannot be read ends the call with
@@ -20,6 +23,7 @@ import java.util.stream.Stream;
 record Call(Request request, Caller caller, Access access, Map<String, String> variables) {
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
+  private static final int LONGEST_KEY = 255;
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
   /** A placeholder's value, or the empty string if the route has no such placeholder. */
@@ -42,6 +46,26 @@ record Call(Request request, Caller caller, Access access, Map<String, String> v
     }
     String range = max == Long.MAX_VALUE ? min + " up" : min + " to " + max;
     throw invalid(name, "a whole number from " + range, text);
+  }
+
+  /** A parameter, read by something that may throw a {@link Refusal}. */
+  <T> T parameter(String name, Function<String, T> parse, T byDefault) {
+    String text = request.parameter(name);
+    try {
+      return text == null ? byDefault : parse.apply(text.strip());
+    } catch (Refusal refusal) {
+      String cause = refusal.problem().reason();
+      throw new ApiException(
+          Response.problem(400, name + ": " + cause, Map.of("field", name, "cause", cause)));
+    }
+  }
+
+  @Nullable String idempotencyKey() {
+    String key = request.header("Idempotency-Key");
+    if (key != null && (key.isEmpty() || key.length() > LONGEST_KEY)) {
+      throw invalid("Idempotency-Key", "1 to " + LONGEST_KEY + " characters", key);
+    }
+    return key;
   }
 
   /** Absent is false, and present without a value is true. */

@@ -6,6 +6,7 @@ import dev.tern.config.Catalog;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.DryRun;
+import dev.tern.config.Grant;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
@@ -129,9 +130,9 @@ final class Configuration {
     }
   }
 
-  /** The ids of a tenant's tokens, oldest first. */
-  List<String> tokenIds(int tenant) {
-    return machine.tokenIds(tenant);
+  /** A tenant's tokens, or the system tenant's, oldest first. */
+  List<Grant> grants(int tenant) {
+    return machine.grants(tenant);
   }
 
   /** Runs a query on the apply thread. It must take about as long as one small change. */

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
@@ -15,6 +16,15 @@ import java.util.concurrent.CompletableFuture;
  * a misspelt {@code dry_run} never applies a change. Each route belongs in {@code openapi.json}.
  */
 final class Routes {
+  private static final Set<String> FOR_COMPUTE =
+      Set.of(
+          "GET /v1/events",
+          "GET /v1/tenants/{tenant}/ports",
+          "GET /v1/tenants/{tenant}/ports/{name}",
+          "GET /v1/switches/{name}/ports",
+          "PATCH /v1/tenants/{tenant}/ports/{name}",
+          "POST /v1/changes");
+
   /** Answers a call without blocking. What it throws or fails with becomes a problem document. */
   interface Handler {
     CompletableFuture<Response> answer(Call call);
@@ -29,6 +39,11 @@ final class Routes {
       Handler handler) {
     String path() {
       return "/" + String.join("/", segments);
+    }
+
+    /** Whether a compute service may call it. The state machine judges what it writes. */
+    boolean forCompute() {
+      return FOR_COMPUTE.contains(method + " " + path());
     }
 
     private boolean matches(List<String> path) {

@@ -1,44 +1,133 @@
 package dev.tern.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.config.Access;
+import dev.tern.config.Access.Role;
 import dev.tern.config.Caller.Token;
+import dev.tern.config.Catalog;
 import dev.tern.config.Command;
+import dev.tern.config.Grant;
+import dev.tern.config.Literals;
 import dev.tern.config.Problem;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
 import dev.tern.config.Result;
+import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Operators issue, list and revoke tenants' tokens. Only a token's hash reaches the log. */
+/**
+ * Operators issue, list and revoke tokens. Only a token's hash reaches the log. Its secret follows
+ * from a random salt, the request's idempotency key and the requester's own secret, so any input
+ * controller can tell it again to a retry, and to nobody else.
+ */
 record TokenRoutes(Configuration configuration, Workers workers) {
+  private static final Logger LOG = LoggerFactory.getLogger(TokenRoutes.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** A token as the API shows it: with its secret only in the answer that issues it. */
-  record Shown(String id, @Nullable String token) {}
-
-  void addTo(Routes routes) {
-    routes.forOperators("POST /v1/tenants/{tenant}/tokens", this::issue);
-    routes.forOperators("GET /v1/tenants/{tenant}/tokens", this::list);
-    routes.forOperators("DELETE /v1/tenants/{tenant}/tokens/{id}", this::revoke);
+  record Shown(
+      String id,
+      @Nullable String token,
+      @Nullable String name,
+      @Nullable String role,
+      @Nullable String issuedAt) {
+    static Shown of(Grant grant, @Nullable String secret) {
+      Access access = grant.access();
+      return new Shown(
+          grant.token().id(),
+          secret,
+          access.isOperator() ? access.name() : null,
+          access.role().toString(),
+          grant.issuedMillis() == 0 ? null : Instant.ofEpochMilli(grant.issuedMillis()).toString());
+    }
   }
 
-  private CompletableFuture<Response> issue(Call call) {
-    String secret = Token.newSecret(RANDOM);
-    Token token = Token.of(secret);
-    var command = new Command.IssueToken(call.variable("tenant"), token);
-    return submit(call, command, new Shown(token.id(), secret));
+  void addTo(Routes routes) {
+    routes.forOperators(
+        "POST /v1/tenants/{tenant}/tokens",
+        call -> issue(call, Role.TENANT, call.variable("tenant")));
+    routes.forOperators("POST /v1/tokens?name&role", this::issueNamed);
+    for (String path : List.of("/v1/tenants/{tenant}/tokens", "/v1/tokens")) {
+      routes.forOperators("GET " + path, this::list);
+      routes.forOperators("DELETE " + path + "/{id}", this::revoke);
+    }
+  }
+
+  private CompletableFuture<Response> issueNamed(Call call) {
+    Role role =
+        switch (call.parameter("role", Function.identity(), "").toLowerCase(Locale.ROOT)) {
+          case "operator" -> Role.OPERATOR;
+          case "compute" -> Role.COMPUTE;
+          case String other -> throw Call.invalid("role", "operator or compute", other);
+        };
+    String name = call.parameter("name", Literals::name, "");
+    if (name.isEmpty()) {
+      throw Call.invalid("name", "the name of whoever gets the token", name);
+    }
+    return issue(call, role, name);
+  }
+
+  private CompletableFuture<Response> issue(Call call, Role role, String name) {
+    String key =
+        Objects.requireNonNullElseGet(call.idempotencyKey(), () -> UUID.randomUUID().toString());
+    byte[] seed =
+        String.join("\n", Api.secret(call.request()), role.toString(), name, key).getBytes(UTF_8);
+    long request = Token.of(Token.secret(seed, 0)).high() | 1;
+    long salt = RANDOM.nextLong() | 1;
+    Token token = Token.of(Token.secret(seed, salt));
+    Command command =
+        role == Role.TENANT && configuration.levels().current() < FeatureLevel.GUESTS
+            ? new Command.IssueToken(name, token)
+            : new Command.GrantToken(role, name, token, request, salt);
+    return submit(
+        call,
+        command,
+        () -> {
+          Grant grant =
+              configuration.grants(holder(call, configuration.current())).stream()
+                  .filter(each -> each.request() == request || each.token().equals(token))
+                  .findAny()
+                  .orElseThrow(
+                      () ->
+                          new Refusal(
+                              Problem.Code.CONFLICT,
+                              "the token was revoked as soon as it was issued"));
+          LOG.info(
+              "{} issued token {} to {}",
+              call.access().who(),
+              grant.token().id(),
+              grant.access().who());
+          return Shown.of(grant, Token.secret(seed, grant.request() == 0 ? salt : grant.salt()));
+        });
   }
 
   private CompletableFuture<Response> revoke(Call call) {
     var command = new Command.RevokeToken(call.variable("tenant"), call.variable("id"));
-    return submit(call, command, new Shown(command.id(), null));
+    return submit(
+        call,
+        command,
+        () -> {
+          LOG.info("{} revoked token {}", call.access().who(), command.id());
+          return new Shown(command.id(), null, null, null, null);
+        });
   }
 
-  private CompletableFuture<Response> submit(Call call, Command command, Shown answer) {
+  private CompletableFuture<Response> submit(Call call, Command command, Supplier<Shown> answer) {
     return configuration
         .submit(command)
         .thenApplyAsync(
@@ -47,20 +136,27 @@ record TokenRoutes(Configuration configuration, Workers workers) {
                 throw new Refusal(
                     configuration.current().explain(call.access(), problem, List.of()));
               }
-              return Response.json(answer).withHeader("Cache-Control", "no-store");
+              return Response.json(answer.get()).withHeader("Cache-Control", "no-store");
             },
             workers.bulk());
   }
 
   private CompletableFuture<Response> list(Call call) {
-    var name = ResourceName.ofTenant(call.variable("tenant"));
     return configuration.read(
         call,
         workers.bulk(),
-        catalog -> {
-          List<String> ids = configuration.tokenIds(catalog.resource(call.access(), name).key());
-          return Response.json(
-              Map.of("items", ids.stream().map(id -> new Shown(id, null)).toList()));
-        });
+        catalog ->
+            Response.json(
+                Map.of(
+                    "items",
+                    configuration.grants(holder(call, catalog)).stream()
+                        .map(grant -> Shown.of(grant, null))
+                        .toList())));
+  }
+
+  private static int holder(Call call, Catalog catalog) {
+    return call.variables().containsKey("tenant")
+        ? catalog.resource(call.access(), ResourceName.ofTenant(call.variable("tenant"))).key()
+        : Resource.SYSTEM_TENANT;
   }
 }

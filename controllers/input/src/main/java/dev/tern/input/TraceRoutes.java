@@ -2,7 +2,6 @@ package dev.tern.input;
 
 import dev.tern.config.Catalog;
 import dev.tern.config.Literals;
-import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
@@ -79,7 +78,7 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
 
   private static Probe probe(Call call, Catalog catalog) {
     Port from = port(call, catalog, call.variable("name"));
-    String to = parameter(call, "to", Function.identity(), "");
+    String to = call.parameter("to", Function.identity(), "");
     if (to.isEmpty()) {
       throw Call.invalid("to", "a port's name or an IPv4 address", to);
     }
@@ -90,24 +89,24 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
       throw Call.invalid(
           "dst_port",
           needsPort ? "a port number for tcp and udp" : "none for arp and icmp",
-          parameter(call, "dst_port", Function.identity(), ""));
+          call.parameter("dst_port", Function.identity(), ""));
     }
     return new Probe(
         from,
         protocol,
-        parameter(call, "src_mac", Literals::mac, from.mac()),
-        parameter(call, "src_ip", Literals::ip, from.ip()),
+        call.parameter("src_mac", Literals::mac, from.mac()),
+        call.parameter("src_ip", Literals::ip, from.ip()),
         (int) call.number("src_port", DEFAULT_SOURCE_PORT, 1, LAST_PORT),
-        parameter(call, "dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
+        call.parameter("dst_mac", mac -> OptionalLong.of(Literals.mac(mac)), OptionalLong.empty()),
         ADDRESS_LIKE.matcher(to).matches()
-            ? parameter(call, "to", Literals::ip, 0)
+            ? call.parameter("to", Literals::ip, 0)
             : port(call, catalog, to).ip(),
         (int) call.number("dst_port", 0, 1, LAST_PORT),
         (int) call.number("ttl", DEFAULT_TTL, 0, 255));
   }
 
   private static Probe.Protocol protocol(Call call, boolean hasPort) {
-    String text = parameter(call, "protocol", Function.identity(), hasPort ? "tcp" : "icmp");
+    String text = call.parameter("protocol", Function.identity(), hasPort ? "tcp" : "icmp");
     try {
       return Probe.Protocol.valueOf(text.toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException _) {
@@ -118,16 +117,5 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
   private static Port port(Call call, Catalog catalog, String name) {
     return (Port)
         catalog.resource(call.access(), new ResourceName(Kind.PORT, call.variable("tenant"), name));
-  }
-
-  private static <T> T parameter(Call call, String name, Function<String, T> parse, T byDefault) {
-    String text = call.request().parameter(name);
-    try {
-      return text == null ? byDefault : parse.apply(text.strip());
-    } catch (Refusal refusal) {
-      String cause = refusal.problem().reason();
-      throw new ApiException(
-          Response.problem(400, name + ": " + cause, Map.of("field", name, "cause", cause)));
-    }
   }
 }

@@ -67,6 +67,43 @@ class TenantAccessTest {
   }
 
   @Test
+  void aRetriedRequestGetsTheSameTokenAnywhere() {
+    for (String path :
+        List.of("/v1/tenants/hidden-rival/tokens", "/v1/tokens?name=ann&role=operator")) {
+      String list = path.replaceFirst("\\?.*", "");
+      int before = operator.get(list).ok().get("items").size();
+      JsonNode first = operator.send("POST", path, "", "Idempotency-Key", "k").ok();
+      assertThat(inputs.api(1).send("POST", path, "", "Idempotency-Key", "k").ok())
+          .isEqualTo(first);
+      assertThat(operator.get(list).ok().get("items")).hasSize(before + 1);
+      CheckedApi holder = inputs.api(2).as(first.get("token").asString());
+      holder.get("/v1/tenants").ok();
+      operator.send("DELETE", list + "/" + first.get("id").asString(), "").ok();
+      holder.get("/v1/tenants").expect(401);
+      operator.send("POST", path, "", "Idempotency-Key", "k").ok();
+      holder.get("/v1/tenants").expect(401);
+    }
+  }
+
+  @Test
+  void aComputeServiceReachesOnlyPortsAndEvents() {
+    CheckedApi nova =
+        operator.as(
+            operator
+                .send("POST", "/v1/tokens?name=nova&role=compute", "")
+                .ok()
+                .get("token")
+                .asString());
+    assertThat(routes())
+        .filteredOn(route -> call(nova, route, "acme", "p").status() != 403)
+        .map(route -> route.method() + " " + route.path())
+        .contains("GET /v1/events", "PATCH /v1/tenants/{tenant}/ports/{name}")
+        .allMatch(
+            route ->
+                route.matches("GET /v1/events|POST /v1/changes|(GET|PATCH) .*/ports(/\\{name})?"));
+  }
+
+  @Test
   void everyRouteNeedsAToken() {
     for (Routes.Route route : routes()) {
       for (String token : List.of("", "wrong", Inputs.TOKEN + "x")) {

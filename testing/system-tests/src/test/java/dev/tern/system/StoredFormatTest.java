@@ -162,6 +162,7 @@ class StoredFormatTest {
                         .path("properties")
                         .propertyNames()
                         .stream())
+            .filter(field -> !List.of("labels", "description", "locked").contains(field))
             .toList();
     assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
   }

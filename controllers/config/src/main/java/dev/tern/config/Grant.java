@@ -1,0 +1,31 @@
+package dev.tern.config;
+
+import dev.tern.config.Caller.Token;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * An issued token.
+ *
+ * @param issuedMillis 0 if it was issued below {@link FeatureLevel#GUESTS}
+ * @param request a hash of the request that asked for it, by which a retry finds it; or 0
+ * @param salt with the requester's own secret, it gives the token's secret again
+ */
+public record Grant(Token token, Access access, long issuedMillis, long request, long salt) {
+  static void write(ByteBuf out, Grant grant) {
+    out.writeLong(grant.token.high()).writeLong(grant.token.low());
+    Wire.writeString(out.writeInt(grant.access.key()), grant.access.tenant());
+    Wire.writeString(out.writeByte(grant.access.role().id()), grant.access.name());
+    out.writeLong(grant.issuedMillis).writeLong(grant.request).writeLong(grant.salt);
+  }
+
+  static Grant read(ByteBuf in) {
+    return new Grant(
+        new Token(in.readLong(), in.readLong()),
+        new Access(
+            in.readInt(), Wire.readString(in), Access.Role.BY_ID.read(in), Wire.readString(in)),
+        in.readLong(),
+        in.readLong(),
+        in.readLong());
+  }
+}
