@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -15,7 +16,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -73,9 +74,13 @@ final class Answers {
   private long logTime;
   private long bytes;
 
-  /** Moves the clock to a log entry's time, and forgets a little of what has expired. */
-  void tick(long timeMillis) {
-    clock += Math.clamp(timeMillis - logTime, 0, LONGEST_STEP_MILLIS);
+  /**
+   * Moves the clock to a log entry's time, and forgets a little of what has expired. It steps back
+   * as far as forward, so leaders whose clocks disagree cannot hurry it by taking turns.
+   */
+  void tick(long timeMillis, int level) {
+    long back = level >= FeatureLevel.GUESTS ? -LONGEST_STEP_MILLIS : 0;
+    clock += Math.clamp(timeMillis - logTime, back, LONGEST_STEP_MILLIS);
     logTime = timeMillis;
     if (open.isReadable() && clock - openedAt >= LONGEST_STEP_MILLIS) {
       closePage();
@@ -92,8 +97,10 @@ final class Answers {
   /**
    * The answer that the key got before, or else a new one, which is remembered unless it is
    * temporary or has yet to be explained.
+   *
+   * @param apply is told whether the caller's room is full, and then gives {@link #full} or accepts
    */
-  Result answer(Access caller, Key key, List<Operation> ops, Supplier<Result> apply) {
+  Result answer(Access caller, Key key, List<Operation> ops, Function<Boolean, Result> apply) {
     long high = key.high;
     long low = key.low;
     long body = key.ops;
@@ -109,8 +116,7 @@ final class Answers {
         return AnswerCodec.read(entry, ops);
       }
     }
-    checkRoom(caller);
-    Result result = apply.get();
+    Result result = apply.apply(isFull(caller));
     if (!(result instanceof Result.Refused(Problem problem)
         && (problem.temporary() || problem.missing() != null))) {
       AnswerCodec.write(scratch.clear(), ops, result);
@@ -167,17 +173,17 @@ final class Answers {
   }
 
   /** Tenants get half of the room at most, so they cannot lock operators out. */
-  private void checkRoom(Access caller) {
-    boolean full =
-        caller.isOperator()
-            ? bytes >= MOST_BYTES
-            : bytes - bytesByTenant.get(Access.OPERATOR.key()) >= MOST_BYTES / 2
-                || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
-    if (full) {
-      throw new Refusal(
-          Code.OVERLOADED,
-          "too many idempotency keys were used in the last ten minutes; retry later");
-    }
+  private boolean isFull(Access caller) {
+    return caller.isOperator()
+        ? bytes >= MOST_BYTES
+        : bytes - bytesByTenant.get(Access.OPERATOR.key()) >= MOST_BYTES / 2
+            || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
+  }
+
+  static Refusal full() {
+    return new Refusal(
+        Code.OVERLOADED,
+        "too many idempotency keys were used in the last ten minutes; retry later");
   }
 
   private void append(long high, long low, long body, int tenant, ByteBuf answer) {

@@ -176,7 +176,7 @@ public final class ConfigMachine {
   /** The same. {@code meter} is called after each command, with null if it tried no change. */
   public synchronized Applied apply(
       long timeMillis, List<byte[]> commands, Consumer<@Nullable Cost> meter) {
-    state.answers.tick(timeMillis);
+    state.answers.tick(timeMillis, state.levels.current());
     OpenGroup group = new OpenGroup(state);
     for (byte[] command : commands) {
       if (command[0] == Command.RaiseLevel.TYPE) {
@@ -309,12 +309,10 @@ public final class ConfigMachine {
       case Command.Submit(Caller caller, Change change) -> {
         Access access = authenticate(caller);
         Answers.Key key = logged.key(access);
-        Supplier<Result> first =
-            () ->
-                logged.refusal == null
-                    ? group.submit(access, change, logged)
-                    : new Result.Refused(logged.refusal);
-        return key == null ? first.get() : state.answers.answer(access, key, change.ops(), first);
+        return key == null
+            ? first(logged, access, change, group, false)
+            : state.answers.answer(
+                access, key, change.ops(), full -> first(logged, access, change, group, full));
       }
       case Command.Conditional _, Command.Refuse _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
@@ -340,6 +338,17 @@ public final class ConfigMachine {
           seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));
     }
     return new Result.Done();
+  }
+
+  /** Tries a change that has no answer yet. */
+  private Result first(Logged logged, Access access, Change change, OpenGroup group, boolean full) {
+    if (full && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {
+      throw Answers.full();
+    }
+    logged.roomIsFull = full;
+    return logged.refusal == null
+        ? group.submit(access, change, logged)
+        : new Result.Refused(logged.refusal);
   }
 
   private Resource tenant(String name) {

@@ -33,6 +33,12 @@ final class Draft {
   /** Its address comes from a subnet move. */
   boolean shifted;
 
+  /** An operation gave its address, which a subnet move then leaves alone. */
+  boolean pinned;
+
+  /** The revision that an operation says it was read at, if it has another by now; or else 0. */
+  long staleRead;
+
   int key = Resource.NO_KEY;
   @Nullable Resource after;
 

@@ -4,7 +4,9 @@ import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
@@ -30,15 +32,7 @@ final class Drafts {
   private final Access access;
   private final long revision;
 
-  /**
-   * Whether a missing name gets its suggestion here, as in release 0.2.0. Answers are part of the
-   * state, so that lasts until the feature level rises.
-   */
-  private final boolean suggests;
-
-  /** Whether an operator's put keeps a port's switch that it leaves out, as a tenant's does. */
-  private final boolean keepsPlacement;
-
+  private final int level;
   private final Map<ResourceName, Draft> byName = new HashMap<>(4);
   private final List<Draft> all = new ArrayList<>(2);
   private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
@@ -65,8 +59,7 @@ final class Drafts {
       int level,
       Function<Draft, @Nullable SubnetMove> planner) {
     this.planner = planner;
-    this.suggests = level < FeatureLevel.IDENTITY;
-    this.keepsPlacement = level >= FeatureLevel.GUESTS;
+    this.level = level;
     this.store = store;
     this.access = access;
     this.revision = revision;
@@ -83,6 +76,9 @@ final class Drafts {
       } catch (Refusal refusal) {
         throw refusal.at(taken.size(), op.target());
       }
+    }
+    if (level >= FeatureLevel.GUESTS) {
+      followRanges();
     }
     reachDependants();
     for (Draft draft : all()) {
@@ -117,7 +113,8 @@ final class Drafts {
     if (name.kind().inTenant() && store.find(tenant) == null && find(tenant) == null) {
       return missing(tenant);
     }
-    if (!suggests) {
+    // Release 0.2.0 suggested a name here, and answers are part of the state.
+    if (level >= FeatureLevel.IDENTITY) {
       return Refusal.missing(name);
     }
     Set<String> near = new LinkedHashSet<>();
@@ -166,6 +163,9 @@ final class Drafts {
                   ? "it exists already"
                   : "its revision is " + current + ", not " + op.ifRevision();
       throw new Refusal(Code.REVISION, reason).in("if_revision");
+    }
+    if (op.readAt() != 0 && continued != null && op.readAt() != current) {
+      draft.staleRead = op.readAt();
     }
   }
 
@@ -231,7 +231,7 @@ final class Drafts {
     draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
     for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
-      if ((field.kept || (field.operatorsOnly && keepsPlacement))
+      if ((field.kept || (field.operatorsOnly && level >= FeatureLevel.GUESTS))
           && op.verb() == Verb.PUT
           && !given.mentions(field)) {
         draft.set(draft.fields().orFrom(old, field));
@@ -241,6 +241,8 @@ final class Drafts {
       writePort(draft, old, given);
     } else if (op.target().kind() == Kind.SECURITY_GROUP) {
       draft.set(SecurityGroupSchema.edited(draft.fields()));
+    } else if (level >= FeatureLevel.GUESTS) {
+      draft.pinned |= given.mentions(SubnetSchema.GATEWAY_IP);
     } else if (last.get(SubnetSchema.CIDR) != null
         && !last.sameIn(draft.fields(), SubnetSchema.CIDR)) {
       move(draft, last.require(SubnetSchema.CIDR), given);
@@ -252,6 +254,7 @@ final class Drafts {
     keepAllocated(port, old, given, PortSchema.MAC, PortSchema.SUBNET);
     keepAllocated(port, old, given, PortSchema.OFPORT, PortSchema.SWITCH);
     port.shifted &= given.get(PortSchema.IP) == null;
+    port.pinned |= given.get(PortSchema.IP) != null;
     String switchName = port.fields().get(PortSchema.SWITCH);
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
@@ -271,7 +274,44 @@ final class Drafts {
     }
   }
 
-  /** Gives the gateway and the ports the same offsets in the subnet's new range. */
+  /**
+   * Takes the gateway and the ports along to each subnet's new range, once all operations are in,
+   * so that their order does not matter. An address that was given, or that still fits, stays. Any
+   * other keeps its offset.
+   */
+  private void followRanges() {
+    List<Draft> subnets = of(Kind.SUBNET);
+    for (int i = 0; i < subnets.size(); i++) {
+      Draft subnet = subnets.get(i);
+      if (!subnet.live || !(subnet.before instanceof Subnet old)) {
+        continue;
+      }
+      Cidr to = subnet.fields().require(SubnetSchema.CIDR);
+      if (to.equals(old.cidr())) {
+        continue;
+      }
+      follow(subnet, SubnetSchema.GATEWAY_IP, old.cidr(), to, subnet);
+      for (Draft port : carriesItsPorts(subnet) ? Set.<Draft>of() : dependants(subnet)) {
+        if (port.live
+            && port.continued() instanceof Port was
+            && was.subnet() == old.key()
+            && subnet.name.name().equals(port.fields().get(PortSchema.SUBNET))) {
+          follow(port, PortSchema.IP, old.cidr(), to, subnet);
+        }
+      }
+    }
+  }
+
+  private static void follow(Draft draft, Field<Integer> field, Cidr from, Cidr to, Draft subnet) {
+    Integer ip = draft.fields().get(field);
+    if (ip != null && !draft.pinned && !to.hasHost(ip)) {
+      shift(draft, field, from, to.base() - from.base(), subnet);
+    }
+  }
+
+  /**
+   * Below {@link FeatureLevel#GUESTS}, every address kept its offset, in the order of operations.
+   */
   private void move(Draft subnet, Cidr from, Fields given) {
     int distance = subnet.fields().require(SubnetSchema.CIDR).base() - from.base();
     if (!given.mentions(SubnetSchema.GATEWAY_IP)) {

@@ -1,6 +1,8 @@
 package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param before the resources on which it was tried
  * @param records what would change of them
+ * @param alsoChanged the resources that it would change without naming them, as they would be
+ * @param alsoDeleted those that it would delete without naming them
  */
-public record DryRun(Result.Accepted answer, Catalog before, List<ConfigRecord> records) {
+public record DryRun(
+    Result.Accepted answer,
+    Catalog before,
+    List<ConfigRecord> records,
+    List<View> alsoChanged,
+    List<ResourceName> alsoDeleted) {
   /** Makes the change in a copy of the state, or throws its {@link Refusal}. */
   static DryRun on(
       State copy, Access access, List<Operation> ops, @Nullable Precondition precondition) {
@@ -22,6 +31,16 @@ public record DryRun(Result.Accepted answer, Catalog before, List<ConfigRecord> 
     transaction.run(ops);
     NetEffect effect = new NetEffect();
     transaction.report(effect);
-    return new DryRun(transaction.answer(), new Catalog(copy.position, before), effect.records());
+    List<View> changed = new ArrayList<>();
+    List<ResourceName> deleted = new ArrayList<>();
+    for (Altered.Step step : transaction.altered(ops).others()) {
+      Resource now = copy.store.find(step.target());
+      var _ =
+          now == null
+              ? deleted.add(step.target())
+              : changed.add(new Views(copy.store).of(now, access));
+    }
+    var catalog = new Catalog(copy.position, before);
+    return new DryRun(transaction.answer(), catalog, effect.records(), changed, deleted);
   }
 }

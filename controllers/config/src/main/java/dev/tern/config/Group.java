@@ -11,6 +11,7 @@ import java.util.List;
  * @param encodedChanges each of {@code changes} as bytes
  * @param answers one for each change
  * @param callers who sent each change
+ * @param altered one for each change
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  */
@@ -20,5 +21,6 @@ public record Group(
     List<byte[]> encodedChanges,
     List<Result.Accepted> answers,
     List<Access> callers,
+    List<Altered> altered,
     List<ConfigRecord> records,
     List<byte[]> encoded) {}

@@ -45,6 +45,9 @@ public final class Levels {
     for (int i = 0; current() < FeatureLevel.TOP && i < ops.size(); i++) {
       Operation op = ops.get(i);
       Kind kind = op.target().kind();
+      if (op.readAt() != 0 && current() < FeatureLevel.GUESTS) {
+        throw tooLow(FeatureLevel.GUESTS).in("revision").at(i, op.target());
+      }
       if (kind.level() > current()) {
         throw tooLow(kind.level()).in("kind").at(i, op.target());
       }
@@ -55,6 +58,11 @@ public final class Levels {
         }
       }
     }
+  }
+
+  /** Drops from a request what this level ignores, and its members could not read. */
+  public List<Operation> fit(List<Operation> ops) {
+    return current() >= FeatureLevel.GUESTS ? ops : ops.stream().map(Operation::unread).toList();
   }
 
   private Refusal tooLow(int level) {

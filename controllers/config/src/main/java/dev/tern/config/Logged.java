@@ -21,6 +21,9 @@ final class Logged {
   /** What the change is to be refused with, untried. */
   final @Nullable Problem refusal;
 
+  /** Its caller has no room for another answer, so the change may only take permissions away. */
+  boolean roomIsFull;
+
   private final long preconditionHash;
   private final byte[] bytes;
   private final int changeFrom;

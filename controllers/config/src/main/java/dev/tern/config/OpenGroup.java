@@ -27,6 +27,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<byte[]> encodedChanges = new ArrayList<>();
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final List<Access> callers = new ArrayList<>();
+  private final List<Altered> altered = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
   /** Whether this becomes a group even with no change. */
@@ -42,10 +43,12 @@ final class OpenGroup implements Transaction.Effects {
   Result submit(Access access, Change change, @Nullable Logged logged) {
     Transaction transaction = state.begin(access);
     String payer = Cost.payer(access, change.ops());
+    boolean full = logged != null && logged.roomIsFull;
     try {
       if (logged != null && logged.precondition != null) {
         logged.precondition.check(state, access, change.ops().getFirst());
       }
+      transaction.mustTakeAway = full;
       List<Operation> taken = transaction.run(change.ops());
       Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
@@ -56,12 +59,13 @@ final class OpenGroup implements Transaction.Effects {
               : Wire.toBytes(out -> Change.encode(out, saved)));
     } catch (Refusal refusal) {
       cost = Cost.ofRefusal(payer);
-      return new Result.Refused(refusal.problem());
+      return new Result.Refused((full ? Answers.full() : refusal).problem());
     }
     state.revision++;
     try {
       transaction.commit(this);
       answers.add(transaction.answer());
+      altered.add(transaction.altered(change.ops()));
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
@@ -186,6 +190,7 @@ final class OpenGroup implements Transaction.Effects {
       chain = Digests.chain(chain, encoded.getLast());
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
-    return new Group(state.position, changes, encodedChanges, answers, callers, records, encoded);
+    return new Group(
+        state.position, changes, encodedChanges, answers, callers, altered, records, encoded);
   }
 }

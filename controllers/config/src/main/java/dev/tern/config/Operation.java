@@ -14,14 +14,19 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param ifRevision the revision that the resource must have, 0 if it must not exist, or {@link
  *     #ANY_REVISION}
+ * @param readAt the revision of the read that this writes back, or 0. It may not change a resource
+ *     that has another by now
  */
 public record Operation(
-    Verb verb, ResourceName target, long ifRevision, boolean cascade, Fields fields)
+    Verb verb, ResourceName target, long ifRevision, long readAt, boolean cascade, Fields fields)
     implements JsonWritable {
   public static final long ANY_REVISION = -1;
 
   static final List<Verb> VERBS = List.of(Verb.values());
   static final List<Kind> KINDS = List.of(Kind.values());
+
+  private static final int CASCADES = 1;
+  private static final int WAS_READ = 2;
 
   /** What to do. */
   public enum Verb implements StoredId {
@@ -55,6 +60,9 @@ public record Operation(
     if (ifRevision != ANY_REVISION) {
       json.writeNumberProperty("if_revision", ifRevision);
     }
+    if (readAt != 0) {
+      json.writeNumberProperty("revision", readAt);
+    }
     if (cascade) {
       json.writeBooleanProperty("cascade", true);
     }
@@ -62,7 +70,11 @@ public record Operation(
   }
 
   Operation withFields(Fields replacement) {
-    return new Operation(verb, target, ifRevision, cascade, replacement);
+    return new Operation(verb, target, ifRevision, readAt, cascade, replacement);
+  }
+
+  Operation unread() {
+    return new Operation(verb, target, ifRevision, 0, cascade, fields);
   }
 
   static void encode(ByteBuf out, Operation op) {
@@ -70,17 +82,25 @@ public record Operation(
     Wire.writeString(out, op.target.tenant());
     Wire.writeString(out, op.target.name());
     Wire.writeVarLong(out, op.ifRevision + 1);
-    op.fields.encode(out.writeBoolean(op.cascade));
+    out.writeByte((op.cascade ? CASCADES : 0) | (op.readAt == 0 ? 0 : WAS_READ));
+    if (op.readAt != 0) {
+      Wire.writeVarLong(out, op.readAt);
+    }
+    op.fields.encode(out);
   }
 
   static Operation decode(ByteBuf in) {
     Verb verb = Verb.BY_ID.read(in);
     Kind kind = Kind.read(in);
+    var target = new ResourceName(kind, Wire.readString(in), Wire.readString(in));
+    long ifRevision = Wire.readVarLong(in) - 1;
+    int flags = in.readByte();
     return new Operation(
         verb,
-        new ResourceName(kind, Wire.readString(in), Wire.readString(in)),
-        Wire.readVarLong(in) - 1,
-        in.readBoolean(),
+        target,
+        ifRevision,
+        (flags & WAS_READ) == 0 ? 0 : Wire.readVarLong(in),
+        (flags & CASCADES) != 0,
         Fields.decode(in, Schema.of(kind).fields));
   }
 }

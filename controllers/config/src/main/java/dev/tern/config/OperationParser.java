@@ -26,7 +26,6 @@ public final class OperationParser {
   private static final List<String> VERBS = Operation.VERBS.stream().map(Verb::toString).toList();
   private static final List<String> KINDS = Operation.KINDS.stream().map(Kind::toString).toList();
 
-  /** A revision is ignored, so that what was read can be written back. */
   private static final List<String> ENVELOPE =
       List.of("op", "kind", "tenant", "name", "if_revision", "cascade", "revision");
 
@@ -152,7 +151,11 @@ public final class OperationParser {
       if (cascade && (verb != Verb.DELETE || target.kind().inTenant())) {
         throw invalid("applies only to the delete of a tenant or a switch").in("cascade");
       }
-      return new Operation(verb, target, ifRevision, cascade, fields);
+      long readAt =
+          verb != Verb.DELETE && ifRevision == Operation.ANY_REVISION && node.hasNonNull("revision")
+              ? required(node, "revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
+              : 0;
+      return new Operation(verb, target, ifRevision, readAt, cascade, fields);
     } catch (Refusal refusal) {
       throw refusal.at(index, target);
     }

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries a subnet's ports along when a change does nothing but move it to another network or
- * range. They keep their offsets, so they cannot clash with each other, and need no drafts: only
- * their addresses change scope or value. The result must be exactly what drafting them gives, so a
- * move that a port could object to is left to {@link Drafts}.
+ * range. They all keep their addresses or all their offsets, so they cannot clash with each other,
+ * and need no drafts: only their addresses change scope or value. The result must be exactly what
+ * drafting them gives, so a move that a port could object to is left to {@link Drafts}.
  */
 final class SubnetMove {
   private final Store store;
@@ -35,7 +35,10 @@ final class SubnetMove {
     this.from = from;
     this.toNetwork = toNetwork;
     this.before = store.referrers(from);
-    this.shifts = !range.equals(from.cidr());
+    this.shifts =
+        state.levels.current() < FeatureLevel.GUESTS
+            ? !range.equals(from.cidr())
+            : !range.overlaps(from.cidr());
     this.after = shifts ? shifted(range.base() - from.cidr().base(), state.revision + 1) : before;
   }
 

@@ -1,5 +1,7 @@
 package dev.tern.config;
 
+import dev.tern.config.Altered.Step;
+import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -7,14 +9,17 @@ import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.Wire;
 import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +48,9 @@ final class Transaction {
   private @Nullable SubnetMove carried;
   private @Nullable RewriteEstimate rewrites;
   private long filtersPlaced;
+
+  /** There is no room for its answer, so it may only take permissions away. */
+  boolean mustTakeAway;
 
   Transaction(State state, Access access) {
     this.store = state.store;
@@ -97,6 +105,9 @@ final class Transaction {
       // A change to one resource cannot be split, and the tenant's own limits bound it.
       if (mostRules != null && (drafts.all().size() > 1 || carried != null)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
+      }
+      if (mustTakeAway && !onlyTakesAway()) {
+        throw Answers.full();
       }
       Notes.save(drafts.all(), store);
       return taken;
@@ -167,11 +178,50 @@ final class Transaction {
         views.add(
             new View(
                 draft.name,
-                revision,
+                draft.after.revision(),
                 access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
       }
     }
     return new Result.Accepted(group, views, reached(false), reached(true));
+  }
+
+  /** Call while the store holds the change. */
+  Altered altered(List<Operation> ops) {
+    List<Integer> idle = List.of();
+    List<Step> others = List.of();
+    boolean wrote = false;
+    boolean anyIdle = false;
+    for (Draft draft : drafts.all()) {
+      boolean written = draft.after != null && draft.after.revision() == revision;
+      wrote |= written;
+      if (draft.writtenBy >= 0) {
+        anyIdle |= isIdle(draft);
+      } else if (written || draft.after == null) {
+        others = others.isEmpty() ? new ArrayList<>() : others;
+        others.add(new Step(written ? Verb.PATCH : Verb.DELETE, draft.name));
+      }
+    }
+    if (carried != null && !carried.rewritten().isEmpty()) {
+      others =
+          carried.rewritten().stream().map(it -> new Step(Verb.PATCH, store.nameOf(it))).toList();
+    }
+    if (anyIdle) {
+      idle =
+          IntStream.range(0, ops.size())
+              .filter(i -> isIdle(Objects.requireNonNull(drafts.find(ops.get(i).target()))))
+              .boxed()
+              .toList();
+    }
+    return new Altered(wrote ? revision : 0, idle, others);
+  }
+
+  private boolean isIdle(Draft draft) {
+    return draft.after != null && draft.after.revision() != revision;
+  }
+
+  private boolean onlyTakesAway() {
+    List<Draft> changed = drafts.all().stream().filter(draft -> !isIdle(draft)).toList();
+    return !changed.isEmpty() && changed.stream().allMatch(Revocations::takesAway);
   }
 
   /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
@@ -241,6 +291,7 @@ final class Transaction {
       if (seating != null && resource instanceof Port port) {
         resource = seating.seat(draft, port, revision);
       }
+      resource = unlessSame(draft, resource);
       List<Claim> claims = store.claimsOf(resource);
       for (Claim claim : claims) {
         Resource owner = store.owner(claim);
@@ -266,6 +317,27 @@ final class Transaction {
     } catch (Refusal refusal) {
       throw draft.blame(refusal);
     }
+  }
+
+  /** A write that changes nothing keeps the revision, and only such a one may be stale. */
+  private Resource unlessSame(Draft draft, Resource written) {
+    Resource old = draft.continued();
+    if (old == null || !draft.revised || levels.current() < FeatureLevel.GUESTS) {
+      return written;
+    }
+    if (Arrays.equals(Wire.toBytes(old::writeFields), Wire.toBytes(written::writeFields))
+        && Notes.of(draft).equals(store.notes(old))) {
+      return old;
+    }
+    if (draft.staleRead != 0) {
+      throw new Refusal(
+              Code.REVISION,
+              "it has changed since it was read at revision "
+                  + draft.staleRead
+                  + "; read it again, or leave the revision out to overwrite it")
+          .in("revision");
+    }
+    return written;
   }
 
   private void checkOverlap(Subnet subnet, Kind kind, int parent) {

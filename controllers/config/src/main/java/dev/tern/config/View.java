@@ -21,7 +21,8 @@ public record View(ResourceName id, long revision, Fields fields) implements Jso
     return 1 + fields.listEntries();
   }
 
-  static void writeName(JsonGenerator json, ResourceName id) {
+  /** Writes the members that name a resource. */
+  public static void writeName(JsonGenerator json, ResourceName id) {
     json.writeStringProperty("kind", id.kind().toString());
     if (id.kind().inTenant()) {
       json.writeStringProperty("tenant", id.tenant());

@@ -86,7 +86,7 @@ class ChangesTest {
         driver.accept("put network acme/n {if_revision: 0}").resources().getFirst().revision();
     assertThat(driver.refuse("put network acme/n {if_revision: 0}"))
         .isEqualTo("412 ops[0] (network acme/n): if_revision: it exists already");
-    driver.accept("put network acme/n {if_revision: " + revision + "}");
+    driver.accept("put network acme/n {description: 'new', if_revision: " + revision + "}");
     assertThat(driver.refuse("delete network acme/n {if_revision: " + revision + "}"))
         .startsWith("412");
   }
@@ -95,11 +95,12 @@ class ChangesTest {
   void aMovedSubnetTakesItsPortsAndGatewayAlong() {
     driver.accept(
         "patch subnet acme/web {gateway_ip: '10.0.0.3'}",
-        "put port acme/a {subnet: 'web', ip: '10.0.0.77'}");
+        "put port acme/a {subnet: 'web', ip: '10.0.0.77'}",
+        "put port acme/b {subnet: 'web', ip: '10.0.0.9'}");
     long revision =
         driver
             .accept(
-                "put port acme/b {subnet: 'web', ip: '10.0.0.9'}",
+                "put port acme/b {subnet: 'web'}",
                 "put subnet acme/web {network: 'net', cidr: '10.5.0.128/25'}")
             .resources()
             .getFirst()
@@ -158,7 +159,7 @@ class ChangesTest {
                 i -> "put port acme/p" + i + " {subnet: 'web', switch: 'hv-" + (1 + i % 2) + "'}")
             .toArray(String[]::new));
     driver.accept("put router acme/r", "patch subnet acme/web {router: 'r'}", "put tenant acme");
-    assertThat(driver.lastGroup.records()).hasSize(3);
+    assertThat(driver.lastGroup.records()).hasSize(2);
     Result.Accepted moved = driver.accept("patch switch hv-1 {tunnel_ip: '172.16.9.9'}");
     assertThat(driver.lastGroup.records())
         .hasSize(26)

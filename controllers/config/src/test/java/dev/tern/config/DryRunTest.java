@@ -66,6 +66,7 @@ class DryRunTest {
             Operation.Verb.PUT,
             new ResourceName(Kind.SECURITY_GROUP, "acme", "g"),
             Operation.ANY_REVISION,
+            0,
             false,
             Fields.EMPTY.with(SecurityGroupSchema.RULES, notARule)));
     assertThatThrownBy(() -> driver.dryRun(Caller.OPERATOR, ops))

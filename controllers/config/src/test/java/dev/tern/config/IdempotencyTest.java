@@ -3,6 +3,7 @@ package dev.tern.config;
 import static dev.tern.config.Caller.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyTest {
@@ -53,6 +54,44 @@ class IdempotencyTest {
     pass(60);
     assertThat(driver.machine.rememberedBytes()).isZero();
     assertThat(driver.send(OPERATOR, "k", CREATE)).isNotEqualTo(first);
+  }
+
+  @Test
+  void aClockThatIsSetRightGoesOnAndLeadersTakingTurnsDoNotHurryIt() {
+    Result first = driver.send(OPERATOR, "k", CREATE);
+    for (int turn = 0; turn < 200; turn++) {
+      driver.now += turn % 2 == 0 ? 86_400_000 : -86_400_000;
+      driver.settle();
+    }
+    pass(600);
+    assertThat(driver.send(OPERATOR, "k", CREATE)).isEqualTo(first);
+    pass(60);
+    assertThat(driver.machine.rememberedBytes()).isZero();
+  }
+
+  @Test
+  void aTenantWithNoRoomLeftCanStillTakePermissionsAway() {
+    Caller.Token acme = Caller.Token.of("a");
+    driver.apply(new Command.IssueToken("acme", acme));
+    String rule = "{direction: 'ingress', remote_group: '" + "g".repeat(128) + "'}";
+    driver.accept(
+        CREATE,
+        "put security_group acme/" + "g".repeat(128),
+        "put security_group acme/wide {rules: [" + (rule + ",").repeat(999) + rule + "]}");
+    for (int i = 0; driver.machine.rememberedBytes() < 16 << 20; i++) {
+      Driver.accepted(driver.send(acme, "k" + i, "patch security_group acme/wide"));
+    }
+    for (String other : List.of("put network acme/n", "patch port acme/a", "delete port acme/b")) {
+      assertThat(Driver.refused(driver.send(acme, "other", other))).startsWith("429");
+    }
+    for (String revocation :
+        List.of(
+            "put security_group acme/wide {rules: []}",
+            "patch port acme/a {enabled: false}",
+            "delete port acme/a")) {
+      Result first = Driver.accepted(driver.send(acme, revocation, revocation));
+      assertThat(driver.send(acme, revocation, revocation)).isEqualTo(first);
+    }
   }
 
   @Test

@@ -87,11 +87,11 @@ class OperationParserTest {
     assertThat(
             OperationParser.change(
                 Driver.body(
-                    "{op: 'PUT', kind: 'Port', tenant: 'cafe\u0301', name: ' p ', subnet: 's', mac: 'FA-16-3E-00-00-0A', ofport: 7.0, revision: 3}")))
+                    "{op: 'PUT', kind: 'Port', tenant: 'cafe\u0301', name: ' p ', subnet: 's', mac: 'FA-16-3E-00-00-0A', ofport: 7.0, revision: 3.0}")))
         .isEqualTo(
             OperationParser.change(
                 Driver.body(
-                    "put port caf\u00e9/p {subnet: 's', mac: 'fa:16:3e:00:00:0a', ofport: 7}")));
+                    "put port caf\u00e9/p {subnet: 's', mac: 'fa:16:3e:00:00:0a', ofport: 7, revision: 3}")));
   }
 
   @Test

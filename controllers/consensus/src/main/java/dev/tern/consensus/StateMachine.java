@@ -52,9 +52,16 @@ public interface StateMachine<R> {
   default void startHistory(long timeMillis, boolean begun) {}
 
   /**
+   * Whether the next entry may have an earlier time than the last, as when a clock is set right.
+   */
+  default boolean takesEarlierTimes() {
+    return false;
+  }
+
+  /**
    * Applies one log entry.
    *
-   * @param timeMillis the leader's wall clock, never less than that of the entry before
+   * @param timeMillis the leader's wall clock; see {@link #takesEarlierTimes}
    * @param commands at least one, each applied for the first and only time
    * @return one result for each command, in order
    */

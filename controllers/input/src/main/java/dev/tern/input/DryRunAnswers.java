@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.config.Catalog;
 import dev.tern.config.DryRun;
 import dev.tern.config.Operation;
+import dev.tern.config.ResourceName;
+import dev.tern.config.View;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.Installs;
 import dev.tern.model.ConfigRecord;
@@ -97,6 +99,17 @@ record DryRunAnswers(
           counts.accept(json.writeObjectPropertyStart("dry_run"));
           Responses.writeList(
               json.writeEndObject(), "resources", ports.show(run.answer().resources(), false));
+          if (!run.alsoChanged().isEmpty()) {
+            Responses.writeList(json, "also_changed", ports.show(run.alsoChanged(), false));
+          }
+          if (!run.alsoDeleted().isEmpty()) {
+            json.writeArrayPropertyStart("also_deleted");
+            for (ResourceName name : run.alsoDeleted()) {
+              View.writeName(json.writeStartObject(), name);
+              json.writeEndObject();
+            }
+            json.writeEndArray();
+          }
         });
   }
 }

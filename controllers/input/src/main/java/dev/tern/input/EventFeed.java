@@ -11,8 +11,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
- * Gives each change exactly one event: when it is installed, or when the feed stops waiting for it.
- * A change that a dead switch holds up is carried in the cursor, and those after it go by.
+ * Gives each change that altered something exactly one event: when it is installed, or when the
+ * feed stops waiting for it. A change that a dead switch holds up is carried in the cursor, and
+ * those after it go by.
  *
  * @param wanted which changes this follower may see
  * @param installed says whether a change is installed just now
@@ -80,7 +81,7 @@ record EventFeed(
   }
 
   private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
-    if (wanted.test(change.reach())) {
+    if (!change.idle() && wanted.test(change.reach())) {
       candidates.add(new Candidate(change, entry.appliedNanos(), installed.apply(change.reach())));
     }
   }

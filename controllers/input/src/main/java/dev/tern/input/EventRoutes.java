@@ -1,7 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.Access;
-import dev.tern.config.Operation;
+import dev.tern.config.Altered;
 import dev.tern.config.ResourceName;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.EventFeed.Page;
@@ -104,11 +104,12 @@ record EventRoutes(
   private static void write(JsonGenerator json, Event event, Access reader) {
     json.writeStartObject().writeNumberProperty("group", event.change().reach().group());
     json.writeBooleanProperty("installed", event.installed());
-    if (event.change().revision() != 0) {
-      json.writeNumberProperty("revision", event.change().revision());
+    Altered altered = event.change().altered();
+    if (altered.revision() != 0) {
+      json.writeNumberProperty("revision", altered.revision());
     }
     json.writeArrayPropertyStart("ops");
-    for (Operation op : event.change().change().ops()) {
+    for (Altered.Step op : altered.steps(event.change().change().ops())) {
       ResourceName target = op.target();
       if (reader.isOperator() || target.owner().equals(reader.tenant())) {
         json.writeStartObject().writeStringProperty("op", op.verb().toString());

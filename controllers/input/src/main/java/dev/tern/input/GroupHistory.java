@@ -60,7 +60,7 @@ final class GroupHistory {
 
   private static void write(ByteBuf out, Group group) {
     for (int i = 0; i < group.changes().size(); i++) {
-      SavedChange.write(out, group.encodedChanges().get(i), group.answers().get(i));
+      SavedChange.write(out, group, i);
     }
   }
 

@@ -1,6 +1,8 @@
 package dev.tern.input;
 
+import dev.tern.config.Altered;
 import dev.tern.config.Change;
+import dev.tern.config.Group;
 import dev.tern.config.Result;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -10,26 +12,35 @@ import io.netty.buffer.ByteBuf;
  * event feed skips most changes.
  *
  * @param index its place in its group
- * @param revision what the resources that it wrote got, or 0 if it only deleted
+ * @param idle whether it left everything as it was
  */
-record SavedChange(int index, Reach reach, long revision, ByteBuf encoded) {
+record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
   Change change() {
-    return Change.decode(encoded.duplicate());
+    return Change.decode(encoded.duplicate().skipBytes(Integer.BYTES));
   }
 
-  static void write(ByteBuf out, byte[] change, Result.Accepted answer) {
+  Altered altered() {
+    ByteBuf in = encoded.duplicate();
+    return Altered.read(in.skipBytes(in.readInt()));
+  }
+
+  static void write(ByteBuf out, Group group, int index) {
+    Result.Accepted answer = group.answers().get(index);
+    Altered altered = group.altered().get(index);
+    byte[] change = group.encodedChanges().get(index);
     Wire.writeList(out, answer.tenants(), (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeList(out, answer.switches(), (to, key) -> Wire.writeVarLong(to, key));
-    Wire.writeVarLong(
-        out, answer.resources().isEmpty() ? 0 : answer.resources().getFirst().revision());
-    out.writeInt(change.length).writeBytes(change);
+    out.writeBoolean(altered.isNothing(group.changes().get(index).ops().size())).writeInt(0);
+    int start = out.writerIndex();
+    altered.write(out.writeInt(change.length).writeBytes(change));
+    out.setInt(start - Integer.BYTES, out.writerIndex() - start);
   }
 
   static SavedChange read(ByteBuf in, long group, int index) {
     return new SavedChange(
         index,
         new Reach(group, Wire.readList(in, Wire::readVarInt), Wire.readList(in, Wire::readVarInt)),
-        Wire.readVarLong(in),
+        in.readBoolean(),
         in.readSlice(in.readInt()));
   }
 }

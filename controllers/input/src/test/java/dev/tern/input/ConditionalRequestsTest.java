@@ -70,7 +70,7 @@ class ConditionalRequestsTest {
       api.send("DELETE", url, "").ok();
       String now = etag(api.send("PUT", url, PORT));
       String tags = value.replace("NOW", now).replace("OLD", old);
-      String body = method.equals("DELETE") ? "" : PORT;
+      String body = method.equals("DELETE") ? "" : "{'subnet': 'web', 'enabled': false}";
       CheckedApi other = inputs.api(1);
       assertThat(other.send("GET", url, "", header, tags).status()).isEqualTo(read);
       assertThat(other.send("HEAD", url, "", header, tags).status()).isEqualTo(read);
@@ -90,7 +90,8 @@ class ConditionalRequestsTest {
     String tag = etag(api.send("PUT", url, PORT));
     List<CompletableFuture<Reply>> writes =
         IntStream.range(0, 12)
-            .mapToObj(i -> inputs.api(i % 3).start("PATCH", url, "{}", "If-Match", tag))
+            .mapToObj(
+                i -> inputs.api(i % 3).start("PATCH", url, "{'enabled': false}", "If-Match", tag))
             .toList();
     assertThat(writes)
         .map(write -> write.join().status())

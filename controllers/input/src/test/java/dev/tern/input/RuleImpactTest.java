@@ -62,7 +62,8 @@ class RuleImpactTest {
         // Without the switches' records, their own base rules are left out.
         var records =
             run.records().stream().filter(it -> it.tenant() != Resource.SYSTEM_TENANT).toList();
-        RuleImpact impact = RuleImpact.of(new DryRun(run.answer(), run.before(), records));
+        RuleImpact impact =
+            RuleImpact.of(new DryRun(run.answer(), run.before(), records, List.of(), List.of()));
         if (run.records().stream().map(ConfigRecord::key).distinct().count() > 2) {
           limit(machine, impact.added() + impact.removed() - 1);
           assertThatThrownBy(() -> dryRun(machine, change), change.toJson())
