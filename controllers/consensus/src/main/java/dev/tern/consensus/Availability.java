@@ -18,6 +18,7 @@ import org.slf4j.LoggerFactory;
 final class Availability {
   private static final Logger LOG = LoggerFactory.getLogger(Availability.class);
   private static final long ELECTION_PATIENCE_NANOS = 4_000_000_000L;
+  private static final long DISK_PATIENCE_NANOS = 5_000_000_000L;
 
   private final String self;
   private final Doorkeeper doorkeeper;
@@ -53,7 +54,10 @@ final class Availability {
 
   /** Why requests are refused, or null if they are taken. */
   @Nullable String refusal() {
-    return refusal;
+    // Not decided on the loop, which a hung disk can stop.
+    return folder.stalledNanos() > DISK_PATIENCE_NANOS
+        ? "the disk of " + self + " has not finished a write for 5 s"
+        : refusal;
   }
 
   /** Whether it has caught up since it started. */

@@ -7,7 +7,9 @@ import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.gate.Report;
 import dev.tern.consensus.gate.Report.Standing;
+import dev.tern.consensus.gate.Voters;
 import dev.tern.consensus.jraft.Forgeries;
+import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
@@ -17,6 +19,7 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +31,19 @@ final class Doorkeeper implements Gate.Effects {
   private final NodeImpl node;
   private final DataFolder folder;
   private final Peers peers;
+  private final String self;
+  private final List<String> listed;
+  private volatile List<String> lastMembers = List.of();
 
-  Doorkeeper(String self, NodeImpl node, DataFolder folder, Peers peers, boolean mayFound) {
+  Doorkeeper(
+      String self,
+      List<String> listed,
+      NodeImpl node,
+      DataFolder folder,
+      Peers peers,
+      boolean mayFound) {
+    this.self = self;
+    this.listed = listed;
     this.node = node;
     this.folder = folder;
     this.peers = peers;
@@ -37,7 +51,23 @@ final class Doorkeeper implements Gate.Effects {
   }
 
   List<String> members() {
-    return PeerNames.names(node.getCurrentConf());
+    List<String> members = PeerNames.names(node.getCurrentConf());
+    lastMembers = members;
+    return members;
+  }
+
+  /** For other threads, which must not wait for JRaft's lock: a hung disk can hold it for good. */
+  List<String> lastMembers() {
+    return lastMembers;
+  }
+
+  /**
+   * For JRaft's timer. A member that is catching up may pass a time when it was the only one, and
+   * would elect itself without a message that the gate could stop.
+   */
+  boolean mayTimeOut() {
+    return gate.state() == Gate.State.OPEN
+        || !PeerNames.names(node.getCurrentConf()).equals(List.of(self));
   }
 
   void tick() {
@@ -45,7 +75,7 @@ final class Doorkeeper implements Gate.Effects {
     if (gate.state() != Gate.State.OPEN) {
       for (PeerLink link : peers.links()) {
         if (link.hasRoom()) {
-          link.send(FrameType.QUESTION, out -> out.writeLong(gate.round()));
+          link.send(FrameType.QUESTION, out -> out.writeLong(gate.round()).writeBoolean(gate.recalls(link.name())));
         }
       }
     }
@@ -53,6 +83,9 @@ final class Doorkeeper implements Gate.Effects {
 
   void asked(PeerLink from, ByteBuf in) {
     long round = in.readLong();
+    if (in.isReadable() && in.readBoolean() && peers.vouchedFor(from.name())) {
+      rejoin();
+    }
     Report report = report();
     from.send(
         FrameType.REPORT,
@@ -60,35 +93,65 @@ final class Doorkeeper implements Gate.Effects {
           out.writeLong(round).writeLong(report.cluster()).writeLong(report.term());
           out.writeLong(report.log().term()).writeLong(report.log().index());
           Wire.writeString(out, report.standing().name());
-          Wire.writeList(out, report.members(), Wire::writeString);
+          Wire.writeList(out, report.voters().current(), Wire::writeString);
+          Wire.writeList(out, report.voters().former(), Wire::writeString);
+          Wire.writeList(out, report.listed(), Wire::writeString);
+          out.writeBoolean(report.forgetful());
         });
+  }
+
+  /** Lets it stand. If it wins, its first entry makes it a member for the others too. */
+  private void rejoin() {
+    Voters voters = voters();
+    if (gate.state() == Gate.State.OPEN && !voters.contains(self) && !node.isLeader()) {
+      LOG.warn("{} is no member, but has the best disk that is left, and joins again", self);
+      node.resetPeers(
+          PeerNames.configuration(
+              Stream.concat(voters.current().stream(), Stream.of(self)).toList()));
+    }
+  }
+
+  private Voters voters() {
+    return new Voters(members(), PeerNames.names(Internals.formerMembers(node)));
+  }
+
+  /** Release 0.3.0 ends its report after the members. */
+  private static Report read(ByteBuf in) {
+    long cluster = in.readLong();
+    long term = in.readLong();
+    var log = new LogEnd(in.readLong(), in.readLong());
+    Standing standing = Standing.valueOf(Wire.readString(in));
+    var voters = new Voters(names(in), names(in));
+    List<String> listed = names(in);
+    boolean forgetful = in.isReadable() ? in.readBoolean() : log.equals(LogEnd.EMPTY);
+    return new Report(cluster, term, log, standing, voters, listed, forgetful);
+  }
+
+  private static List<String> names(ByteBuf in) {
+    return in.isReadable() ? Wire.readList(in, Wire::readString) : List.of();
   }
 
   void answered(PeerLink from, ByteBuf in) {
     long round = in.readLong();
-    var report =
-        new Report(
-            in.readLong(),
-            in.readLong(),
-            new LogEnd(in.readLong(), in.readLong()),
-            Standing.valueOf(Wire.readString(in)),
-            Wire.readList(in, Wire::readString));
     long roundBefore = gate.round();
-    gate.heard(from.name(), round, report);
+    gate.heard(from.name(), round, read(in));
     if (gate.round() != roundBefore && !gate.mayFollow()) {
       tick();
     }
   }
 
   /** Only messages that the loop hands to JRaft can make a new leader, so the reads agree. */
-  private Report report() {
+  @Override
+  public Report report() {
     Promises disk = folder.promises();
-    if (node.isLeader()) {
-      var log = new LogEnd(disk.term(), node.getLastLogIndex());
-      return new Report(disk.cluster(), disk.term(), log, Standing.LEADER, members());
-    }
+    LogEnd log = disk.log();
     Standing standing = gate.mayFollow() ? Standing.FOLLOWER : Standing.UNPROVEN;
-    return new Report(disk.cluster(), disk.term(), disk.log(), standing, members());
+    if (node.isLeader()) {
+      log = new LogEnd(disk.term(), node.getLastLogIndex());
+      standing = Standing.LEADER;
+    }
+    return new Report(
+        disk.cluster(), disk.term(), log, standing, voters(), listed, folder.forgetful());
   }
 
   @Override
@@ -100,6 +163,15 @@ final class Doorkeeper implements Gate.Effects {
     }
     if (term > 0) {
       Forgeries.spendVote(node, term);
+    }
+  }
+
+  @Override
+  public void madeUp() {
+    try {
+      folder.madeUp();
+    } catch (IOException e) {
+      Fatal.stop(e);
     }
   }
 

@@ -128,12 +128,13 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           inputs,
           folder.storage(Fatal::stop),
           applier,
-          this::send)) {
+          this::send,
+          this::mayTimeOut)) {
         node.shutdown();
         folder.close();
         throw new IOException("Raft cannot start from " + data + "; the log above says why");
       }
-      doorkeeper = new Doorkeeper(self, node, folder, peers, found);
+      doorkeeper = new Doorkeeper(self, inputs, node, folder, peers, found);
       catchUp =
           new CatchUp(barriers::add, loop::nanoTime, settings.electionTimeoutMillis() * 1_000_000L);
       availability = new Availability(self, doorkeeper, peers, catchUp, handover, folder, settings);
@@ -149,6 +150,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.start(cluster);
           loop.every(settings.tickNanos(), this::tick);
         });
+  }
+
+  private boolean mayTimeOut() {
+    return built.getNow(false) && doorkeeper.mayTimeOut();
   }
 
   private void onLoop(Runnable task) {
@@ -300,7 +305,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         folder.promises().term(),
         folder.promises().log().index(),
         applier.appliedIndex(),
-        doorkeeper.members(),
+        doorkeeper.lastMembers(),
         availability.refusal());
   }
 
@@ -320,7 +325,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     var done = new CompletableFuture<Void>();
     onLoop(() -> membership.change(wanted, done));
-    return done;
+    return done.thenRun(doorkeeper::members);
   }
 
   @Override
@@ -399,13 +404,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       if (closed) {
         return;
       }
-      if (request instanceof AppendEntriesRequest append) {
+      // A deposed leader's log may differ too, and JRaft refuses it for its term.
+      long term = folder.promises().term();
+      if (request instanceof AppendEntriesRequest append && append.getTerm() >= term) {
         long index = append.getPrevLogIndex();
         applier.stopIfForked(index, append.getPrevLogTerm());
         for (var entry : append.getEntriesList()) {
           applier.stopIfForked(++index, entry.getTerm());
         }
-      } else if (request instanceof InstallSnapshotRequest install) {
+      } else if (request instanceof InstallSnapshotRequest install && install.getTerm() >= term) {
         var meta = install.getMeta();
         applier.stopIfForked(meta.getLastIncludedIndex(), meta.getLastIncludedTerm());
       }

@@ -2,7 +2,6 @@ package dev.tern.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +20,8 @@ class HungDiskTest {
   @TempDir Path root;
 
   /** Every write to a member's folder ends under this lock, so holding it hangs the disk. */
-  private static Object disk(ReplicatedLog<?> member) throws ReflectiveOperationException {
-    Field folder = RaftMember.class.getDeclaredField("folder");
-    folder.setAccessible(true);
-    return folder.get(member);
+  private static Object disk(Members members, String name) throws ReflectiveOperationException {
+    return members.part(name, "folder", Object.class);
   }
 
   private static List<CompletableFuture<Outcome<Integer>>> propose(
@@ -38,12 +35,28 @@ class HungDiskTest {
     outcomes.forEach(outcome -> assertThat(outcome.join()).isInstanceOf(Outcome.Applied.class));
   }
 
+  /** It has to save a term, with JRaft's lock held. */
+  @Test
+  void aMemberWhoseDiskHangsSaysSo() throws Exception {
+    try (var members = new Members(root, TUNING, "a", "b", "c").found()) {
+      String leader = members.leader();
+      String hung = members.followers().getFirst();
+      synchronized (disk(members, hung)) {
+        members.stop(leader);
+        members.awaitWaiting(hung, "has not finished a write");
+        assertThat(members.log(hung).ready()).isFalse();
+        assertThat(members.propose(hung, "refused").join()).isInstanceOf(Outcome.Refused.class);
+      }
+      members.save(hung, "saved");
+    }
+  }
+
   @Test
   void aLeaderWhoseDiskHangsHandsOver() throws Exception {
     try (var members = new Members(root, TUNING, "a", "b", "c").found()) {
       String leader = members.leader();
       String follower = members.followers().getFirst();
-      synchronized (disk(members.log(leader))) {
+      synchronized (disk(members, leader)) {
         for (int from = 0; from < CHANGES; from += AT_ONCE) {
           assertApplied(propose(members, follower, from));
         }

@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.fail;
 
@@ -9,6 +10,7 @@ import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
 import dev.tern.node.Tuning;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -155,12 +157,43 @@ final class Members implements AutoCloseable {
     PathUtils.deleteDirectory(data(name));
   }
 
+  /** Flips a bit of the log entry that holds this command. */
+  void damage(String name, String command) throws IOException {
+    try (var segments = Files.newDirectoryStream(data(name).resolve("log"), "*.log")) {
+      for (Path segment : segments) {
+        byte[] bytes = Files.readAllBytes(segment);
+        int at = new String(bytes, ISO_8859_1).indexOf(command);
+        if (at >= 0) {
+          bytes[at] ^= 1;
+          Files.write(segment, bytes);
+          return;
+        }
+      }
+    }
+    fail("%s is not in the log of %s", command, name);
+  }
+
+  /** Stops all that run, and forgets every note. */
+  void losePower() throws IOException {
+    stop(running.keySet().toArray(String[]::new));
+    for (String name : addresses.keySet()) {
+      loseNote(name);
+    }
+  }
+
   Path data(String name) {
     return root.resolve(name);
   }
 
   ReplicatedLog<Integer> log(String name) {
     return running.get(name).log;
+  }
+
+  /** A field of a running member, for faults that no call brings about. */
+  <T> T part(String name, String field, Class<T> type) throws ReflectiveOperationException {
+    Field found = RaftMember.class.getDeclaredField(field);
+    found.setAccessible(true);
+    return type.cast(found.get(log(name)));
   }
 
   String leader() {
@@ -223,10 +256,7 @@ final class Members implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    stop(running.keySet().toArray(String[]::new));
-    for (String name : addresses.keySet()) {
-      loseNote(name);
-    }
+    losePower();
     for (SlowLine line : lines) {
       line.close();
     }

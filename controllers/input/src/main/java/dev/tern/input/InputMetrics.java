@@ -4,7 +4,9 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import java.util.function.BooleanSupplier;
 
 /** An input controller's metrics. They are public, so no label names a tenant or a resource. */
 final class InputMetrics {
@@ -41,7 +43,6 @@ final class InputMetrics {
           .help("Accepted changes that this input controller has applied.")
           .withoutExemplars()
           .register();
-  static final Gauge READY = gauge("ready", "1 if /readyz answers 200.");
   static final Gauge COMMITTED = gauge("committed_group", "The newest group applied here.");
   static final Gauge INSTALLED = gauge("installed_group", "The newest group on every switch.");
   static final Gauge BACKLOG = gauge("backlog", "Saved work that some chassis shard lacks.");
@@ -50,6 +51,17 @@ final class InputMetrics {
   static final Gauge SWITCHES = gauge("switches", "Registered switches.");
   static final Gauge UNSERVED =
       gauge("unserved_chassis_shards", "Chassis shards of which no loaded replica is heard.");
+
+  /** Asked at each scrape: a gauge that a loop sets would keep its 1 when that loop hangs. */
+  static volatile BooleanSupplier ready = () -> false;
+
+  static {
+    GaugeWithCallback.builder()
+        .name("tern_input_ready")
+        .help("1 if /readyz answers 200.")
+        .callback(gauge -> gauge.call(ready.getAsBoolean() ? 1 : 0))
+        .register();
+  }
 
   private InputMetrics() {}
 

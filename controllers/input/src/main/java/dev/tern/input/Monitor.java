@@ -61,6 +61,7 @@ final class Monitor {
 
   /** Call on the loop. */
   void start(Loop loop, Installs installs) {
+    InputMetrics.ready = this::ready;
     loop.every(Admission.TICK_NANOS, admission::serve);
     loop.every(MILLISECONDS.toNanos(50), () -> installs.progress(this::measure));
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
@@ -122,7 +123,6 @@ final class Monitor {
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installedThrough);
     InputMetrics.SWITCHES.set(state.switches());
-    InputMetrics.READY.set(ready() ? 1 : 0);
   }
 
   private void pulse() {

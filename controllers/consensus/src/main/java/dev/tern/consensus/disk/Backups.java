@@ -13,6 +13,8 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
+import java.util.List;
 import java.util.Set;
 
 /** Keeping a backup, and making a new cluster's first data folder from one. */
@@ -58,7 +60,22 @@ public final class Backups {
       long clusterId = UniqueIds.next();
       writeSnapshot(source, clusterId, cluster, data.resolve(Recovery.SNAPSHOT_FOLDER));
       new Vote(name, clusterId, 1, name).write(data.resolve(Vote.FILE));
+      handToOwner(data);
       return clusterId;
+    }
+  }
+
+  /** Root may restore into a folder that was made for the controller's user. */
+  private static void handToOwner(Path data) throws IOException {
+    UserPrincipal owner = Files.getOwner(data);
+    for (String part : List.of(Recovery.SNAPSHOT_FOLDER, Vote.FILE, "lock")) {
+      try (var files = Files.walk(data.resolve(part))) {
+        for (Path file : files.toList()) {
+          if (!Files.getOwner(file).equals(owner)) {
+            Files.setOwner(file, owner);
+          }
+        }
+      }
     }
   }
 

@@ -38,10 +38,6 @@ final class RaftStorage implements JRaftServiceFactory {
           .classicExponentialUpperBounds(0.0001, 2, 14)
           .register();
 
-  private interface Write {
-    void run() throws IOException;
-  }
-
   private final DataFolder folder;
   private final Consumer<RuntimeException> failed;
   private volatile boolean broken;
@@ -51,10 +47,10 @@ final class RaftStorage implements JRaftServiceFactory {
     this.failed = failed;
   }
 
-  private boolean attempt(Write write) {
+  private boolean attempt(DataFolder.Write write) {
     try {
       if (!broken) {
-        write.run();
+        folder.timed(write);
       }
     } catch (IOException | RuntimeException e) {
       fail(e);

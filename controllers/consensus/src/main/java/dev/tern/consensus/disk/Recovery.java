@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A data folder, read and checked at start. Damage makes it an old disk, which the restart gate
  * knows how to handle: a damaged log is cut before the damage, and a damaged vote or snapshot
- * empties the folder. Nothing is destroyed but a torn last record; the rest goes to a subfolder.
+ * empties the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last
+ * record; the rest goes to a subfolder.
  *
  * @param snapshot the default instance if there is none
  * @param state that snapshot's content
@@ -94,6 +95,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
     }
     Path aside = folder.resolve("damaged-" + System.currentTimeMillis());
     LOG.warn("{}; keeping it in {}, and fetching what is lost from the leader", damage, aside);
+    Forgetful.mark(folder);
     Durable.createFolder(aside);
     return aside;
   }

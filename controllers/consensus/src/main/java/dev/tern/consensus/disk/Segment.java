@@ -18,6 +18,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,13 +36,14 @@ final class Segment implements Closeable {
     CLEAN,
     /** Part of one record, as an interrupted write leaves it. */
     TORN,
-    /** A bad record with good ones after it. */
+    /** A bad record that was written whole, or has good ones after it. */
     CORRUPT
   }
 
   static final String SUFFIX = ".log";
   private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + Long.BYTES;
   private static final int RECORD_HEADER_BYTES = 8;
+  private static final int SECTOR_BYTES = 512;
 
   final Path path;
   final long firstIndex;
@@ -84,8 +86,7 @@ final class Segment implements Closeable {
       offsets.add(bytes() + RECORD_HEADER_BYTES + file.getInt(bytes()));
       each.accept(entry);
     }
-    int rest = file.capacity() - bytes();
-    if (Arrays.equals(file.array(), bytes(), file.capacity(), new byte[rest], 0, rest)) {
+    if (zeros(file, bytes(), file.capacity())) {
       return Tail.CLEAN;
     }
     for (int at = bytes(); at < file.capacity(); at++) {
@@ -93,7 +94,44 @@ final class Segment implements Closeable {
         return Tail.CORRUPT;
       }
     }
-    return Tail.TORN;
+    return unfinished(file, bytes()) && !onlyLengthIsWrong(file, bytes())
+        ? Tail.TORN
+        : Tail.CORRUPT;
+  }
+
+  private static boolean zeros(ByteBuf file, int from, int to) {
+    return Arrays.equals(file.array(), from, to, new byte[to - from], 0, to - from);
+  }
+
+  /**
+   * An interrupted write leaves out whole sectors, or the end of the file. A last record that is bad
+   * in any other way may have been acknowledged.
+   */
+  private static boolean unfinished(ByteBuf file, int at) {
+    int start = at + RECORD_HEADER_BYTES;
+    if (start > file.capacity()
+        || zeros(file, at, start)
+        || start + file.getUnsignedInt(at) > file.capacity()) {
+      return true;
+    }
+    int end = start + file.getInt(at);
+    for (int sector = at - at % SECTOR_BYTES; sector < end; sector += SECTOR_BYTES) {
+      if (zeros(file, Math.max(at, sector), Math.min(file.capacity(), sector + SECTOR_BYTES))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean onlyLengthIsWrong(ByteBuf file, int at) {
+    var crc = new CRC32C();
+    for (int next = at + RECORD_HEADER_BYTES; next < file.capacity(); next++) {
+      crc.update(file.getByte(next));
+      if ((int) crc.getValue() == file.getInt(at + Integer.BYTES)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static @Nullable LogEntry decode(ByteBuf file, int at) {

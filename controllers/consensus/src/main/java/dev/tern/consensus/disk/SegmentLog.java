@@ -113,7 +113,8 @@ final class SegmentLog implements Closeable {
         return last;
       }
     }
-    Segment next = Segment.create(spare.join(), index);
+    // The disk may have been full when the spare was due, and have room again.
+    Segment next = Segment.create(spare.exceptionally(_ -> fillSpare()).join(), index);
     segments.put(index, next);
     spare = CompletableFuture.supplyAsync(this::fillSpare, background);
     return next;
@@ -127,6 +128,7 @@ final class SegmentLog implements Closeable {
         out.write(zeros);
       }
     } catch (IOException e) {
+      var _ = path.toFile().delete();
       throw new UncheckedIOException(e);
     }
     return path;

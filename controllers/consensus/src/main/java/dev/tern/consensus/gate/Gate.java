@@ -1,13 +1,6 @@
 package dev.tern.consensus.gate;
 
-import dev.tern.consensus.gate.Report.Standing;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +11,16 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A note that vouches for the disk starts it open. While it is shut the member takes no part in
- * Raft. A proof bounds what the former self can have promised: a term, which the member enters with
- * its vote spent, and a floor for the log. While catching up it votes as if its log ended at the
- * floor, so a cluster whose members all restarted can still elect the holder of the best log. It
- * also goes on asking, since a later proof may give a lower floor: the first can include an entry
- * that was never committed and is now gone from every member.
+ * Raft. A proof is a leader that a majority confirms, or two answers from everyone whom any disk or
+ * cluster file names. It bounds what the former self can have promised: a term, which the member
+ * enters with its vote spent, and a floor for the log. While catching up it votes as if its log
+ * ended at the floor, so a cluster whose members all restarted can still elect the holder of the
+ * best log. It also goes on asking, since a later proof may give a lower floor: the first can
+ * include an entry that is now gone from every member.
  *
- * <p>A recovery is forced if an operator's word stands in for the proof, or most disks are empty.
- * Saved entries may then be lost, so the member enters a new one of the {@link Eras}.
+ * <p>A recovery is forced if an operator's word stands in for the proof, or most members are {@link
+ * Report#forgetful}. Saved entries may then be lost, so the member enters a new one of the {@link
+ * Eras}.
  */
 public final class Gate {
   /** See the class comment. */
@@ -35,10 +30,16 @@ public final class Gate {
     OPEN
   }
 
-  /** What the gate has the member do. */
+  /** The member behind the gate. */
   public interface Effects {
+    /** What it would tell a peer now. */
+    Report report();
+
     /** Durably enter this term, if in a lower one, and vote for no one else in it. */
     void spendVote(long term);
+
+    /** Durably stop being forgetful: what the disk lost is back, or a new history covers it. */
+    void madeUp();
 
     /** The disk holds every promise now: keep a complete note from here on. */
     void opened();
@@ -46,21 +47,20 @@ public final class Gate {
 
   private final String self;
   private final boolean mayFound;
-  private final Report own;
   private final Effects effects;
-  private final Map<String, Report> reports = new TreeMap<>();
 
   private Promises noted;
-  private State state = State.SHUT;
-  private long round = 1;
-  private Set<String> heardInLastRound = Set.of();
-  private LogEnd bestInLastRound = LogEnd.EMPTY;
+  private volatile State state = State.SHUT;
+  private long roundNumber = 1;
+  private Round round = new Round();
+  private Round lastRound = new Round();
   private long spentTerm;
   private LogEnd floor = LogEnd.EMPTY;
   private LogEnd ownLog;
+  private @Nullable String recalled;
 
   /**
-   * Creates a shut gate; {@link #start} comes next.
+   * Creates a gate; {@link #start} comes next.
    *
    * @param members the voters as the disk has them, or the cluster file if the disk is empty
    */
@@ -76,7 +76,6 @@ public final class Gate {
     this.effects = effects;
     this.ownLog = disk.log();
     this.noted = note == null ? Promises.NONE : note.promises();
-    this.own = new Report(disk.cluster(), disk.term(), disk.log(), Standing.UNPROVEN, members);
     if (members.equals(List.of(self)) || (note != null && note.vouchesFor(disk))) {
       state = State.OPEN;
     }
@@ -84,89 +83,101 @@ public final class Gate {
 
   public void start() {
     if (state == State.OPEN) {
-      effects.opened();
+      open();
+    } else {
+      round.add(self, effects.report());
     }
   }
 
+  /** Any thread may ask. */
   public State state() {
     return state;
   }
 
   /** The number to put in questions to peers. It changes when they must all be asked again. */
   public long round() {
-    return round;
+    return roundNumber;
   }
 
   /** Takes a peer's answer to a question that this very process asked. */
   public void heard(String peer, long askedInRound, Report report) {
-    if (state == State.OPEN || askedInRound != round) {
+    if (state == State.OPEN || askedInRound != roundNumber) {
       return;
     }
-    reports.put(peer, report);
-    if (clusterIds() > 1) {
+    round.add(peer, report);
+    round.add(self, effects.report());
+    if (round.clusters().size() > 1) {
       return;
     }
-    if (reports.entrySet().stream().anyMatch(each -> confirmed(each.getKey(), each.getValue()))) {
-      prove();
-    } else if (missing(reports.keySet()).isEmpty()) {
+    if (round.confirmsLeader(self)) {
+      prove(round.bestLogOfMembers(), null, 0);
+    } else if (round.missingFrom(round).isEmpty()) {
       // An entry can be committed between two answers of one round, and be in neither.
-      if (missing(heardInLastRound).isEmpty()) {
-        prove();
+      if (round.missingFrom(lastRound).isEmpty()) {
+        heardEveryoneTwice();
       } else {
         nextRound();
       }
     }
   }
 
-  /** Whether the peer leads, and a majority without this member has not gone past its term. */
-  private boolean confirmed(String peer, Report leader) {
-    if (leader.standing() != Standing.LEADER || !leader.members().contains(peer)) {
-      return false;
+  private void heardEveryoneTwice() {
+    LogEnd best = round.bestLog();
+    long nextEra = Eras.termAfter(Eras.of(best.term()));
+    if (best.index() <= 1) {
+      // The cluster is being founded or restored, so a history starts in any case.
+      effects.madeUp();
+      prove(best, null, 0);
+    } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
+      // Answers from different moments can make a cluster that is coming up look lost.
+      if (round.repeats(lastRound)) {
+        prove(best, round.bestOutsider(), nextEra);
+      } else {
+        nextRound();
+      }
+    } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
+      prove(best, round.bestOutsider(), 0);
+    } else {
+      prove(round.bestLogOfMembers(), null, 0);
     }
-    long confirming =
-        leader.members().stream()
-            .map(reports::get)
-            .filter(each -> each != null && each.standing() != Standing.UNPROVEN)
-            .filter(each -> each.term() <= leader.term())
-            .count();
-    return confirming > leader.members().size() / 2;
   }
 
-  private void nextRound() {
-    heardInLastRound = Set.copyOf(reports.keySet());
-    bestInLastRound = best().log();
-    reports.clear();
-    round++;
-  }
-
-  private void prove() {
-    Report best = best();
-    boolean noteApplies = noted.cluster() != 0 && noted.cluster() == best.cluster();
-    LogEnd bound = noteApplies ? best.log().max(noted.log()) : best.log();
-    if (state == State.SHUT) {
-      state = State.CATCHING_UP;
-      floor = bound;
-      spentTerm = Math.max(highestTerm(), noteApplies ? noted.term() : 0);
-      spentTerm = majorityLost() ? Eras.termAfter(Eras.of(spentTerm)) : spentTerm;
-      effects.spendVote(spentTerm);
-    } else if (floor.reaches(bound)) {
+  /**
+   * Acts on a proof.
+   *
+   * @param outsider who has that log, if no member has
+   * @param forcedTerm the least term in which a new history starts, or 0 if none need start
+   */
+  private void prove(LogEnd log, @Nullable String outsider, long forcedTerm) {
+    Promises known = round.clusters().contains(noted.cluster()) ? noted : Promises.NONE;
+    LogEnd bound = log.max(known.log());
+    long term = Math.max(Math.max(round.highestTerm(), known.term()), forcedTerm);
+    // A peer that has started an era no longer says that it forgot, so the era must be taken over.
+    if (state == State.SHUT || Eras.of(term) > Eras.of(spentTerm)) {
+      spendVote(term);
+    }
+    if (forcedTerm != 0) {
+      effects.madeUp();
+    }
+    if (state == State.SHUT || floor.reaches(bound)) {
       floor = bound;
     }
+    state = State.CATCHING_UP;
+    recalled = outsider;
     nextRound();
     saved(ownLog);
   }
 
-  /** A cluster that is being founded or restored has a leader, or no more than its first entry. */
-  private boolean majorityLost() {
-    Report best = best();
-    long empty =
-        best.members().stream()
-            .map(name -> name.equals(self) ? own : reports.get(name))
-            .filter(each -> each != null && each.log().equals(LogEnd.EMPTY))
-            .count();
-    return empty > best.members().size() / 2
-        && best.log().index() > 1
-        && all().noneMatch(each -> each.standing() == Standing.LEADER);
+  private void spendVote(long term) {
+    spentTerm = term;
+    effects.spendVote(term);
+  }
+
+  private void nextRound() {
+    lastRound = round;
+    round = new Round();
+    round.add(self, effects.report());
+    roundNumber++;
   }
 
   /** This member's log, on disk, now ends here. */
@@ -184,14 +195,17 @@ public final class Gate {
    */
   public void trust(long nowSeconds) {
     if (state != State.OPEN) {
-      long known = Math.max(Math.max(highestTerm(), spentTerm), noted.term());
-      spentTerm = Eras.termAfter(Math.max(Eras.of(known), nowSeconds));
-      effects.spendVote(spentTerm);
+      round.add(self, effects.report());
+      lastRound.addAll(round);
+      long known = Math.max(Math.max(lastRound.highestTerm(), spentTerm), noted.term());
+      spendVote(Eras.termAfter(Math.max(Eras.of(known), nowSeconds)));
+      effects.madeUp();
       state = State.CATCHING_UP;
       noted = Promises.NONE;
-      floor = best().log().max(bestInLastRound);
+      floor = lastRound.bestLog();
+      recalled = lastRound.bestOutsider();
       nextRound();
-      bestInLastRound = LogEnd.EMPTY;
+      lastRound = new Round();
       saved(ownLog);
     }
   }
@@ -199,7 +213,13 @@ public final class Gate {
   private void open() {
     state = State.OPEN;
     floor = LogEnd.EMPTY;
+    effects.madeUp();
     effects.opened();
+  }
+
+  /** Whether to ask this peer to be a member again, since a forced recovery needs its log. */
+  public boolean recalls(String peer) {
+    return peer.equals(recalled);
   }
 
   /** Whether to take entries, heartbeats and snapshots from a leader. */
@@ -221,37 +241,15 @@ public final class Gate {
     return switch (state) {
       case OPEN -> null;
       case CATCHING_UP ->
-          (floor.equals(noted.log()) && !bestInLastRound.reaches(floor)
+          (floor.equals(noted.log()) && !lastRound.bestLog().reaches(floor)
                   ? "%s once had log entry %d of term %d, which no disk has now; see trust-disk"
                   : "%s is catching up to log entry %d of term %d")
               .formatted(self, floor.index(), floor.term());
       case SHUT ->
-          clusterIds() > 1
+          round.clusters().size() > 1
               ? "the data folders of the input controllers come from different clusters"
               : "%s cannot tell whether its disk is old until it hears from %s"
-                  .formatted(self, String.join(" and ", missing(reports.keySet())));
+                  .formatted(self, String.join(" and ", round.missingFrom(round)));
     };
-  }
-
-  private List<String> missing(Collection<String> heard) {
-    return best().members().stream()
-        .filter(name -> !name.equals(self) && !heard.contains(name))
-        .toList();
-  }
-
-  private Report best() {
-    return all().max(Comparator.comparing(Report::log)).orElseThrow();
-  }
-
-  private long highestTerm() {
-    return all().mapToLong(Report::term).max().orElseThrow();
-  }
-
-  private long clusterIds() {
-    return all().mapToLong(Report::cluster).filter(id -> id != 0).distinct().count();
-  }
-
-  private Stream<Report> all() {
-    return Stream.concat(Stream.of(own), reports.values().stream());
   }
 }

@@ -7,9 +7,17 @@ import java.util.List;
  *
  * @param cluster the cluster's id, or 0 if it does not know it
  * @param log on a leader, this includes entries that are not yet on its own disk
- * @param members the voters, as its log has them
+ * @param listed the input controllers in its cluster file
+ * @param forgetful whether its disk was found empty, damaged or old, and has not made up for that
  */
-public record Report(long cluster, long term, LogEnd log, Standing standing, List<String> members) {
+public record Report(
+    long cluster,
+    long term,
+    LogEnd log,
+    Standing standing,
+    Voters voters,
+    List<String> listed,
+    boolean forgetful) {
   /** How far the reporter can be believed. */
   public enum Standing {
     /** Its own gate is shut, so its term may be lower than one it once held. */

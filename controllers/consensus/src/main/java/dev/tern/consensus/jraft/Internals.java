@@ -1,5 +1,7 @@
 package dev.tern.consensus.jraft;
 
+import com.alipay.sofa.jraft.conf.Configuration;
+import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -24,6 +26,17 @@ public final class Internals {
       handle.invoke(null, usr2, original);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot load JRaft", e);
+    }
+  }
+
+  /** The members before a change that is under way; else none. JRaft tells only a leader's. */
+  public static Configuration formerMembers(NodeImpl node) {
+    try {
+      Field members = NodeImpl.class.getDeclaredField("conf");
+      members.setAccessible(true);
+      return ((ConfigurationEntry) members.get(node)).getOldConf();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this version of JRaft keeps its members elsewhere", e);
     }
   }
 

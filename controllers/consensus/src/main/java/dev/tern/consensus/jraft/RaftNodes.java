@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.core.StateMachineAdapter;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.tern.consensus.net.PeerNames;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** How JRaft is set up. */
 public final class RaftNodes {
@@ -46,6 +47,7 @@ public final class RaftNodes {
    * Starts the node's threads.
    *
    * @param founders the voters for as long as the log is empty
+   * @param mayTimeOut whether the node may take its leader for gone, and stand
    */
   public static synchronized boolean start(
       NodeImpl node,
@@ -53,7 +55,8 @@ public final class RaftNodes {
       List<String> founders,
       JRaftServiceFactory storage,
       StateMachineAdapter applier,
-      LinkRpcFactory.Outbox outbox) {
+      LinkRpcFactory.Outbox outbox,
+      BooleanSupplier mayTimeOut) {
     var options = new LinkRpcFactory.Options(outbox);
     options.setInitialConf(PeerNames.configuration(founders));
     options.setServiceFactory(storage);
@@ -77,7 +80,7 @@ public final class RaftNodes {
     raft.setMaxByteCountPerRpc(SNAPSHOT_PIECE_BYTES);
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    boolean started = node.init(options);
+    boolean started = ScopedValue.where(RaftTimers.MAY_TIME_OUT, mayTimeOut).call(() -> node.init(options));
     // Only JRaft's own server looks nodes up, and the entry would bar a namesake in this process.
     NodeManager.getInstance().remove(node);
     return started;

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.util.timer.Timer;
 import com.alipay.sofa.jraft.util.timer.TimerTask;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * JRaft's timers, which it finds as a service. They sleep until they are due, where JRaft's own
@@ -21,6 +22,9 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
    */
   private static final int CHECKS_PER_TIMEOUT = 16;
 
+  /** Bound while a node starts. As long as it gives false, the node's election timer waits. */
+  static final ScopedValue<BooleanSupplier> MAY_TIME_OUT = ScopedValue.newInstance();
+
   @Override
   public Timer createTimer(String name) {
     return new DefaultTimer(1, name);
@@ -29,11 +33,20 @@ public final class RaftTimers extends DefaultRaftTimerFactory {
   @Override
   public Timer getElectionTimer(boolean shared, String name) {
     Timer timer = createTimer(name);
+    BooleanSupplier mayTimeOut = MAY_TIME_OUT.get();
     return new Timer() {
       @Override
       public Timeout newTimeout(TimerTask task, long delay, TimeUnit unit) {
         return timer.newTimeout(
-            task, unit.toNanos(delay) / CHECKS_PER_TIMEOUT, TimeUnit.NANOSECONDS);
+            due -> {
+              if (mayTimeOut.getAsBoolean()) {
+                task.run(due);
+              } else {
+                newTimeout(task, delay, unit);
+              }
+            },
+            unit.toNanos(delay) / CHECKS_PER_TIMEOUT,
+            TimeUnit.NANOSECONDS);
       }
 
       @Override

@@ -66,10 +66,17 @@ public final class Replies {
     return node.getCurrentConf().contains(node.getServerId());
   }
 
-  /** As leader, JRaft grants one whenever its slowest follower is late. */
+  /**
+   * As leader, JRaft grants one whenever its slowest follower is late. It refuses a candidate that
+   * is not in its own list of members, though that list may be old and the vote needed. So the
+   * request is put in a listed member's name.
+   */
   public static Message toPreVote(NodeImpl node, RequestVoteRequest vote, long term) {
     return node.isLeader()
         ? RequestVoteResponse.newBuilder().setTerm(term).setGranted(false).build()
-        : node.handlePreVoteRequest(vote);
+        : node.handlePreVoteRequest(
+            vote.toBuilder()
+                .setServerId(node.getCurrentConf().getPeers().getFirst().toString())
+                .build());
   }
 }

@@ -18,7 +18,7 @@ public enum FrameType {
   COMMANDS(5),
   /** The leader's commit point, sent as soon as it moves. */
   COMMITTED(6),
-  /** A restarted member asks for a report. */
+  /** A restarted member asks for a report, and from 0.4.0 on may recall a former member. */
   QUESTION(7),
   REPORT(8),
   /** Answers a ping at once: whether the sender leads the receiver, and its delay as a leader. */

@@ -147,7 +147,7 @@ public final class Peers {
    * member that has long heard no majority takes any input controller's word: the voters may have
    * changed without it.
    */
-  boolean vouchedFor(String name) {
+  public boolean vouchedFor(String name) {
     return lists(name)
         || ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks
         || Stream.concat(Stream.of(own), rosters())

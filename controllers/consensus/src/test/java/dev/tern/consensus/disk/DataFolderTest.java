@@ -12,11 +12,13 @@ import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.node.Member;
+import dev.tern.node.Pause;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -152,6 +154,7 @@ class DataFolderTest {
             assertThat(folder.log().read(index)).isEqualTo(entry(1, index));
           }
           assertThat(folder.noteAtStart().vouchesFor(folder.promises())).isEqualTo(last == ENTRIES);
+          assertThat(last == ENTRIES || !setAside().isEmpty()).as("byte %d", position).isTrue();
           folder.append(List.of(entry(1, last + 1)));
         }
         open(true).close();
@@ -169,6 +172,52 @@ class DataFolderTest {
       assertThat(folder.promises().log().index()).isEqualTo(ENTRIES - 1);
     }
     assertThat(setAside()).isEmpty();
+  }
+
+  @Test
+  void aRecordThatLacksASectorIsTornToo() throws IOException {
+    try (var folder = new DataFolder(data, member, true, 4096)) {
+      LogEntry large = entry(1, ENTRIES + 1);
+      large.setData(ByteBuffer.wrap("x".repeat(2000).getBytes(UTF_8)));
+      folder.append(List.of(large));
+    }
+    byte[] bytes = Files.readAllBytes(segments().getLast());
+    Arrays.fill(bytes, 512, 1024, (byte) 0);
+    Files.write(segments().getLast(), bytes);
+    try (var folder = open(true)) {
+      assertThat(folder.promises().log().index()).isEqualTo(ENTRIES);
+    }
+    assertThat(setAside()).isEmpty();
+  }
+
+  @Test
+  void aRepairedFolderStaysForgetfulUntilItHasMadeUp() throws IOException {
+    try (var folder = open(false)) {
+      folder.madeUp();
+    }
+    flip(segments().get(1), 40);
+    Files.delete(NoteFile.pathOf(member));
+    open(false).close();
+    try (var folder = open(false)) {
+      assertThat(folder.forgetful()).isTrue();
+      folder.madeUp();
+    }
+    try (var folder = open(false)) {
+      assertThat(folder.forgetful()).isFalse();
+    }
+  }
+
+  @Test
+  void aSpareThatCouldNotBeMadeIsMadeWhenItIsNeeded() throws IOException {
+    Path obstacle = Files.createDirectories(data.resolve("log/spare/obstacle"));
+    try (var folder = open(false)) {
+      Pause.sleep(Duration.ofMillis(100));
+      PathUtils.deleteDirectory(obstacle.getParent());
+      for (int index = ENTRIES + 1; index <= 2 * ENTRIES; index++) {
+        folder.append(List.of(entry(1, index)));
+      }
+    }
+    assertThat(segments()).hasSizeGreaterThan(3);
   }
 
   @Test

@@ -114,13 +114,17 @@ final class ModelMember implements Gate.Effects {
     }
   }
 
-  private Report report() {
+  @Override
+  public void madeUp() {}
+
+  @Override
+  public Report report() {
     Standing standing =
         leader ? Standing.LEADER : gate.mayFollow() ? Standing.FOLLOWER : Standing.UNPROVEN;
     Promises disk = machine.disk.promises();
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
     return new Report(
-        disk.cluster(), term(), unsynced ? end(log) : disk.log(), standing, world.names);
+        disk.cluster(), term(), unsynced ? end(log) : disk.log(), standing, new Voters(world.names, List.of()), world.names, false);
   }
 
   void campaign() {

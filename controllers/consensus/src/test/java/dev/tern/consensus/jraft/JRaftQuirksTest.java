@@ -77,7 +77,7 @@ class JRaftQuirksTest {
     var storage = folder.storage(RuntimeException::printStackTrace);
     assertThat(
             RaftNodes.start(
-                node, electionTimeoutMillis, List.of("a", "b", "c"), storage, machine, peers))
+                node, electionTimeoutMillis, List.of("a", "b", "c"), storage, machine, peers, () -> true))
         .isTrue();
   }
 
@@ -149,6 +149,15 @@ class JRaftQuirksTest {
     RequestVoteRequest vote = askedByC(1000, true);
     await(() -> granted(node.handlePreVoteRequest(vote)) && node.isLeader());
     assertThat(granted(Replies.toPreVote(node, vote, termsLed.getLast()))).isFalse();
+  }
+
+  @Test
+  void aCandidateThatAnOldLogDoesNotListGetsNoPreVote() throws IOException {
+    start(NEVER_MILLIS);
+    RequestVoteRequest vote =
+        askedByC(2, true).toBuilder().setServerId(PeerNames.id("new").toString()).build();
+    assertThat(granted(node.handlePreVoteRequest(vote))).isFalse();
+    assertThat(granted(Replies.toPreVote(node, vote, 0))).isTrue();
   }
 
   @Test

@@ -1,0 +1,113 @@
+package dev.tern.consensus.gate;
+
+import dev.tern.consensus.gate.Report.Standing;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The latest answer of each member to one round of questions, and what they show together. */
+final class Round {
+  private final Map<String, Report> reports = new TreeMap<>();
+
+  void add(String member, Report report) {
+    reports.put(member, report);
+  }
+
+  void addAll(Round later) {
+    reports.putAll(later.reports);
+  }
+
+  /** Any disk may be old, so no one list of members is believed. */
+  private Stream<String> named() {
+    return reports.values().stream()
+        .flatMap(each -> Stream.concat(each.voters().all(), each.listed().stream()))
+        .distinct()
+        .sorted();
+  }
+
+  /** Those that this round names, and that did not answer in the given one. */
+  List<String> missingFrom(Round round) {
+    return named().filter(name -> !round.reports.containsKey(name)).toList();
+  }
+
+  /** If so, the answers were all true at one moment. */
+  boolean repeats(Round earlier) {
+    return named().allMatch(name -> Objects.equals(reports.get(name), earlier.reports.get(name)));
+  }
+
+  /** Whether somebody leads, and a majority without the asker has not gone past its term. */
+  boolean confirmsLeader(String asker) {
+    return reports.entrySet().stream()
+        .anyMatch(each -> confirms(each.getKey(), each.getValue(), asker));
+  }
+
+  private boolean confirms(String name, Report leader, String asker) {
+    List<String> members = leader.voters().current();
+    return leader.standing() == Standing.LEADER
+        && members.contains(name)
+        && Voters.majority(
+            members,
+            member -> {
+              Report report = reports.get(member);
+              return report != null
+                  && !member.equals(asker)
+                  && report.standing() != Standing.UNPROVEN
+                  && report.term() <= leader.term();
+            });
+  }
+
+  /** Whether an entry beyond the best log may have been saved, by members that all forgot it. */
+  boolean majorityForgot() {
+    return reports.values().stream()
+        .filter(each -> each.log().equals(bestLog()))
+        .anyMatch(best -> best.voters().anyMajority(this::forgetful));
+  }
+
+  private boolean forgetful(String member) {
+    Report report = reports.get(member);
+    return report != null && report.forgetful();
+  }
+
+  LogEnd bestLog() {
+    return best(reports.values().stream());
+  }
+
+  /** Leaves out those whose own logs say that they are no members, since they cannot be elected. */
+  LogEnd bestLogOfMembers() {
+    return best(
+        reports.entrySet().stream()
+            .filter(
+                each ->
+                    each.getValue().standing() == Standing.LEADER
+                        || each.getValue().voters().contains(each.getKey()))
+            .map(Map.Entry::getValue));
+  }
+
+  /** Who has the best log, if no member has. */
+  @Nullable String bestOutsider() {
+    LogEnd best = bestLog();
+    return bestLogOfMembers().reaches(best)
+        ? null
+        : reports.entrySet().stream()
+            .filter(each -> each.getValue().log().equals(best))
+            .findFirst()
+            .orElseThrow()
+            .getKey();
+  }
+
+  private static LogEnd best(Stream<Report> some) {
+    return some.map(Report::log).max(Comparator.naturalOrder()).orElse(LogEnd.EMPTY);
+  }
+
+  long highestTerm() {
+    return reports.values().stream().mapToLong(Report::term).max().orElse(0);
+  }
+
+  List<Long> clusters() {
+    return reports.values().stream().map(Report::cluster).filter(id -> id != 0).distinct().toList();
+  }
+}
