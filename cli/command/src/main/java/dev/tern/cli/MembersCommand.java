@@ -123,7 +123,7 @@ final class MembersCommand {
       name = "trust-disk",
       description = {
         "Let a restarted input controller vote without proof that its disk is not old.",
-        "If the disk is old, acknowledged changes can be lost. So a new history starts, in which no earlier group number or event cursor is valid."
+        "If the disk is old, acknowledged changes can be lost. So a new history starts, in which no earlier group number or event cursor is valid, and every issued token is revoked."
       })
   static final class TrustDisk implements Runnable {
     @Parameters(paramLabel = "NAME", description = "The input controller that is waiting.")
@@ -151,7 +151,10 @@ final class MembersCommand {
         JsonNode done =
             api.call("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
         output.print(
-            done, out -> out.println(name + " now goes on from the best disk that is left."));
+            done, out -> {
+              out.println(name + " now goes on from the best disk that is left.");
+              out.println("If it was waiting for proof, issue every token again.");
+            });
       }
     }
   }

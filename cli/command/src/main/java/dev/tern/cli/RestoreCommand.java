@@ -20,7 +20,7 @@ import picocli.CommandLine.Parameters;
     },
     footerHeading = "%nExample:%n",
     footer =
-        "  tern restore monday.tern --cluster deployment.json --name input-0 --data /var/lib/tern")
+        "  tern restore monday.tern --cluster deployment.json --name input-0 --data /var/lib/tern/input-0")
 final class RestoreCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "A file from 'tern backup'.")
   Path backup = Path.of("");
@@ -48,6 +48,7 @@ final class RestoreCommand implements Callable<Integer> {
           out.println("Restored to " + data + " as cluster " + id + ".");
           out.println("Start every controller, the other inputs with empty data folders.");
           out.println("Switches keep their present rules until 'tern adopt'.");
+          out.println("Every issued token is revoked; the cluster file's own still works.");
         });
     return 0;
   }

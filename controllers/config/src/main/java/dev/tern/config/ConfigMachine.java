@@ -68,7 +68,8 @@ public final class ConfigMachine {
 
   /**
    * Skips every number that a lost continuation of this state may have given out. Groups and
-   * revisions go on from the clock, at ten for each millisecond, which no cluster keeps up with.
+   * revisions go on from the clock, at ten for each millisecond, which no cluster keeps up with. It
+   * also revokes every token, since any of them may have been revoked in what is lost.
    *
    * @param begun whether {@link #begin} has just skipped the keys and seats
    * @return false if it did nothing, since an older member would not
@@ -81,6 +82,9 @@ public final class ConfigMachine {
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
     state.historyBegan = first;
+    if (state.levels.current() >= FeatureLevel.GUESTS) {
+      state.tokens.revokeEverything();
+    }
     if (!begun) {
       state.numbers.startApart(new Identities(position().cluster() * (first | 1)), true);
     }

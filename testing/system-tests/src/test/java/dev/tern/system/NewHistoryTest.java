@@ -3,6 +3,7 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.Answer;
+import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
@@ -33,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 class NewHistoryTest {
   private static final Duration LIMIT = Duration.ofSeconds(90);
   private static final String PORT = "/v1/tenants/shop/ports/late";
+  private static final String TOKENS = "/v1/tenants/shop/tokens";
 
   /** What a client holds of a change. */
   private record Told(long group, JsonNode port, String cursor) {}
@@ -41,6 +43,7 @@ class NewHistoryTest {
   private TestCluster cluster;
   private TernClient client;
   private JsonNode keptRules;
+  private JsonNode token;
 
   @BeforeEach
   void start() {
@@ -56,6 +59,8 @@ class NewHistoryTest {
             + port("kept", ""),
         "kept");
     keptRules = rules();
+    token = client.call("POST", TOKENS, null);
+    assertThat(statusWithToken()).isEqualTo(200);
     for (int i = 0; i < 3; i++) {
       try (var one = new TernClient(cluster.local().access().only(i), LIMIT)) {
         one.get("/v1/tenants/shop");
@@ -100,7 +105,18 @@ class NewHistoryTest {
     return matches;
   }
 
+  private int statusWithToken() {
+    ApiAccess all = cluster.local().access();
+    var access = new ApiAccess(all.api(), token.path("token").asString(), all.ca());
+    try (var tenant = new TernClient(access, LIMIT)) {
+      return tenant.send("GET", "/v1/tenants/shop", null, "").status();
+    }
+  }
+
+  /** Also revokes the token, so that the revocation is lost with the port. */
   private Told saveLatePort() {
+    client.send("DELETE", TOKENS + "/" + token.path("id").asString(), null, "");
+    assertThat(statusWithToken()).isEqualTo(401);
     JsonNode answer = installed(port("late", ""), "late");
     return new Told(
         answer.path("group").asLong(),
@@ -111,6 +127,7 @@ class NewHistoryTest {
   /** Saves the lost change again, under its idempotency key. */
   private Told assertNothingCarriesOver(Told lost) {
     assertThat(client.send("GET", PORT, null, "").status()).isEqualTo(404);
+    assertThat(statusWithToken()).isEqualTo(401);
     Told again = saveLatePort();
     assertThat(again.group).isGreaterThan(lost.group);
     for (String field : List.of("revision", "mac", "iface_id")) {
