@@ -151,7 +151,8 @@ final class MembersCommand {
         JsonNode done =
             api.call("POST", PATH + "/" + TernClient.escape(name) + "/trust-disk", null);
         output.print(
-            done, out -> {
+            done,
+            out -> {
               out.println(name + " now goes on from the best disk that is left.");
               out.println("If it was waiting for proof, issue every token again.");
             });

@@ -75,7 +75,9 @@ final class Doorkeeper implements Gate.Effects {
     if (gate.state() != Gate.State.OPEN) {
       for (PeerLink link : peers.links()) {
         if (link.hasRoom()) {
-          link.send(FrameType.QUESTION, out -> out.writeLong(gate.round()).writeBoolean(gate.recalls(link.name())));
+          link.send(
+              FrameType.QUESTION,
+              out -> out.writeLong(gate.round()).writeBoolean(gate.recalls(link.name())));
         }
       }
     }

@@ -169,7 +169,9 @@ class LostDisksTest {
     assertThat(members.read("a")).containsExactly("kept", "kept too");
   }
 
-  /** Figure 8 of the Raft paper: a deposed leader's entry can be of a later term than a saved one. */
+  /**
+   * Figure 8 of the Raft paper: a deposed leader's entry can be of a later term than a saved one.
+   */
   @Test
   void aDeposedLeadersLateRequestIsRefused() throws Exception {
     found("a", "b", "c");
@@ -191,7 +193,8 @@ class LostDisksTest {
                               .setTerm(applied + 1)
                               .setType(EntryType.ENTRY_TYPE_NO_OP))
                       .build();
-              loop.execute(() -> peers.link("a").call(late, 60_000, (got, _) -> reply.complete(got)));
+              loop.execute(
+                  () -> peers.link("a").call(late, 60_000, (got, _) -> reply.complete(got)));
               reply.join();
             },
             members.log("a").applyThread())

@@ -76,6 +76,15 @@ class StoredFormatTest {
           var client =
               new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
         JsonNode expected = expected(format);
+        for (String name : List.copyOf(expected.propertyNames())) {
+          if (name.endsWith("tokens") && source.equals("backup")) {
+            // A restore revokes them.
+            assertThat(items(client, name)).isEmpty();
+            ((ObjectNode) expected).remove(name);
+          } else if (name.endsWith("tokens") && format < 5) {
+            expected.path(name).forEach(token -> ((ObjectNode) token).put("role", "tenant"));
+          }
+        }
         if (format < 3 && source.equals("data")) {
           assertThat(listed(client, expected)).isEqualTo(expected);
           assertThat(
@@ -184,12 +193,15 @@ class StoredFormatTest {
     }
   }
 
-  /** The lists that are named by a tenant's collection, or by a whole path. */
+  /** The list that is named by a tenant's collection, or by a whole path. */
+  private static JsonNode items(TernClient client, String name) {
+    return client.get(name.startsWith("/") ? name : "/v1/tenants/shop/" + name).path("items");
+  }
+
   private static JsonNode listed(TernClient client, JsonNode expected) {
     ObjectNode lists = Json.MAPPER.createObjectNode();
     for (String name : expected.propertyNames()) {
-      JsonNode items =
-          client.get(name.startsWith("/") ? name : "/v1/tenants/shop/" + name).path("items");
+      JsonNode items = items(client, name);
       assertThat(items).isNotEmpty();
       lists.set(name, items);
     }

@@ -104,8 +104,8 @@ final class Segment implements Closeable {
   }
 
   /**
-   * An interrupted write leaves out whole sectors, or the end of the file. A last record that is bad
-   * in any other way may have been acknowledged.
+   * An interrupted write leaves out whole sectors, or the end of the file. A last record that is
+   * bad in any other way may have been acknowledged.
    */
   private static boolean unfinished(ByteBuf file, int at) {
     int start = at + RECORD_HEADER_BYTES;

@@ -80,7 +80,8 @@ public final class RaftNodes {
     raft.setMaxByteCountPerRpc(SNAPSHOT_PIECE_BYTES);
 
     NodeManager.getInstance().addAddress(node.getServerId().getEndpoint());
-    boolean started = ScopedValue.where(RaftTimers.MAY_TIME_OUT, mayTimeOut).call(() -> node.init(options));
+    boolean started =
+        ScopedValue.where(RaftTimers.MAY_TIME_OUT, mayTimeOut).call(() -> node.init(options));
     // Only JRaft's own server looks nodes up, and the entry would bar a namesake in this process.
     NodeManager.getInstance().remove(node);
     return started;

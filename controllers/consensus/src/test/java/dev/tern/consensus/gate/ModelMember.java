@@ -124,7 +124,13 @@ final class ModelMember implements Gate.Effects {
     Promises disk = machine.disk.promises();
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
     return new Report(
-        disk.cluster(), term(), unsynced ? end(log) : disk.log(), standing, new Voters(world.names, List.of()), world.names, false);
+        disk.cluster(),
+        term(),
+        unsynced ? end(log) : disk.log(),
+        standing,
+        new Voters(world.names, List.of()),
+        world.names,
+        false);
   }
 
   void campaign() {

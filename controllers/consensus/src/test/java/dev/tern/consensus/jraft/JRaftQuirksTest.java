@@ -77,7 +77,13 @@ class JRaftQuirksTest {
     var storage = folder.storage(RuntimeException::printStackTrace);
     assertThat(
             RaftNodes.start(
-                node, electionTimeoutMillis, List.of("a", "b", "c"), storage, machine, peers, () -> true))
+                node,
+                electionTimeoutMillis,
+                List.of("a", "b", "c"),
+                storage,
+                machine,
+                peers,
+                () -> true))
         .isTrue();
   }
 
