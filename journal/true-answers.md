@@ -54,3 +54,31 @@ the feed's 60 s of patience, nobody had the change, and a reader that had never 
 
 The first restart warns the other two, which still have the change and tell it whole, with `installed: false`. A cluster with one
 input controller, or all three restarted at once, still answers 410.
+
+## After a restart of everything
+
+The last case above was mended later. Each snapshot now also writes the groups since the one before to a file of their own, which is
+kept for 70 s. That meets both objections to saving the history: it works after a crash, and the files are a cache, so no release has to
+read another's. The short patience stays, for a member that is caught up by a snapshot and so has a gap.
+
+`installed` is kept in a 24-byte file. It is not shown at once, because `tern up` and people wait for that figure after a restart, while
+the switches are being filled. It counts once only unreachable switches have held it back for 3 s.
+
+## Not installed, and nobody pending
+
+An answer said `installed: false` with no pending switch when a shard had not spoken, but owned no switch that the change concerns.
+Listing that shard's other switches would have been as false. Nothing is left to install, so the answer is now `true`.
+
+## `up` on a switch that restarts empty
+
+With one real switch, `up` stayed true through a whole restart, for 0.5 s of which the table was empty. A replica that loses its
+connection only takes its word back, and such a word waited half a second in case a twin spoke. The leader now records it at once when
+every replica that it hears has lost the switch, or when the driver finds the table wrong. Reading found one more way: the log ignores a
+record that another has overtaken, and nobody repeated a record of "down".
+
+## A node of the wrong release
+
+The manual moved `/opt/tern` in an upgrade, so an old logical controller came back as a new one, and refused its own tier 300 times a
+second while it said `ready`. Releases and cluster files now lie side by side, and each node names its own. Stopping such a node was
+rejected: it learns of the mismatch only from a caller, so one stray chassis controller could stop a healthy tier. It says that it is not
+ready while it serves nobody and refuses somebody. A dialer that is turned away without a word waits longer each time, up to a second.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes of the latest groups, without gaps, bounded in bytes. The apply thread adds, and any
- * thread reads. It is not saved: a restart rebuilds what the log holds after its snapshot.
+ * thread reads. A restart rebuilds it from {@link RecentGroups} and the log.
  */
 final class GroupHistory {
   /** For {@link #from}: whichever group is the oldest just then. */
@@ -54,8 +54,15 @@ final class GroupHistory {
   }
 
   void add(Group group) {
-    byte[] encoded = Wire.toBytes(out -> write(out, group));
-    add(new Entry(group.position().group(), nanoTime.getAsLong(), encoded));
+    add(group.position().group(), Wire.toBytes(out -> write(out, group)));
+  }
+
+  void add(long group, byte[] encoded) {
+    add(new Entry(group, nanoTime(), encoded));
+  }
+
+  long nanoTime() {
+    return nanoTime.getAsLong();
   }
 
   private static void write(ByteBuf out, Group group) {
@@ -124,6 +131,11 @@ final class GroupHistory {
       taken += entries.getLast().encoded.length;
     }
     return entries;
+  }
+
+  /** All that it still has after the group. */
+  synchronized List<Entry> after(long group) {
+    return from(Math.max(group + 1, oldest), Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
   /** Says that a group is too old. */

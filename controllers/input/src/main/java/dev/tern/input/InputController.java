@@ -100,7 +100,8 @@ public final class InputController implements AutoCloseable {
               System::nanoTime);
       var sizes = new Sizes(machine);
       var meter = new Meter(sizes, admission, this::logReady);
-      state = new AppliedState(machine, publisher, this::leading, history, sampler, meter);
+      var recent = new RecentGroups(data.resolve("recent"), history);
+      state = new AppliedState(machine, publisher, this::leading, history, recent, sampler, meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
@@ -127,9 +128,13 @@ public final class InputController implements AutoCloseable {
               admission,
               settler,
               cluster.placement(cluster.chassis()).shards());
+      var mark = new InstalledMark(data.resolve("installed"), installs);
       loop.execute(
           () -> {
             monitor.start(loop, installs);
+            loop.every(
+                TimeUnit.MILLISECONDS.toNanos(250),
+                () -> installs.progress((group, _) -> mark.raise(state.cluster(), group)));
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),

@@ -102,7 +102,10 @@ record InstallWaits(Installs installs, Configuration configuration) {
     return names.isEmpty() ? confirmed : new Standing(false, names);
   }
 
-  /** Where a shard has not spoken, each of its switches that the change may concern is pending. */
+  /**
+   * Where a shard has not spoken, each of its switches that the change may concern is pending. If
+   * there is none, nothing is left to install.
+   */
   private CompletableFuture<Standing> standing(Reach reach, Pending pending, Executor worker) {
     var names = new TreeSet<String>();
     pending.switches().forEach(lagging -> names.add(lagging.name()));
@@ -120,7 +123,7 @@ record InstallWaits(Installs installs, Configuration configuration) {
                   .of(catalog, reach.group(), reach.tenants(), reach.switches())
                   .filter(node -> pending.undecided(node.key()))
                   .forEach(node -> names.add(node.name()));
-              return new Standing(false, names);
+              return names.isEmpty() ? Standing.INSTALLED : new Standing(false, names);
             },
             worker);
   }

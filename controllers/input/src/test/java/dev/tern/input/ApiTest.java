@@ -247,6 +247,15 @@ class ApiTest {
   }
 
   @Test
+  void aChangeThatNoSwitchLacksIsInstalledThoughNoChassisControllerIsHeard() {
+    api.addTenant("nowhere");
+    JsonNode answer =
+        api.change("?wait=installed&timeout=1ms", put("port", "nowhere/p", "'subnet': 'web'")).ok();
+    assertThat(answer.get("installed").asBoolean()).isTrue();
+    assertThat(answer.has("pending_switches")).isFalse();
+  }
+
+  @Test
   void aSwitchThatATenantLeavesOrThatIsDeletedIsPendingToo() {
     api.addTenant("leaves");
     api.change("", node("from", 11), node("to", 12), node("other", 13)).ok();

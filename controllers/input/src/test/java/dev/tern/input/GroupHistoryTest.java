@@ -3,9 +3,44 @@ package dev.tern.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.stream.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GroupHistoryTest {
+  @Test
+  void theGroupsBeforeASnapshotOutlastARestartForAsLongAsACursorWaits(@TempDir Path dir)
+      throws IOException {
+    var now = new AtomicLong();
+    var groups = new Groups(1 << 20, now::get);
+    var recent = new RecentGroups(dir, groups.history);
+    for (int group = 1; group <= 8; group++) {
+      now.addAndGet(TimeUnit.SECONDS.toNanos(20));
+      groups.add("t" + group);
+      recent.capture(1).run();
+    }
+    var history = new GroupHistory(1 << 20, now::get);
+    var restarted = new RecentGroups(dir, history);
+    restarted.restart(new Position(1, 7, 0));
+    assertThat(history.after(0))
+        .flatMap(GroupHistory.Entry::changes)
+        .map(Groups::tenantOf)
+        .containsExactly("t5", "t6", "t7");
+
+    Files.write(dir.resolve("%020d-1".formatted(6)), new byte[] {1}, StandardOpenOption.APPEND);
+    restarted.restart(new Position(1, 8, 0));
+    assertThat(history.after(0)).map(GroupHistory.Entry::group).containsExactly(7L, 8L);
+    restarted.restart(new Position(2, 8, 0));
+    assertThat(history.after(0)).isEmpty();
+    assertThat(dir).isEmptyDirectory();
+  }
+
   @Test
   void keepsTheNewestGroupsWithinItsBoundAndSaysWhenOneIsGone() {
     var groups = new Groups(300_000);

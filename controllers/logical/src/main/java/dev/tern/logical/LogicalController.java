@@ -7,6 +7,8 @@ import dev.tern.node.Replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A logical controller: the shard replicas that the cluster file gives this node, each on a loop of
@@ -25,10 +27,13 @@ public final class LogicalController {
   /**
    * How the node stands.
    *
-   * @param ready whether every replica is loaded and hears from an input controller
+   * @param ready whether every replica is loaded, hears from an input controller, and fits the
+   *     chassis controllers that ask it
    * @param group the group that all its replicas have reached
+   * @param detail why it is not ready, if it does not fit
    */
-  public record Status(String name, boolean ready, long group, List<ShardStatus> shards) {}
+  public record Status(
+      String name, boolean ready, long group, @Nullable String detail, List<ShardStatus> shards) {}
 
   /**
    * How many rules a group may build before its larger parts go to the bulk lane. It shapes the
@@ -70,10 +75,18 @@ public final class LogicalController {
 
   public Status status() {
     List<ShardStatus> shards = replicas.stream().map(LogicalReplica::status).toList();
+    String detail =
+        replicas.stream()
+            .flatMap(replica -> Stream.ofNullable(replica.uselessBecause()))
+            .findFirst()
+            .map(why -> "it refuses each chassis controller that asks, as " + why)
+            .orElse(null);
     return new Status(
         name,
-        shards.stream().allMatch(shard -> shard.loaded() && shard.inputsConnected() > 0),
+        detail == null
+            && shards.stream().allMatch(shard -> shard.loaded() && shard.inputsConnected() > 0),
         shards.stream().mapToLong(ShardStatus::group).min().orElse(0),
+        detail,
         shards);
   }
 }

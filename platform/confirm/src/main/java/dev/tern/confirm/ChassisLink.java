@@ -164,10 +164,15 @@ final class ChassisLink implements LinkHandler {
 
   private void add(Shard shard) {
     if (!replicas.containsKey(shard.index())) {
-      Voice voice = tiers.add(this, shard);
+      Voice voice = tiers.add(this, shard, key -> replica(shard.index()).seats.sightChanged(key));
       var seats =
           seatReports
-          .new Replica(shard, rulesVersion, voice.view()::cluster, () -> askForEcho(shard));
+          .new Replica(
+              shard,
+              rulesVersion,
+              voice.view()::cluster,
+              voice.view()::sight,
+              () -> askForEcho(shard));
       replicas.put(shard.index(), new Heard(voice, seats));
     }
   }

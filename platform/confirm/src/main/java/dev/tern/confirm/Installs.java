@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An input controller's knowledge of what the switches have confirmed. Its methods may be called
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 public final class Installs {
   static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final int ABSENT_TICKS = 300;
   private static final int MAX_RULE_QUESTIONS = 256;
   private static final long RULES_TIMEOUT_NANOS = SECONDS.toNanos(5);
   private static final long RULES_RETRY_NANOS = SECONDS.toNanos(1);
@@ -40,6 +42,8 @@ public final class Installs {
   private boolean reviewDue;
 
   private long installedOnLive;
+  private @Nullable CommitPoint recalled;
+  private int ticksHeldByAbsent;
   private volatile long installedThrough;
   private volatile List<Endpoint> voters = List.of();
 
@@ -69,6 +73,11 @@ public final class Installs {
   /** Has chassis controllers report to these input controllers, whatever their own files list. */
   public void announce(List<Endpoint> inputs) {
     voters = inputs;
+  }
+
+  /** Every switch had confirmed this group of that cluster before this process started. */
+  public void recall(long cluster, long group) {
+    loop.execute(() -> recalled = new CommitPoint(cluster, group));
   }
 
   /** From now on, keeps the log's record of the ports that are up. */
@@ -183,8 +192,22 @@ public final class Installs {
     raiseFrontier();
     waits.review();
     waits.tick(loop.nanoTime());
+    useRecalled();
     questions.removeIf(RulesQuestion::pursue);
     adoptions.tick();
+  }
+
+  /**
+   * What is recalled is true at once. But after a restart of everything, people wait for this
+   * figure to show that the switches are back, so it only stands in for those that stay away.
+   */
+  private void useRecalled() {
+    if (recalled != null && recalled.group() > installedOnLive) {
+      ticksHeldByAbsent = tiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
+      if (ticksHeldByAbsent == ABSENT_TICKS) {
+        installedOnLive = recalled.group();
+      }
+    }
   }
 
   private void raiseFrontier() {

@@ -4,6 +4,7 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A switch that is late or in trouble, as one chassis replica sees it.
@@ -35,6 +36,25 @@ public record LaggingSwitch(
     DOUBTFUL,
     /** The switch is deleted, and another datapath has its address. It holds up no change. */
     GONE
+  }
+
+  /** What an entry says of the switch's ports. */
+  enum Sight {
+    /** Nothing against them. */
+    CLEAR,
+    /** The replica cannot see the switch, or cannot write to it. */
+    LOST,
+    /** The replica drives it, and knows its table to be empty or wrong. */
+    WRONG;
+
+    static Sight of(@Nullable LaggingSwitch entry) {
+      if (entry == null) {
+        return CLEAR;
+      }
+      return entry.driven && !entry.spoiled.isEmpty()
+          ? WRONG
+          : entry.condition == Condition.DOUBTFUL ? LOST : CLEAR;
+    }
   }
 
   public boolean gone() {

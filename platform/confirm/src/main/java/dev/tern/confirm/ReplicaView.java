@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.confirm.LaggingSwitch.Sight;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -34,6 +35,7 @@ public final class ReplicaView {
 
   private final IntConsumer mentionChanged;
   private final IntConsumer switchChanged;
+  private final IntConsumer sightChanged;
   private final Int2LongMap inFlight = new Int2LongOpenHashMap();
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
 
@@ -53,14 +55,16 @@ public final class ReplicaView {
   private int silentTicks;
 
   public ReplicaView() {
-    this(_ -> {}, _ -> {});
+    this(_ -> {}, _ -> {}, _ -> {});
   }
 
   /**
    * @param mentionChanged told of a tenant for which {@link #mentions} may have changed
    * @param switchChanged told of each switch whose entry has changed
+   * @param sightChanged told of each switch for which {@link #sight} has changed
    */
-  ReplicaView(IntConsumer mentionChanged, IntConsumer switchChanged) {
+  ReplicaView(IntConsumer mentionChanged, IntConsumer switchChanged, IntConsumer sightChanged) {
+    this.sightChanged = sightChanged;
     this.mentionChanged = mentionChanged;
     this.switchChanged = switchChanged;
   }
@@ -124,6 +128,13 @@ public final class ReplicaView {
       }
     }
     switchChanged.accept(switchKey);
+    if (Sight.of(old) != Sight.of(entry)) {
+      sightChanged.accept(switchKey);
+    }
+  }
+
+  Sight sight(int switchKey) {
+    return Sight.of(lagging.get(switchKey));
   }
 
   /** Counts an entry in or out, and returns the tenants that it names. */

@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.confirm.LaggingSwitch.Sight;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,10 +24,11 @@ import org.jspecify.annotations.Nullable;
  * Brings what chassis replicas say of seats into the {@link UpLog}. It looks only at a switch whose
  * word or record has changed, and leaves alone one for which it hears no replica.
  *
- * <p>The leader records a driving replica's news at once. Any member records a difference that has
- * lasted, so one that hears is enough. Only a driver's word is upheld against the log: any other is
- * recorded once, and members that hear different replicas do not fight. A word is recorded only
- * after its replica has answered an echo, so that a late one never undoes a newer record.
+ * <p>The leader records a driving replica's news at once, and so that no replica sees a switch. Any
+ * member records a difference that has lasted, so one that hears is enough. Only a driver's word is
+ * upheld against the log: any other is recorded once, and members that hear different replicas do
+ * not fight. A word is recorded only after its replica has answered an echo, so that a late one
+ * never undoes a newer record.
  */
 final class SeatReports {
   /** How long a difference may last before every member that sees it steps in. */
@@ -145,6 +148,9 @@ final class SeatReports {
       if (replica.speaksOf != 0) {
         newest = Math.max(newest, replica.rulesVersion);
         Word word = replica.words.get(switchKey);
+        if (replica.sight.apply(switchKey) == Sight.WRONG) {
+          word = new Word(replica, cluster, true, IntSet.of(), word == null ? 0 : word.order);
+        }
         if (word != null && word.cluster == cluster) {
           best = best == null || WEIGHT.compare(word, best) > 0 ? word : best;
         } else if (ticks >= replica.startedAt) {
@@ -171,11 +177,17 @@ final class SeatReports {
 
   private void wordChanged(int switchKey) {
     Word word = difference(switchKey);
-    if (word != null && word.driven && log.leads()) {
+    if (word != null && (word.driven || lostToAll(switchKey)) && log.leads()) {
       due.putIfAbsent(switchKey, ++order);
     } else if (word != null) {
       differing.putIfAbsent(switchKey, ticks);
     }
+  }
+
+  /** Such a switch may be restarting, and would be back with no rules before patience ran out. */
+  private boolean lostToAll(int switchKey) {
+    return owners(switchKey).stream()
+        .allMatch(each -> each.speaksOf == 0 || each.sight.apply(switchKey) == Sight.LOST);
   }
 
   private void recordChanged(int switchKey) {
@@ -220,7 +232,9 @@ final class SeatReports {
     news.forEach(
         (switchKey, told) -> {
           Word word = wordOn(switchKey);
-          if (saved && word != null && word.taken.equals(told)) {
+          // The log ignores a record that another has overtaken, which must not leave ports up.
+          boolean ignored = told.isEmpty() && !log.seatsOn(switchKey).isEmpty();
+          if (saved && !ignored && word != null && word.taken.equals(told)) {
             recordChanged(switchKey);
           } else {
             wordChanged(switchKey);
@@ -234,6 +248,7 @@ final class SeatReports {
     private final Shard shard;
     private final int rulesVersion;
     private final LongSupplier loaded;
+    private final IntFunction<Sight> sight;
     private final Runnable askForEcho;
     private final Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>();
     private long speaksOf;
@@ -243,8 +258,15 @@ final class SeatReports {
 
     /**
      * @param loaded gives the cluster that the replica has loaded, or 0
+     * @param sight what it says of a switch apart from the seats
      */
-    Replica(Shard shard, int rulesVersion, LongSupplier loaded, Runnable askForEcho) {
+    Replica(
+        Shard shard,
+        int rulesVersion,
+        LongSupplier loaded,
+        IntFunction<Sight> sight,
+        Runnable askForEcho) {
+      this.sight = sight;
       this.shard = shard;
       this.rulesVersion = rulesVersion;
       this.loaded = loaded;
@@ -270,6 +292,12 @@ final class SeatReports {
       wordChanged(switchKey);
       if (due.containsKey(switchKey)) {
         var _ = heardSince(due.get(switchKey));
+      }
+    }
+
+    void sightChanged(int switchKey) {
+      if (speaksOf != 0) {
+        wordChanged(switchKey);
       }
     }
 

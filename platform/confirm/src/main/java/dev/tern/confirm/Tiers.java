@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -78,10 +79,11 @@ final class Tiers {
     return tiers;
   }
 
-  Voice add(ChassisLink link, Shard shard) {
+  Voice add(ChassisLink link, Shard shard, IntConsumer sightChanged) {
     Tier tier = byShardCount.computeIfAbsent(shard.count(), Tier::new);
     Replicas replicas = tier.shards.get(shard.index());
-    var view = new ReplicaView(tenant -> tier.index(replicas, tenant), news::ofSwitch);
+    var view =
+        new ReplicaView(tenant -> tier.index(replicas, tenant), news::ofSwitch, sightChanged);
     replicas.voices.add(new Voice(link, shard, view));
     return replicas.voices.getLast();
   }
@@ -278,6 +280,17 @@ final class Tiers {
    */
   long installedOnLive() {
     return frontier(ReplicaView::liveFrontier);
+  }
+
+  /** Whether every switch has confirmed the group, but for those that cannot be reached. */
+  boolean onlyAbsentLack(CommitPoint point) {
+    return point.cluster() == log.cluster()
+        && frontier(ReplicaView::promptFrontier) >= point.group()
+        && all()
+            .flatMap(Tiers::heard)
+            .flatMap(voice -> voice.view().lagging().stream())
+            .noneMatch(
+                each -> each.driven() && each.busy() && each.firstLacking() <= point.group());
   }
 
   private long frontier(ToLongFunction<ReplicaView> measure) {

@@ -2,6 +2,7 @@ package dev.tern.confirm;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.confirm.LaggingSwitch.Sight;
 import dev.tern.node.Shard;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -150,6 +151,43 @@ class SeatReportsTest {
   }
 
   @Test
+  void aDriverThatFindsTheTableEmptyTakesThePortsDownAtOnceWithoutAWordOnSeats() {
+    new Link(leader).say(false, A);
+    settle();
+    var restarted = new Link(leader);
+    run(1);
+    restarted.see(Sight.WRONG);
+    run(2);
+    assertThat(recorded).containsExactly(A, NONE);
+    restarted.see(Sight.CLEAR);
+    settle();
+    assertThat(recorded).containsExactly(A, NONE, A);
+  }
+
+  @Test
+  void aSwitchThatBothReplicasLoseIsDownBeforeItCanBeBackEmpty() {
+    List<Link> both = List.of(new Link(leader).say(true, A), new Link(leader).say(false, A));
+    settle();
+    for (Link link : both) {
+      assertThat(recorded).containsExactly(A);
+      link.takeBack();
+      link.see(Sight.LOST);
+      run(2);
+    }
+    assertThat(recorded).containsExactly(A, NONE);
+  }
+
+  @Test
+  void aLostSwitchGoesDownAlsoIfTheLogIgnoresTheFirstRecordOfThat() {
+    var driver = new Link(leader).say(true, A);
+    settle();
+    leader.ignored = 1;
+    driver.takeBack();
+    settle();
+    assertThat(recorded).containsExactly(A, NONE);
+  }
+
+  @Test
   void aCommandThatFailsIsSentAgain() {
     leader.saving = CompletableFuture.failedFuture(new IllegalStateException());
     new Link(leader).say(false, A);
@@ -188,6 +226,7 @@ class SeatReportsTest {
     final SeatReports.Replica replica;
     long loaded = CLUSTER;
     boolean answers = true;
+    private Sight sight = Sight.CLEAR;
     private boolean asked;
 
     Link(Input to) {
@@ -196,13 +235,19 @@ class SeatReportsTest {
 
     Link(Input to, int rulesVersion) {
       replica =
-          to.reports.new Replica(new Shard(0, 1), rulesVersion, () -> loaded, () -> asked = true);
+          to.reports
+          .new Replica(new Shard(0, 1), rulesVersion, () -> loaded, _ -> sight, () -> asked = true);
       links.add(this);
     }
 
     Link say(boolean driven, IntSet taken) {
       say(SWITCH, new SeatReport(CLUSTER, driven, taken));
       return this;
+    }
+
+    void see(Sight now) {
+      sight = now;
+      replica.sightChanged(SWITCH);
     }
 
     void takeBack() {
@@ -229,6 +274,7 @@ class SeatReportsTest {
     CompletableFuture<Boolean> saving = CompletableFuture.completedFuture(true);
     private final boolean leads;
     private int seen;
+    int ignored;
 
     Input(boolean leads) {
       this.leads = leads;
@@ -265,6 +311,9 @@ class SeatReportsTest {
 
     @Override
     public CompletableFuture<?> record(Map<Integer, IntSet> seats) {
+      if (ignored-- > 0) {
+        return saving;
+      }
       return saving.thenRun(
           () -> {
             logged.putAll(seats);

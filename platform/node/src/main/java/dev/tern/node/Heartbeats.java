@@ -22,6 +22,7 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
   private Loop.@Nullable Handle timer;
   private int silentTicks;
   private boolean cancelled;
+  private boolean heard;
 
   Heartbeats(
       Loop loop, LinkHandler handler, Predicate<Identity> welcome, Consumer<String> afterClose) {
@@ -57,6 +58,7 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
 
   @Override
   public void frame(ByteBuf frame) {
+    heard = true;
     silentTicks = 0;
     if (frame.skipBytes(Integer.BYTES).isReadable()) {
       handler.frame(frame);
@@ -81,6 +83,11 @@ final class Heartbeats implements LinkHandler, Loop.Handle {
     }
     handler.closed(reason);
     afterClose.accept(reason);
+  }
+
+  /** Whether the link opened, and ended soon with nothing heard. */
+  boolean refused() {
+    return link != null && !heard && silentTicks == 0;
   }
 
   @Override

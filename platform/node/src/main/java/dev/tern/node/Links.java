@@ -14,6 +14,9 @@ public final class Links {
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** For a peer that takes each link and closes it without a word. */
+  private static final long LONGEST_REDIAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private Links() {}
 
   /**
@@ -42,6 +45,7 @@ public final class Links {
     private final Supplier<LinkHandler> handlers;
     private Loop.Handle current;
     private boolean cancelled;
+    private long pauseNanos = REDIAL_NANOS;
     private String lastTlsFailure = "";
 
     Dialer(Loop loop, Endpoint remote, Supplier<LinkHandler> handlers) {
@@ -62,8 +66,10 @@ public final class Links {
         lastTlsFailure = reason;
         LOG.warn("cannot link to {}: {}", remote, reason);
       }
+      boolean refused = current instanceof Heartbeats attempt && attempt.refused();
+      pauseNanos = refused ? Math.min(2 * pauseNanos, LONGEST_REDIAL_NANOS) : REDIAL_NANOS;
       if (!cancelled) {
-        current = loop.schedule(REDIAL_NANOS, this::attempt);
+        current = loop.schedule(pauseNanos, this::attempt);
       }
     }
 

@@ -15,6 +15,10 @@ final class SenderLink implements LinkHandler {
   private final Subscription subscription;
   private @Nullable Link link;
   private @Nullable Answer answer;
+  private boolean awaitsFirstFrame;
+
+  /** The sender closed the last link in answer to a request, as one of another release does. */
+  private boolean turnedAway;
 
   SenderLink(Subscription subscription, int index, Endpoint endpoint) {
     this.subscription = subscription;
@@ -25,11 +29,14 @@ final class SenderLink implements LinkHandler {
   @Override
   public void opened(Link link) {
     this.link = link;
+    awaitsFirstFrame = true;
     subscription.connected(this);
   }
 
   @Override
   public void frame(ByteBuf frame) {
+    awaitsFirstFrame = false;
+    turnedAway = false;
     Message message = Message.read(frame);
     if (message instanceof Answer latest) {
       answer = latest;
@@ -39,6 +46,7 @@ final class SenderLink implements LinkHandler {
 
   @Override
   public void closed(String reason) {
+    turnedAway |= link != null && awaitsFirstFrame;
     link = null;
     answer = null;
   }
@@ -60,6 +68,11 @@ final class SenderLink implements LinkHandler {
 
   boolean connected() {
     return link != null;
+  }
+
+  /** Whether it has a link on which groups can be expected. */
+  boolean heard() {
+    return link != null && !turnedAway;
   }
 
   boolean said(Verdict verdict) {

@@ -17,20 +17,34 @@ public final class StreamSender {
   /** No change waits for word that the bulk lane was empty, so it is sent only this often. */
   private static final long BULK_MARKER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  final Refusals refusals;
+
   private final Loop loop;
   private final Tuning tuning;
   private final Set<Subscriber> subscribers = new LinkedHashSet<>();
   private @Nullable History prompt;
   private @Nullable History bulk;
+  private volatile @Nullable String uselessBecause;
 
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
     this.loop = loop;
     this.tuning = tuning;
+    this.refusals = new Refusals(loop);
     loop.execute(
         () -> {
           Links.serve(loop, local, () -> new Subscriber(this, loop, snapshots));
-          loop.every(BULK_MARKER_NANOS, this::flushBulk);
+          loop.every(BULK_MARKER_NANOS, this::tick);
         });
+  }
+
+  private void tick() {
+    flushBulk();
+    uselessBecause = subscribers.stream().anyMatch(Subscriber::welcome) ? null : refusals.recent();
+  }
+
+  /** Why it refuses a receiver, if it serves none and has just refused one. For any thread. */
+  public @Nullable String uselessBecause() {
+    return uselessBecause;
   }
 
   /** This replica is loaded, and stands at the position. Earlier history is dropped. */

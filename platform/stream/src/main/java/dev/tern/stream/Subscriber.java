@@ -40,6 +40,7 @@ final class Subscriber implements LinkHandler {
   private int request;
 
   private boolean turnQueued;
+  private boolean welcome;
 
   Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
     this.sender = sender;
@@ -58,7 +59,10 @@ final class Subscriber implements LinkHandler {
     switch (Message.read(frame)) {
       case Message.Subscribe subscribe -> {
         forget();
-        destination = served(subscribe.receiver());
+        if (!admit(subscribe.receiver())) {
+          return;
+        }
+        destination = subscribe.receiver().shard();
         lane = subscribe.lane();
         cursor = subscribe.after();
         judge();
@@ -67,23 +71,38 @@ final class Subscriber implements LinkHandler {
       case Message.SnapshotRequest asked -> {
         forget();
         int wanted = request;
-        Shard shard = served(asked.receiver());
-        loop.execute(() -> capture(shard, wanted));
+        if (admit(asked.receiver())) {
+          loop.execute(() -> capture(asked.receiver().shard(), wanted));
+        }
       }
       default -> throw new ProtocolException("a receiver sent a sender's frame");
     }
   }
 
-  private Shard served(Message.Receiver receiver) {
-    Shard shard = receiver.shard();
+  private boolean admit(Message.Receiver receiver) {
     recordVersion = receiver.recordVersion();
+    welcome = true;
     if (!snapshots.readableAt(recordVersion)) {
-      throw new ProtocolException(anotherRelease());
+      refuse(anotherRelease());
+    } else if (!snapshots.serves(receiver.shard(), receiver.layout())) {
+      refuse("it was started from another cluster file");
     }
-    if (!snapshots.serves(shard, receiver.layout())) {
-      throw new ProtocolException("shard " + shard + " belongs to another cluster file");
+    return welcome;
+  }
+
+  /** Closes the link, since a receiver of any release then says that it hears no sender. */
+  private void refuse(String reason) {
+    forget();
+    welcome = false;
+    sender.refusals.add(reason);
+    if (link != null) {
+      link.close(reason);
     }
-    return shard;
+  }
+
+  /** Whether the receiver has asked for something, and can use what this sender has. */
+  boolean welcome() {
+    return welcome;
   }
 
   private String anotherRelease() {
@@ -153,8 +172,7 @@ final class Subscriber implements LinkHandler {
       return;
     }
     if (!snapshots.readableAt(recordVersion)) {
-      forget();
-      link.close(anotherRelease());
+      refuse(anotherRelease());
       return;
     }
     ByteBuf out = link.buffer(1024);

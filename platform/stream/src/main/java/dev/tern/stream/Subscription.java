@@ -251,6 +251,6 @@ final class Subscription {
   }
 
   int connectedSenders() {
-    return (int) senders.stream().filter(SenderLink::connected).count();
+    return (int) senders.stream().filter(SenderLink::heard).count();
   }
 }

@@ -51,12 +51,20 @@ class ChoosingSendersTest {
 
   @Test
   void aSenderOfAnotherVersionGivesNeitherASnapshotNorGroups() {
-    world.allowBadFrames();
+
     Sender other = new Sender(0, OURS, Duration.ZERO);
     other.version = 1;
-    startReceiver();
+    StreamReceiver receiver = startReceiver();
     world.run(ofSeconds(3));
     assertThat(loaded).isNull();
+    assertThat(other.sender.uselessBecause()).contains("another release");
+    int asked = other.asked;
+    for (int tick = 0; tick < 200; tick++) {
+      world.run(Duration.ofMillis(50));
+      assertThat(receiver.status().sendersConnected()).containsExactly(0);
+      assertThat(other.sender.uselessBecause()).isNotNull();
+    }
+    assertThat(other.asked - asked).as("refusals in 10 s").isBetween(1, 12);
 
     Sender same = new Sender(1, OURS, Duration.ZERO);
     assertThat(world.runUntil(() -> OURS.equals(loaded), ofSeconds(3))).isTrue();
@@ -72,7 +80,7 @@ class ChoosingSendersTest {
     return new Endpoint("sender-" + index, 1, false);
   }
 
-  private void startReceiver() {
+  private StreamReceiver startReceiver() {
     var consumer =
         new GroupConsumer() {
           @Override
@@ -95,7 +103,9 @@ class ChoosingSendersTest {
         };
     var senders = List.of(List.of(endpoint(0), endpoint(1), endpoint(2)));
     Loop loop = world.host("receiver").newLoop("in");
-    new StreamReceiver(loop, new Shard(0, 1), senders, consumer, Tuning.DEFAULTS).start();
+    var receiver = new StreamReceiver(loop, new Shard(0, 1), senders, consumer, Tuning.DEFAULTS);
+    receiver.start();
+    return receiver;
   }
 
   private final class Sender implements SnapshotSource {
@@ -104,6 +114,7 @@ class ChoosingSendersTest {
     private final Duration captureTime;
     private final StreamSender sender;
     int version;
+    int asked;
 
     Sender(int index, Position position, Duration captureTime) {
       this.loop = world.host(endpoint(index).host()).newLoop("out");
@@ -119,6 +130,12 @@ class ChoosingSendersTest {
             sender.advance(next);
             sender.flush();
           });
+    }
+
+    @Override
+    public boolean readableAt(int consumedVersion) {
+      asked++;
+      return consumedVersion == version;
     }
 
     @Override

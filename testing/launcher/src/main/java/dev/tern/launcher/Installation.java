@@ -29,6 +29,10 @@ final class Installation {
     return home() + "/libexec/ovs-switch";
   }
 
+  static String classPath() {
+    return System.getProperty("tern.classpath", home() + "/lib/controller.jar");
+  }
+
   /** The command line that runs a controller with one of the JVM profiles in {@code jvm/}. */
   static List<String> tern(String profile, List<String> jvmOptions, List<String> arguments) {
     var command = new ArrayList<String>();
@@ -40,8 +44,7 @@ final class Installation {
       command.add("-XX:SharedArchiveFile=" + cache);
     }
     command.addAll(jvmOptions);
-    command.addAll(
-        List.of("-cp", System.getProperty("tern.classpath", home() + "/lib/controller.jar")));
+    command.addAll(List.of("-cp", classPath()));
     command.add("dev.tern.daemon.Daemon");
     command.addAll(arguments);
     return command;

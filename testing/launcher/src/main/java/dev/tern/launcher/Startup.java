@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
 
 /** Brings a local cluster up, new or resumed. If that fails, what it started is stopped again. */
@@ -47,7 +48,8 @@ public final class Startup {
 
   /**
    * Gives a cluster's controllers other JVM options and tuning, and this installation's programs.
-   * Each takes them when it next starts.
+   * Each takes them when it next starts. A tier that partly runs another installation stays as it
+   * is, since releases do not mix within one.
    */
   public static void reconfigure(LocalCluster cluster, ClusterSpec spec) {
     if (!spec.fixedOptions().equals(cluster.spec().fixedOptions())) {
@@ -57,10 +59,32 @@ public final class Startup {
     }
     var layout = new Layout(cluster.dir(), spec);
     var nodes = new ArrayList<Node>();
-    cluster.controllers().forEach(node -> nodes.add(layout.withCurrentCommand(node)));
-    nodes.addAll(cluster.nodes(Role.SWITCH));
+    boolean keepsTier =
+        runsAnother(
+            Resize.withoutOldTiers(cluster).stream()
+                .filter(node -> node.role() != Role.INPUT)
+                .toList());
+    boolean keepsInputs = runsAnother(cluster.nodes(Role.INPUT));
+    for (Node node : cluster.controllers()) {
+      boolean kept = node.role() == Role.INPUT ? keepsInputs : keepsTier;
+      nodes.add(kept ? node : layout.withCurrentCommand(node));
+    }
+    List<Node> switches = cluster.nodes(Role.SWITCH);
+    if (keepsTier) {
+      nodes.addAll(switches);
+    } else {
+      // A simulated switch knows only what its own release uses.
+      UnaryOperator<Node> renewed = layout.switches().renewal();
+      Processes.stop(switches.stream().filter(node -> !renewed.apply(node).equals(node)).toList());
+      switches.stream().map(renewed).forEach(nodes::add);
+    }
     layout.writeClusterFile(cluster.access().token(), Resize.withoutOldTiers(cluster));
     cluster.update(manifest -> manifest.withSpec(spec).withNodes(nodes));
+  }
+
+  private static boolean runsAnother(List<Node> controllers) {
+    return Processes.running(controllers).stream()
+        .anyMatch(node -> !node.command().contains(Installation.classPath()));
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,10 +41,7 @@ public final class Upgrade {
   /** A simulated switch knows only what its own release uses. It starts again empty. */
   private static void renewSimulatedSwitches(
       LocalCluster cluster, Chaos chaos, TernClient client, Consumer<String> progress) {
-    var current = new HashMap<String, List<String>>();
-    cluster.layout().switches().nodes().forEach(node -> current.put(node.name(), node.command()));
-    UnaryOperator<Node> renewed =
-        node -> node.withCommand(current.getOrDefault(node.name(), node.command()));
+    UnaryOperator<Node> renewed = cluster.layout().switches().renewal();
     List<Node> outdated =
         Processes.running(cluster.nodes(Role.SWITCH)).stream()
             .filter(node -> !renewed.apply(node).equals(node))

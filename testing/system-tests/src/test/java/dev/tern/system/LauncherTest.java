@@ -71,6 +71,9 @@ class LauncherTest {
       Cli.Result reshaped = cluster.cli("up", "--switches=4");
       assertThat(reshaped.exitCode()).isEqualTo(2);
       assertThat(reshaped.err()).contains("--switches 3");
+      // As if another release had made the folder, with a switch that is of no use to this one.
+      String program = cluster.local().node("hv-0").command().getFirst();
+      Files.writeString(file, Files.readString(file).replace(program, "/bin/false"));
       cluster.cli("up").ok();
       assertThat(cluster.client().get("/v1/tenants/kept").path("name").asString())
           .isEqualTo("kept");

@@ -152,6 +152,22 @@ class RestartedInputTest {
     assertThat(told).containsOnlyOnce("stuck").hasSize(made).doesNotHaveDuplicates();
   }
 
+  @Test
+  void theCursorAndTheInstalledGroupOutlastARestartOfEveryController() {
+    String cursor = api(0).get("/v1/events?from=" + stuck).ok().get("cursor").asString();
+    List<String> told = new ArrayList<>();
+    changes(0, 40);
+    cursor = follow(cursor, told);
+    assertThat(told).doesNotContain("stuck");
+    String[] all = {"input-0", "input-1", "input-2", "chassis-0"};
+    kill(all);
+    cluster.local().start(cluster.select(all));
+    cluster.local().awaitReady(cluster.select(all));
+    awaitStatus(0, it -> it.path("installed").asLong(0) == stuck - 1);
+    follow(cursor, told);
+    assertThat(told).containsOnlyOnce("stuck").hasSize(made).doesNotHaveDuplicates();
+  }
+
   /** Reads the feed to its end, at the first controller that has the history. */
   private String follow(String cursor, List<String> told) {
     CheckedApi.Reply reply =
