@@ -1,5 +1,6 @@
 package dev.tern.client;
 
+import dev.tern.node.Suggestions;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster refused a request, and would refuse it again. */
@@ -7,7 +8,7 @@ public final class RefusedException extends RuntimeException {
   private final transient Answer answer;
 
   RefusedException(Answer answer) {
-    super(answer.detail());
+    super(Suggestions.printable(answer.detail()));
     this.answer = answer;
   }
 

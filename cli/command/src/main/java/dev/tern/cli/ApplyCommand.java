@@ -1,13 +1,23 @@
 package dev.tern.cli;
 
+import dev.tern.client.TernClient;
+import dev.tern.config.ResourceName;
+import dev.tern.model.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "apply",
@@ -19,6 +29,7 @@ import picocli.CommandLine.Option;
     footer = {
       "  tern apply -f examples/three-tier.yaml --wait",
       "  tern apply -f examples/subnet-move.yaml --dry-run",
+      "  tern apply -f shop/ --prune owner=git --diff",
       "  tern get all -t shop -o yaml | tern apply -f -"
     })
 final class ApplyCommand implements Callable<Integer> {
@@ -36,6 +47,27 @@ final class ApplyCommand implements Callable<Integer> {
       description = "Repeat an earlier command's key to get its answer, without applying twice.")
   @Nullable String key;
 
+  @Option(names = "--diff", description = "Show each field that would change, and save nothing.")
+  boolean diff;
+
+  @Option(
+      names = "--prune",
+      paramLabel = "KEY[=VALUE]",
+      description =
+          "Also delete what has this label in the files' tenants, and is not in the files.")
+  @Nullable String prune;
+
+  @Option(
+      names = "--in-parts",
+      description =
+          "Use several changes if one would be too large. An export needs no such option.")
+  boolean inParts;
+
+  @Option(
+      names = "--overwrite",
+      description = "Ignore each 'revision', and so undo what was changed since an export.")
+  boolean overwrite;
+
   @Mixin TenantOption tenant = new TenantOption();
   @Mixin ChangeOptions change = new ChangeOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -47,6 +79,68 @@ final class ApplyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
     }
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
-    return new FileChange(manifest, change, output).submit(manifest.ops(), key);
+    change.dryRun |= diff;
+    change.asksByName(manifest.ops());
+    inParts |= manifest.isExport();
+    if (overwrite) {
+      manifest.ops().forEach(op -> op.remove("revision"));
+    }
+    try (TernClient client = change.connect()) {
+      var sender = new FileChange(manifest, change, output, client);
+      return sender.placing(() -> apply(manifest, sender, new ResourceFinder(client)));
+    }
+  }
+
+  private int apply(OperationFiles manifest, FileChange sender, ResourceFinder finder) {
+    List<ObjectNode> ops = new ArrayList<>(manifest.ops());
+    if (prune != null) {
+      ops.addAll(unlisted(manifest.ops(), finder.where("label", prune)));
+    }
+    if (ops.isEmpty()) {
+      return sender.reportNothing("apply");
+    }
+    List<JsonNode> answers =
+        inParts ? sender.sendInParts(ops, key) : List.of(sender.send(ops, key));
+    if (!diff) {
+      return change.report(output, ops, answers);
+    }
+    List<Diff> diffs = Diff.of(finder, ops, answers);
+    output.print(
+        Map.of("diff", diffs),
+        out -> {
+          diffs.forEach(each -> each.print(out));
+          out.println(diffs.isEmpty() ? "Nothing would change." : change.outcome(answers));
+        });
+    return 0;
+  }
+
+  /** A delete for each selected resource that the operations do not name. */
+  private List<ObjectNode> unlisted(List<ObjectNode> ops, ResourceFinder selected) {
+    Set<ResourceName> listed = ops.stream().map(ResourceFinder::nameOf).collect(Collectors.toSet());
+    List<String> tenants =
+        Stream.concat(listed.stream().map(ResourceName::owner), Stream.ofNullable(tenant.name))
+            .filter(name -> !name.isEmpty())
+            .distinct()
+            .sorted()
+            .toList();
+    if (tenants.isEmpty()) {
+      throw new IllegalArgumentException("--prune needs a tenant, in the files or with --tenant");
+    }
+    return Parallel.map(
+            tenants,
+            owner ->
+                Stream.of(Kind.values())
+                    .filter(Kind::inTenant)
+                    .flatMap(
+                        kind -> ResourceFinder.ifThere(() -> selected.list(kind, owner)).stream())
+                    .toList())
+        .stream()
+        .flatMap(List::stream)
+        .filter(resource -> !listed.contains(ResourceFinder.nameOf(resource)))
+        .map(
+            resource ->
+                ResourceFinder.op("delete", ResourceFinder.nameOf(resource))
+                    .put("if_revision", resource.path("revision").asLong()))
+        .toList();
   }
 }

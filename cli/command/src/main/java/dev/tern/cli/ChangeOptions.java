@@ -1,16 +1,25 @@
 package dev.tern.cli;
 
+import dev.tern.client.Answer;
 import dev.tern.client.TernClient;
 import dev.tern.daemon.ExitCode;
 import java.io.PrintWriter;
+import java.text.Normalizer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 
 /** What every command that makes a change shares: waiting, dry runs, and saying how it went. */
 final class ChangeOptions {
@@ -39,6 +48,14 @@ final class ChangeOptions {
       description = "Check the change and show its effect, but save nothing.")
   boolean dryRun;
 
+  @Option(names = "--force", description = "Go ahead even if that cuts off running guests.")
+  boolean force;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  private final Set<String> named = new HashSet<>();
+
   private boolean waits() {
     return await || awaitUp;
   }
@@ -54,29 +71,91 @@ final class ChangeOptions {
   JsonNode submit(TernClient api, List<?> ops, @Nullable String key) {
     String query =
         dryRun
-            ? "?dry_run=true"
+            ? "dry_run=true"
             : waits()
-                ? "?wait=%s&timeout=%dms"
-                    .formatted(awaitUp ? "up" : "installed", timeout.toMillis())
+                ? "wait=%s&timeout=%dms".formatted(awaitUp ? "up" : "installed", timeout.toMillis())
                 : "";
-    return api.send(
-            "POST",
-            "/v1/changes" + query,
-            Map.of("ops", ops),
-            key == null ? UUID.randomUUID().toString() : key)
-        .orThrow()
-        .json();
+    String sentKey = key == null ? UUID.randomUUID().toString() : key;
+    Function<String, Answer> send =
+        more -> api.send("POST", "/v1/changes?" + query + more, Map.of("ops", ops), sentKey);
+    if (dryRun) {
+      JsonNode answer = send.apply("").orThrow().json();
+      JsonNode cut = answer.at("/dry_run/cuts_off");
+      if (!cut.isEmpty()) {
+        warn("this would cut off " + guests(cut) + (allowed(cut) ? "" : "\nIt needs --force."));
+      }
+      return answer;
+    }
+    Answer answer = send.apply("&spare_running=true");
+    JsonNode problem =
+        answer.status() == 400 || answer.status() == 409
+            ? answer.json()
+            : MissingNode.getInstance();
+    JsonNode cut = problem.path("cuts_off");
+    if (!cut.isEmpty()) {
+      if (!allowed(cut)) {
+        throw new IllegalStateException(
+            "this would cut off " + guests(cut) + "\nAdd --force to do it anyway.");
+      }
+      warn("this cuts off " + guests(cut));
+    }
+    // Release 0.3.0, which serves until an upgrade is done, does not know the parameter.
+    boolean again = !cut.isEmpty() || problem.path("field").asString("").equals("query");
+    return (again ? send.apply("") : answer).orThrow().json();
+  }
+
+  /**
+   * Notes the ports that the user's own operations delete, patch or disable by name. To cut those
+   * off is what was asked for, and a revocation must not fail for lack of an option.
+   */
+  void asksByName(List<? extends JsonNode> ops) {
+    ops.stream()
+        .filter(op -> op.path("kind").asString("").equals("port"))
+        .filter(op -> !ResourceFinder.is("put", op) || !op.path("enabled").asBoolean(true))
+        .forEach(op -> named.add(port(op)));
+  }
+
+  private boolean allowed(JsonNode cut) {
+    return force || cut.valueStream().map(ChangeOptions::port).allMatch(named::contains);
+  }
+
+  private static String port(JsonNode port) {
+    return Normalizer.normalize(
+        port.path("tenant").asString("") + "/" + port.path("name").asString(""),
+        Normalizer.Form.NFC);
+  }
+
+  private static String guests(JsonNode cut) {
+    return (cut.size() == 1 ? "a running guest:" : cut.size() + " running guests:")
+        + cut.valueStream()
+            .limit(MOST_LISTED)
+            .map(port -> "\n  port " + port(port) + " is up, and " + port.path("reason").asString())
+            .collect(Collectors.joining())
+        + (cut.size() > MOST_LISTED ? "\n  and " + (cut.size() - MOST_LISTED) + " more" : "");
+  }
+
+  private void warn(String text) {
+    command.commandLine().getErr().printf("tern: %s%n", text).flush();
   }
 
   /** Prints the answer, after a line for each operation in text, and returns the exit code. */
   int report(OutputOptions output, List<? extends JsonNode> ops, JsonNode answer) {
+    return report(output, ops, List.of(answer));
+  }
+
+  /** The same for operations that may have taken several changes. */
+  int report(OutputOptions output, List<? extends JsonNode> ops, List<JsonNode> answers) {
     output.print(
-        answer,
+        answers.size() == 1 ? answers.getFirst() : Map.of("changes", answers),
         out -> {
-          describe(out, ops, answer);
-          out.println(outcome(answer));
+          describe(out, ops, answers);
+          out.println(outcome(answers));
         });
-    return exitCode(answer);
+    return answers.stream().mapToInt(this::exitCode).max().orElse(0);
+  }
+
+  String outcome(List<JsonNode> answers) {
+    return answers.stream().map(this::outcome).collect(Collectors.joining(System.lineSeparator()));
   }
 
   int exitCode(JsonNode answer) {
@@ -131,7 +210,8 @@ final class ChangeOptions {
             : "");
   }
 
-  private static void describe(PrintWriter out, List<? extends JsonNode> ops, JsonNode answer) {
+  private static void describe(
+      PrintWriter out, List<? extends JsonNode> ops, List<JsonNode> answers) {
     TextTable table = new TextTable("OP", "RESOURCE", "");
     for (JsonNode op : ops) {
       if (op.path("op").asString("").equalsIgnoreCase("delete")) {
@@ -141,12 +221,27 @@ final class ChangeOptions {
             op.path("cascade").asBoolean(false) ? "with cascade" : "");
       }
     }
-    answer
-        .path("resources")
-        .forEach(
-            resource ->
-                table.row(
-                    "write", ResourceFinder.nameOf(resource), ResourceTables.allocated(resource)));
+    for (JsonNode answer : answers) {
+      answer
+          .path("resources")
+          .forEach(
+              resource ->
+                  table.row(
+                      "write",
+                      ResourceFinder.nameOf(resource),
+                      ResourceTables.allocated(resource)));
+      answer
+          .path("also_changed")
+          .forEach(
+              resource ->
+                  table.row(
+                      "also change",
+                      ResourceFinder.nameOf(resource),
+                      ResourceTables.allocated(resource)));
+      answer
+          .path("also_deleted")
+          .forEach(resource -> table.row("also delete", ResourceFinder.nameOf(resource), ""));
+    }
     table.print(out);
   }
 }

@@ -1,10 +1,14 @@
 package dev.tern.cli;
 
+import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +41,7 @@ final class DeleteCommand implements Callable<Integer> {
   @Option(
       names = {"-f", "--file"},
       paramLabel = "FILE",
-      description = "Delete what this file or folder puts.")
+      description = "Delete what this file or folder puts, unless it is gone already.")
   List<Path> files = List.of();
 
   @Option(
@@ -65,6 +69,7 @@ final class DeleteCommand implements Callable<Integer> {
               .distinct()
               .map(target -> ResourceFinder.op("delete", target).put("cascade", cascade))
               .toList();
+      change.asksByName(ops);
       return change.report(output, ops, change.submit(client, ops));
     }
   }
@@ -75,6 +80,36 @@ final class DeleteCommand implements Callable<Integer> {
           "--cascade goes with a named tenant or switch, not with -f");
     }
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
-    return new FileChange(manifest, change, output).submit(manifest.deletions(), null);
+    List<ObjectNode> ops = manifest.deletions();
+    try (TernClient client = change.connect()) {
+      var sender = new FileChange(manifest, change, output, client);
+      return sender.placing(() -> deleteWhatIsLeft(ops, sender, new ResourceFinder(client)));
+    }
+  }
+
+  private int deleteWhatIsLeft(List<ObjectNode> ops, FileChange sender, ResourceFinder finder) {
+    if (ops.isEmpty()) {
+      return sender.reportNothing("delete");
+    }
+    try {
+      return change.report(output, ops, sender.send(ops, null));
+    } catch (RefusedException refused) {
+      if (refused.status() != 404) {
+        throw refused;
+      }
+      Set<ResourceName> saved = new HashSet<>(finder.saved(ops).keySet());
+      List<ObjectNode> left =
+          ops.stream().filter(op -> saved.remove(ResourceFinder.nameOf(op))).toList();
+      if (left.size() == ops.size()) {
+        throw refused;
+      }
+      output.warn(
+          "skipped "
+              + (ops.size() - left.size())
+              + " of "
+              + ops.size()
+              + " resources, which are gone already");
+      return deleteWhatIsLeft(left, sender, finder);
+    }
   }
 }

@@ -29,7 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
     name = "drain",
     description = {
       "Move every port off some switches, in one change for each switch.",
-      "This rebinds the ports and prints where each went; moving the VMs is up to the compute service."
+      "This rebinds the ports and prints where each went; moving the VMs is up to the compute service.",
+      "A guest that still runs there would lose its network, so a port that is up needs --force."
     },
     footerHeading = "%nExamples:%n",
     footer = {"  tern drain hv-3 --dry-run", "  tern drain hv-3 hv-4 --to hv-7,hv-8 --wait"})

@@ -1,6 +1,5 @@
 package dev.tern.cli;
 
-import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
 import dev.tern.daemon.ExitCode;
@@ -10,8 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,6 +28,7 @@ import tools.jackson.databind.JsonNode;
       "  tern get switches",
       "  tern get ports -t shop",
       "  tern get ports --switch hv-3",
+      "  tern get ports -l app=shop --subnet web",
       "  tern get subnet shop/web -o yaml",
       "  tern get all -t shop -o yaml > shop.yaml"
     })
@@ -47,6 +49,30 @@ final class GetCommand implements Callable<Integer> {
 
   @Option(names = "--switch", paramLabel = "SWITCH", description = "Only the ports on this switch.")
   @Nullable String switchName;
+
+  @Option(
+      names = {"-l", "--label"},
+      paramLabel = "KEY[=VALUE]",
+      description = "Only those with this label, or with all of several.")
+  List<String> labels = List.of();
+
+  @Option(names = "--subnet", paramLabel = "SUBNET", description = "Only the ports in this subnet.")
+  @Nullable String subnet;
+
+  @Option(names = "--ip", paramLabel = "IP", description = "Only the ports with this address.")
+  @Nullable String ip;
+
+  @Option(
+      names = "--mac",
+      paramLabel = "MAC",
+      description = "Only the ports with this MAC address.")
+  @Nullable String mac;
+
+  @Option(
+      names = "--iface-id",
+      paramLabel = "ID",
+      description = "Only the port with this iface_id.")
+  @Nullable String ifaceId;
 
   @Option(
       names = "--wait-up",
@@ -70,15 +96,26 @@ final class GetCommand implements Callable<Integer> {
       throw new IllegalArgumentException("'all' takes no names; choose a tenant with --tenant");
     }
     Kind kind = all ? Kind.TENANT : KindName.parse(kindName);
-    if (switchName != null && (kind != Kind.PORT || !names.isEmpty())) {
-      throw new IllegalArgumentException("--switch goes with 'get ports' and no names");
+    if (Stream.of(switchName, subnet, ip, mac, ifaceId).anyMatch(Objects::nonNull)
+        && (kind != Kind.PORT || !names.isEmpty())) {
+      throw new IllegalArgumentException(
+          "--switch, --subnet, --ip, --mac and --iface-id go with 'get ports' and no names");
+    }
+    if (!labels.isEmpty() && !names.isEmpty()) {
+      throw new IllegalArgumentException("give --label or names, not both");
     }
     if (awaitUp && (kind != Kind.PORT || names.isEmpty())) {
       throw new IllegalArgumentException("--wait-up goes with 'get port' and names");
     }
     long deadline = System.nanoTime() + timeout.toNanos();
     try (TernClient api = client.connect(awaitUp ? timeout : Duration.ZERO)) {
-      ResourceFinder catalog = new ResourceFinder(api);
+      ResourceFinder catalog =
+          new ResourceFinder(api)
+              .where("label", labels.isEmpty() ? null : String.join(",", labels))
+              .where("subnet", subnet)
+              .where("ip", ip)
+              .where("mac", mac)
+              .where("iface_id", ifaceId);
       List<JsonNode> found =
           all
               ? everything(catalog)
@@ -123,7 +160,10 @@ final class GetCommand implements Callable<Integer> {
         .listEverywhere(kind)
         .orElseGet(
             () ->
-                Parallel.map(catalog.names(Kind.TENANT), each -> listIfThere(catalog, kind, each))
+                // A tenant that nobody named may be deleted while the others are listed.
+                Parallel.map(
+                        new ResourceFinder(catalog.client()).names(Kind.TENANT),
+                        each -> ResourceFinder.ifThere(() -> catalog.list(kind, each)))
                     .stream()
                     .flatMap(List::stream)
                     .toList());
@@ -133,7 +173,7 @@ final class GetCommand implements Callable<Integer> {
   private List<JsonNode> everything(ResourceFinder catalog) {
     List<JsonNode> tenants =
         tenant.name == null
-            ? catalog.list(Kind.TENANT, "")
+            ? new ResourceFinder(catalog.client()).list(Kind.TENANT, "")
             : List.of(catalog.get(ResourceName.ofTenant(tenant.name)));
     List<Kind> kinds = Arrays.stream(Kind.values()).filter(Kind::inTenant).toList();
     Map<String, List<JsonNode>> byOwner =
@@ -142,21 +182,11 @@ final class GetCommand implements Callable<Integer> {
             .collect(Collectors.groupingBy(resource -> resource.path("tenant").asString()));
     List<JsonNode> all = new ArrayList<>();
     for (JsonNode owner : tenants) {
-      all.add(owner);
+      if (labels.isEmpty()) {
+        all.add(owner);
+      }
       all.addAll(byOwner.getOrDefault(owner.path("name").asString(), List.of()));
     }
     return all;
-  }
-
-  /** A tenant that nobody named may be deleted while the others are listed. */
-  private static List<JsonNode> listIfThere(ResourceFinder catalog, Kind kind, String owner) {
-    try {
-      return catalog.list(kind, owner);
-    } catch (RefusedException refused) {
-      if (refused.status() == 404) {
-        return List.of();
-      }
-      throw refused;
-    }
   }
 }

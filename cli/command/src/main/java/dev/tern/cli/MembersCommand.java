@@ -71,8 +71,8 @@ final class MembersCommand {
     view.put("address", one.api().getFirst().toString());
     try (var api = new TernClient(one, ANSWER_LIMIT)) {
       return view.setAll(api.once(PATH).orThrow().json().asObject());
-    } catch (UnavailableException _) {
-      return view.put("role", "unreachable");
+    } catch (UnavailableException e) {
+      return view.put("role", "unreachable").put("waiting_for", e.getMessage());
     }
   }
 

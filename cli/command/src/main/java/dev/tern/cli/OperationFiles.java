@@ -30,6 +30,9 @@ final class OperationFiles {
   /** The last operation on each kind, tenant and name, as an index into {@link #ops}. */
   private final Map<List<JsonNode>, Integer> latest = new HashMap<>();
 
+  /** Whether a document said that its list is empty, as an export of nothing does. */
+  private boolean listsNothing;
+
   private OperationFiles() {}
 
   /** Reads files, the YAML and JSON files in folders, and standard input for {@code -}. */
@@ -46,7 +49,7 @@ final class OperationFiles {
         }
       }
     }
-    if (manifest.ops.isEmpty()) {
+    if (manifest.ops.isEmpty() && !manifest.listsNothing) {
       throw new IllegalArgumentException(
           "found no resources in "
               + String.join(", ", paths.stream().map(Path::toString).toList()));
@@ -70,12 +73,27 @@ final class OperationFiles {
         .toList();
   }
 
-  /** Where the operation and field that a problem document names were written, if it names any. */
-  @Nullable YamlValue sourceOf(JsonNode problem) {
-    int op = problem.path("op").asInt(-1);
-    return op < 0 || op >= sources.size()
-        ? null
-        : sources.get(op).nearest(problem.path("field").asString(""));
+  /** Whether every resource is as {@code tern get} printed it. */
+  boolean isExport() {
+    return sources.stream().allMatch(OperationFiles::describes)
+        && ops.stream().allMatch(op -> op.has("revision"));
+  }
+
+  /** Where a field of an operation was written. For one made up later, where its resource was. */
+  @SuppressWarnings("ReferenceEquality") // Two operations may be equal.
+  @Nullable YamlValue sourceOf(JsonNode op, String field) {
+    for (int i = 0; i < ops.size(); i++) {
+      if (ops.get(i) == op) {
+        return sources.get(i).nearest(field);
+      }
+    }
+    Integer index = latest.get(identity(op));
+    return index == null ? null : sources.get(index);
+  }
+
+  /** Kind, tenant and name as they were written, which need not be valid. */
+  static List<JsonNode> identity(JsonNode op) {
+    return List.of(op.path("kind"), op.path("tenant"), op.path("name"));
   }
 
   private static List<Path> filesAt(Path path) throws IOException {
@@ -101,6 +119,7 @@ final class OperationFiles {
 
   private void add(YamlValue value, @Nullable String tenant) {
     if (value.isList()) {
+      listsNothing |= value.items().isEmpty();
       value.items().forEach(item -> add(item, tenant));
     } else if (value.members().keySet().stream().anyMatch(LISTS::contains)
         && !value.members().containsKey("name")) {
@@ -127,7 +146,8 @@ final class OperationFiles {
             (key, value) -> {
               if (LISTS.contains(key)) {
                 add(value, tenant);
-              } else if (!key.equals("tenant") && !key.equals("next") && !key.startsWith("x-")) {
+              } else if (!List.of("tenant", "next", "cursor").contains(key)
+                  && !key.startsWith("x-")) {
                 throw value.error(
                     Suggestions.quote(key)
                         + " is not known here"
@@ -155,8 +175,7 @@ final class OperationFiles {
     if (tenant != null && kind.filter(Kind::inTenant).isPresent()) {
       op.putIfAbsent("tenant", op.stringNode(tenant));
     }
-    Integer earlier =
-        latest.put(List.of(op.path("kind"), op.path("tenant"), op.path("name")), ops.size());
+    Integer earlier = latest.put(identity(op), ops.size());
     if (earlier != null
         && op.has("name")
         && describes(value)

@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.node.Json;
+import dev.tern.node.Suggestions;
 import java.io.PrintWriter;
 import java.util.function.Consumer;
 import picocli.CommandLine.Model.CommandSpec;
@@ -33,6 +34,12 @@ final class OutputOptions {
 
   PrintWriter err() {
     return command.commandLine().getErr();
+  }
+
+  /** One line on standard error. */
+  void warn(String text) {
+    err().println("tern: " + Suggestions.printable(text));
+    err().flush();
   }
 
   /** Prints a result as JSON or YAML, or lets {@code asText} print it for people. */

@@ -4,17 +4,27 @@ import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
+import java.text.Normalizer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Reads resources through the API, and works out which one a typed name means. */
-record ResourceFinder(TernClient client) {
+record ResourceFinder(TernClient client, String filter) {
   private static final int PAGE = 1_000;
+
+  ResourceFinder(TernClient client) {
+    this(client, "");
+  }
 
   /** The start of an operation. */
   static ObjectNode op(String verb, ResourceName target) {
@@ -24,11 +34,20 @@ record ResourceFinder(TernClient client) {
         .put("name", target.name());
   }
 
+  static boolean is(String verb, JsonNode op) {
+    return op.path("op").asString("").equalsIgnoreCase(verb);
+  }
+
   static ResourceName nameOf(JsonNode resource) {
     return new ResourceName(
         KindName.parse(resource.path("kind").asString("")),
-        resource.path("tenant").asString(""),
-        resource.path("name").asString(""));
+        composed(resource.path("tenant")),
+        composed(resource.path("name")));
+  }
+
+  /** As the cluster reads a name. */
+  private static String composed(JsonNode name) {
+    return Normalizer.normalize(name.asString("").strip(), Normalizer.Form.NFC);
   }
 
   JsonNode get(ResourceName name) {
@@ -37,6 +56,45 @@ record ResourceFinder(TernClient client) {
 
   JsonNode get(ResourceName name, String query) {
     return client.get(KindName.path(name.kind(), name.tenant(), name.name()) + query);
+  }
+
+  /** Those of the named resources that exist. */
+  Map<ResourceName, JsonNode> saved(Collection<? extends JsonNode> named) {
+    Map<String, List<ResourceName>> byList =
+        named.stream()
+            .map(ResourceFinder::nameOf)
+            .collect(Collectors.groupingBy(name -> KindName.path(name.kind(), name.tenant())));
+    Map<ResourceName, JsonNode> saved = new HashMap<>();
+    Parallel.map(
+            List.copyOf(byList.values()),
+            names ->
+                names.size() == 1
+                    ? ifThere(() -> List.of(get(names.getFirst())))
+                    : ifThere(() -> list(names.getFirst().kind(), names.getFirst().tenant())))
+        .forEach(found -> found.forEach(resource -> saved.put(nameOf(resource), resource)));
+    saved
+        .keySet()
+        .retainAll(byList.values().stream().flatMap(List::stream).collect(Collectors.toSet()));
+    return saved;
+  }
+
+  /** What the read gives, or nothing after a 404. */
+  static List<JsonNode> ifThere(Supplier<List<JsonNode>> read) {
+    try {
+      return read.get();
+    } catch (RefusedException refused) {
+      if (refused.status() == 404) {
+        return List.of();
+      }
+      throw refused;
+    }
+  }
+
+  /** The same, with lists that hold only what a query parameter selects. */
+  ResourceFinder where(String parameter, @Nullable String value) {
+    return value == null
+        ? this
+        : new ResourceFinder(client, filter + parameter + "=" + TernClient.escape(value) + "&");
   }
 
   List<JsonNode> list(Kind kind, String tenant) {
@@ -61,7 +119,10 @@ record ResourceFinder(TernClient client) {
 
   List<JsonNode> portsOn(String switchName) {
     return client
-        .get(KindName.path(Kind.SWITCH, "", switchName) + "/ports")
+        .get(
+            KindName.path(Kind.SWITCH, "", switchName)
+                + "/ports"
+                + (filter.isEmpty() ? "" : "?" + filter))
         .path("items")
         .valueStream()
         .toList();
@@ -94,7 +155,7 @@ record ResourceFinder(TernClient client) {
     List<JsonNode> all = new ArrayList<>();
     String after = "";
     while (true) {
-      JsonNode page = client.get(query + "limit=" + PAGE + after);
+      JsonNode page = client.get(query + filter + "limit=" + PAGE + after);
       page.path("items").forEach(all::add);
       if (!page.hasNonNull("next")) {
         return all;

@@ -50,23 +50,25 @@ final class ResourceTables {
                     field ->
                         (field.equals("name") ? kind.toString() : field).toUpperCase(Locale.ROOT))
                 .toArray(String[]::new));
-    rows.forEach(row -> table.row(columns.stream().map(field -> cell(row.path(field))).toArray()));
+    rows.forEach(
+        row -> table.row(columns.stream().map(field -> cell(field, row.path(field))).toArray()));
     return table;
   }
 
-  private static String cell(JsonNode value) {
+  static String cell(String field, JsonNode value) {
+    boolean labels = field.equals("labels");
     String text;
     if (value.isArray()) {
-      text = value.valueStream().map(ResourceTables::cell).collect(Collectors.joining(", "));
-    } else if (value.has("direction")) {
+      text = value.valueStream().map(item -> cell(field, item)).collect(Collectors.joining(", "));
+    } else if (!labels && value.has("direction")) {
       text = rule(value);
-    } else if (value.has("nexthop")) {
+    } else if (!labels && value.has("nexthop")) {
       text = value.path("destination").asString() + " via " + value.get("nexthop").asString();
     } else if (value.isObject()) {
       text =
           value
               .propertyStream()
-              .map(member -> member.getKey() + "=" + member.getValue())
+              .map(member -> member.getKey() + "=" + cell("", member.getValue()))
               .collect(Collectors.joining(" "));
     } else {
       text = value.asString("");

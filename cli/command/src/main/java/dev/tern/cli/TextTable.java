@@ -1,5 +1,6 @@
 package dev.tern.cli;
 
+import dev.tern.node.Suggestions;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,20 +17,13 @@ final class TextTable {
   }
 
   TextTable row(Object... values) {
-    List<String> cells = Arrays.stream(values).map(v -> printable(String.valueOf(v))).toList();
+    List<String> cells =
+        Arrays.stream(values).map(v -> Suggestions.printable(String.valueOf(v))).toList();
     for (int i = 0; i < cells.size(); i++) {
       widths[i] = Math.max(widths[i], cells.get(i).length());
     }
     rows.add(cells);
     return this;
-  }
-
-  private static String printable(String text) {
-    char[] chars = text.toCharArray();
-    for (int i = 0; i < chars.length; i++) {
-      chars[i] = Character.isISOControl(chars[i]) ? '?' : chars[i];
-    }
-    return new String(chars);
   }
 
   /** Flushes once, at the end. */

@@ -124,7 +124,7 @@ final class TraceCommand implements Runnable {
         String rule = step.rule() == null ? "(no rule matches)" : step.rule();
         out.printf("      %s %-10s %s%n", step.host(), step.table(), rule);
       }
-      if (step.text() != null && !step.text().equals(trace.reason())) {
+      if (step.text() != null && !trace.reason().startsWith(step.text())) {
         out.println("  " + (step.host() == null ? "" : step.host() + ": ") + step.text());
       }
     }

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.YamlUnicodeReader;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
@@ -42,6 +44,8 @@ record YamlValue(String file, int line, Node node, int depth) {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final Map<Kind, JsonNode> OPERATIONS =
       Arrays.stream(Kind.values()).collect(Collectors.toMap(kind -> kind, YamlValue::operation));
+  private static final Pattern COMMENT = Pattern.compile("(^|[\\s,\\[{])/[/*]");
+  private static final Set<String> FREE_TEXT = Set.of("description", "labels");
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
@@ -54,14 +58,24 @@ record YamlValue(String file, int line, Node node, int depth) {
             .setBufferSize(1 << 16)
             .build();
     List<YamlValue> documents = new ArrayList<>();
+    String text = "";
     try {
-      String text = new YamlUnicodeReader(in).readAllAsString();
+      text = new YamlUnicodeReader(in).readAllAsString();
       // JSON is YAML, except that it may be indented with tabs.
       boolean json = text.stripLeading().startsWith("{") || text.stripLeading().startsWith("[");
       new Compose(settings)
           .composeAllFromString(json ? text.replace('\t', ' ') : text)
           .forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
     } catch (MarkedYamlEngineException e) {
+      List<String> lines = text.lines().toList();
+      int last = e.getProblemMark().map(Mark::getLine).orElse(0);
+      int first = e.getContextMark().map(Mark::getLine).orElse(last);
+      for (int i = Math.max(0, first - 1); i <= last && i < lines.size(); i++) {
+        String slip = slip(lines.get(i).replaceAll("\"[^\"]*\"|'[^']*'|(^| )#.*", ""));
+        if (slip != null) {
+          throw new IllegalArgumentException(file + ":" + (i + 1) + ": " + slip, e);
+        }
+      }
       String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");
       String context =
           e.getContextMark()
@@ -76,6 +90,28 @@ record YamlValue(String file, int line, Node node, int depth) {
       throw new IllegalArgumentException(file + ": it is not UTF-8 text; save it as UTF-8", e);
     }
     return documents;
+  }
+
+  /** What is wrong with unquoted text that looks right to its writer, if anything is. */
+  private static @Nullable String slip(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c > ' ' && Character.isSpaceChar(c)) {
+        return "this line has a no-break space or the like (U+%04X); type a plain space instead"
+            .formatted((int) c);
+      }
+    }
+    return text.contains("/") && COMMENT.matcher(text).find()
+        ? "'//' and '/*' start no comment in YAML or JSON; remove it, or use '#'"
+        : null;
+  }
+
+  private void checkSlip() {
+    String slip =
+        node instanceof ScalarNode scalar && scalar.isPlain() ? slip(scalar.getValue()) : null;
+    if (slip != null) {
+      throw error(slip);
+    }
   }
 
   boolean isList() {
@@ -106,6 +142,7 @@ record YamlValue(String file, int line, Node node, int depth) {
     for (NodeTuple member :
         node instanceof MappingNode object ? object.getValue() : List.<NodeTuple>of()) {
       YamlValue key = child(member.getKeyNode(), member.getKeyNode());
+      key.checkSlip();
       YamlValue first = members.put(key.text(), child(member.getKeyNode(), member.getValueNode()));
       if (first != null) {
         throw key.error(
@@ -132,7 +169,7 @@ record YamlValue(String file, int line, Node node, int depth) {
   JsonNode toJson() {
     YamlValue kind = members().get("kind");
     String typed = kind != null && kind.node instanceof ScalarNode ? kind.text() : "";
-    return toJson(KindName.find(typed).map(OPERATIONS::get).orElse(JSON.missingNode()));
+    return toJson(KindName.find(typed).map(OPERATIONS::get).orElse(JSON.missingNode()), "");
   }
 
   String place() {
@@ -146,25 +183,44 @@ record YamlValue(String file, int line, Node node, int depth) {
   private static JsonNode operation(Kind kind) {
     ObjectNode schema = Schema.of(kind).describe(Schema.Form.SAVED);
     ObjectNode properties = schema.withObjectProperty("properties");
+    if (properties.has("rules")) {
+      properties
+          .set("add_rules", properties.get("rules"))
+          .set("remove_rules", properties.get("rules"));
+    }
     properties.putObject("if_revision").put("type", "integer");
     properties.putObject("revision").put("type", "integer");
     properties.putObject("cascade").put("type", "boolean");
     return schema;
   }
 
-  private JsonNode toJson(JsonNode schema) {
+  /** The path is such as {@code rules[].protocol}. */
+  private JsonNode toJson(JsonNode schema, String path) {
     if (node instanceof MappingNode) {
       ObjectNode object = JSON.objectNode();
       members()
           .forEach(
-              (key, value) -> object.set(key, value.toJson(schema.path("properties").path(key))));
+              (key, value) ->
+                  object.set(
+                      key,
+                      value.toJson(
+                          schema.path("properties").path(key),
+                          path.isEmpty() ? key : path + "." + key)));
       return object;
     }
     if (isList()) {
       return JSON.arrayNode()
-          .addAll(items().stream().map(item -> item.toJson(schema.path("items"))).toList());
+          .addAll(
+              items().stream()
+                  .map(item -> item.toJson(schema.path("items"), path + "[]"))
+                  .toList());
+    }
+    int dot = path.indexOf('.');
+    if (!FREE_TEXT.contains(dot < 0 ? path : path.substring(0, dot))) {
+      checkSlip();
     }
     if (isNull()) {
+      checkMeant(schema, path);
       return JSON.nullNode();
     }
     String word = text().strip().toLowerCase(Locale.ROOT);
@@ -175,6 +231,22 @@ record YamlValue(String file, int line, Node node, int depth) {
     return type.equals("boolean") && (YES.contains(word) || NO.contains(word))
         ? JSON.booleanNode(YES.contains(word))
         : JSON.stringNode(text());
+  }
+
+  /**
+   * A template whose variable is unset leaves a blank, or in JSON a null. Read as "left out", that
+   * would mean any address, any port or no limit. Only an empty list or note is harmless.
+   */
+  private void checkMeant(JsonNode schema, String path) {
+    boolean inList = path.contains("[]");
+    if (inList || (text().isEmpty() && !schema.has("items") && !FREE_TEXT.contains(path))) {
+      throw error(
+          path.replace("[]", "")
+              + " has no value; give one, or "
+              + (inList
+                  ? "leave it out. In a rule, what is left out matches everything"
+                  : "leave it out, or write null"));
+    }
   }
 
   private YamlValue child(Node placedAt, Node value) {

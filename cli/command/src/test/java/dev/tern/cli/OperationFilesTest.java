@@ -53,6 +53,15 @@ class OperationFilesTest {
   }
 
   @Test
+  void aBlankListOrNoteIsHarmlessAndAnExportMayBeEmpty() throws IOException {
+    assertThat(
+            read("kind: security_group\nrules:\nlabels:\ndescription: a // b".getBytes(UTF_8))
+                .ops())
+        .hasSize(1);
+    assertThat(read("items: []".getBytes(UTF_8)).ops()).isEmpty();
+  }
+
+  @Test
   void typesAValueByItsField() throws IOException {
     assertThat(
             read("""
@@ -81,7 +90,16 @@ class OperationFilesTest {
       kind: port;  name: a                        | in.yaml:2: not valid YAML or JSON
       tenant: a;resource:;- {kind: port}          | in.yaml:2: expected 'kind' and 'name', or a list under 'resources'; did you mean "resources"?
       tenat: a;resources: []                      | in.yaml:1: "tenat" is not known here; did you mean "tenant"?
-      - just text                                 | in.yaml:1: expected a resource
+      kind: security_group;rules:;- remote_cidr: | in.yaml:3: rules.remote_cidr has no value
+            {kind: security_group, add_rules: [{port_min: null}]} | in.yaml:1: add_rules.port_min has no value
+            kind: port;filtered:;name: a                | in.yaml:2: filtered has no value
+            kind: tenant;quota:;  ports:                | in.yaml:3: quota.ports has no value
+            kind:\u00a0port;name: a                     | in.yaml:1: this line has a no-break space
+            kind: port;\u00a0\u00a0name: a               | in.yaml:2: this line has a no-break space
+            kind: port;enabled: no // for now           | in.yaml:2: '//' and '/*' start no comment
+            // web;{"kind": "port"}                     | in.yaml:1: '//' and '/*' start no comment
+            {"kind": "port", // web;"name": "a"}        | in.yaml:1: '//' and '/*' start no comment
+            - just text                                 | in.yaml:1: expected a resource
       &loop [*loop]                               | an alias refers to itself
       `# nothing`                                 | found no resources in
       """)
@@ -112,15 +130,9 @@ class OperationFilesTest {
     Files.writeString(dir.resolve("notes.txt"), "not: [yaml");
     OperationFiles manifest = OperationFiles.read(List.of(dir), "a");
     assertThat(manifest.ops()).extracting(op -> op.has("tenant")).containsExactly(false, true);
-    assertThat(
-            manifest
-                .sourceOf(Json.MAPPER.readTree("{\"op\": 1, \"field\": \"rules[1].protocol\"}"))
-                .place())
+    assertThat(manifest.sourceOf(manifest.ops().get(1), "rules[1].protocol").place())
         .endsWith("2.yaml:6");
-    assertThat(
-            manifest
-                .sourceOf(Json.MAPPER.readTree("{\"op\": 1, \"field\": \"rules[1].port_min\"}"))
-                .place())
+    assertThat(manifest.sourceOf(manifest.ops().get(1), "rules[1].port_min").place())
         .endsWith("2.yaml:5");
   }
 

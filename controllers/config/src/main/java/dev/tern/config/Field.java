@@ -120,13 +120,23 @@ final class Field<T> {
     return type;
   }
 
+  /** Generators of clients make a class of their own for a union, so this avoids one if it can. */
+  private static ObjectNode orNull(ObjectNode schema) {
+    if (schema.path("type").isString() && !schema.has("enum")) {
+      String type = schema.get("type").asString();
+      schema.putArray("type").add(type).add("null");
+      return schema;
+    }
+    ObjectNode union = Json.MAPPER.createObjectNode();
+    union.putArray("anyOf").add(schema).addObject().put("type", "null");
+    return union;
+  }
+
   /** Its JSON Schema. */
   ObjectNode describe(Schema.Form form) {
     ObjectNode schema = type.describe().apply(form);
     if (form != Schema.Form.SAVED && !required) {
-      ObjectNode value = schema;
-      schema = Json.MAPPER.createObjectNode();
-      schema.putArray("anyOf").add(value).addObject().put("type", "null");
+      schema = orNull(schema);
     }
     String text = ((operatorsOnly ? "Operators only. " : "") + description).strip();
     if (!text.isEmpty()) {

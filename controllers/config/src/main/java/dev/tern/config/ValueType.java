@@ -109,7 +109,7 @@ record ValueType<T>(
         (json, value) -> json.writeString(words.get(values.indexOf(value))),
         (out, value) -> out.writeByte(all.get(values.indexOf(value)).id()),
         in -> byId.read(in).value(),
-        _ -> Json.MAPPER.createObjectNode().set("enum", Json.MAPPER.valueToTree(words)),
+        _ -> keyword("type", "string").set("enum", Json.MAPPER.valueToTree(words)),
         value -> all.get(values.indexOf(value)).level());
   }
 

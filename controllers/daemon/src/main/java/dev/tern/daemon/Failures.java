@@ -1,10 +1,13 @@
 package dev.tern.daemon;
 
+import dev.tern.node.Suggestions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -21,7 +24,7 @@ public final class Failures {
 
   static int reportUsage(ParameterException failure, String[] args) {
     CommandLine command = failure.getCommandLine();
-    command.getErr().println("tern: " + failure.getMessage());
+    command.getErr().println("tern: " + Suggestions.printable(describe(failure)));
     UnmatchedArgumentException.printSuggestions(failure, command.getErr());
     if (args.length == 0) {
       command.usage(command.getErr());
@@ -32,7 +35,13 @@ public final class Failures {
   }
 
   public static void tell(Exception failure, CommandLine command) {
-    command.getErr().println("tern: " + describe(failure));
+    command
+        .getErr()
+        .println(
+            "tern: "
+                + Stream.of(describe(failure).split("\n", -1))
+                    .map(Suggestions::printable)
+                    .collect(Collectors.joining("\n")));
     if (System.getenv("TERN_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }

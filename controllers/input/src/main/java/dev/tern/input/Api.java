@@ -115,6 +115,14 @@ final class Api implements RequestHandler {
     return access;
   }
 
+  static void refuseCompute(Access access) {
+    if (access.role() == Access.Role.COMPUTE) {
+      throw new Refusal(
+          Problem.Code.FORBIDDEN,
+          "a compute service may only read ports and events, and bind ports");
+    }
+  }
+
   private static Refusal unauthenticated(String reason) {
     return new Refusal(Problem.Code.UNAUTHENTICATED, reason);
   }
@@ -123,10 +131,8 @@ final class Api implements RequestHandler {
     Routes.Match match = routes.match(request);
     Routes.Route route = match.route();
     Call call = new Call(request, who.caller, who.access, match.variables());
-    if (who.access.role() == Access.Role.COMPUTE && !route.forCompute()) {
-      throw new Refusal(
-          Problem.Code.FORBIDDEN,
-          "a compute service may only read ports and events, and bind ports");
+    if (!route.forCompute()) {
+      refuseCompute(who.access);
     }
     if (who.access.isOperator()) {
       return route.handler().answer(call);

@@ -8,6 +8,7 @@ import dev.tern.node.Json;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -27,21 +28,65 @@ final class ApiDocument {
     schemas = document.withObject("/components/schemas");
   }
 
-  static byte[] completed(byte[] written) {
+  /** As it is served. An answer may have further members, so that clients outlast an upgrade. */
+  static byte[] served(byte[] written) {
+    ObjectNode document = strict(written);
+    allowMore(document.get("paths"));
+    // The usual Java client cannot print a union of a list and a number.
+    document.withObject("/components/schemas/PendingSwitches").remove("oneOf");
+    document
+        .at("/components/schemas")
+        .forEachEntry(
+            (name, schema) -> {
+              if (!name.matches("Change|.*(Fields|Patch|Operation)")) {
+                allowMore(schema);
+              }
+            });
+    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(document);
+  }
+
+  private static void allowMore(JsonNode schema) {
+    if (schema instanceof ObjectNode object && object.path("additionalProperties").isBoolean()) {
+      object.remove("additionalProperties");
+    }
+    schema.forEach(ApiDocument::allowMore);
+  }
+
+  /** With exactly the members that this release has. */
+  static ObjectNode strict(byte[] written) {
     ObjectNode document = (ObjectNode) Json.MAPPER.readTree(written);
     var additions = new ApiDocument(document);
     for (Kind kind : Kind.values()) {
       additions.addSchemas(kind);
       additions.addCalls(kind);
     }
-    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(document);
+    widenIntegers(document);
+    return document;
+  }
+
+  /** Without a format, generated clients keep a number in 32 bits. */
+  private static void widenIntegers(JsonNode schema) {
+    JsonNode type = schema.path("type");
+    if (schema instanceof ObjectNode object
+        && (type.isArray() ? type.get(0) : type).asString("").equals("integer")) {
+      object.put("format", object.has("maximum") ? "int32" : "int64");
+    }
+    schema.forEach(ApiDocument::widenIntegers);
   }
 
   private void addSchemas(Kind kind) {
     String type = camel(kind.toString());
-    schemas.withObjectProperty("Kind").withArrayProperty("enum").add(kind.toString());
+    schemas
+        .withObjectProperty("Kind")
+        .put("type", "string")
+        .withArrayProperty("enum")
+        .add(kind.toString());
     if (kind.inTenant()) {
-      schemas.withObjectProperty("KindInTenant").withArrayProperty("enum").add(kind.toString());
+      schemas
+          .withObjectProperty("KindInTenant")
+          .put("type", "string")
+          .withArrayProperty("enum")
+          .add(kind.toString());
     }
     Schema<?> schema = Schema.of(kind);
     schemas.set(type + "Fields", schema.describe(Form.PUT));
@@ -52,6 +97,11 @@ final class ApiDocument {
     ObjectNode saved = named(kind, schema.describe(Form.SAVED));
     require(saved, "revision", node().put("type", "integer"));
     addChoice("Resource", type, saved);
+    schemas
+        .withObject("/Resource/discriminator")
+        .put("propertyName", "kind")
+        .withObjectProperty("mapping")
+        .put(kind.toString(), "#/components/schemas/" + type);
 
     for (Verb verb : Verb.values()) {
       ObjectNode operation =
@@ -62,7 +112,7 @@ final class ApiDocument {
                 case PATCH -> schema.describe(Form.PATCH);
                 case DELETE -> node().put("type", "object");
               });
-      require(operation, "op", node().put("const", verb.toString()));
+      require(operation, "op", word(verb.toString()));
       ObjectNode properties = operation.withObjectProperty("properties");
       properties
           .putObject("if_revision")
@@ -76,7 +126,7 @@ final class ApiDocument {
       if (verb == Verb.DELETE && !kind.inTenant()) {
         properties.putObject("cascade").put("type", "boolean");
       }
-      addChoice("Operation", camel(verb.toString()) + type, operation);
+      addChoice("Operation", camel(verb.toString()) + type + "Operation", operation);
     }
   }
 
@@ -87,12 +137,19 @@ final class ApiDocument {
 
   /** Adds the members that say which resource it is, and allows no unknown ones. */
   private static ObjectNode named(Kind kind, ObjectNode schema) {
-    require(schema, "kind", node().put("const", kind.toString()));
+    require(schema, "kind", word(kind.toString()));
     if (kind.inTenant()) {
       require(schema, "tenant", ref("schemas", "Name"));
     }
     require(schema, "name", ref("schemas", "Name"));
     return schema.put("additionalProperties", false);
+  }
+
+  /** Generators check an enum, where they ignore a const. */
+  private static ObjectNode word(String only) {
+    ObjectNode schema = node().put("type", "string");
+    schema.putArray("enum").add(only);
+    return schema;
   }
 
   private static void require(ObjectNode schema, String name, ObjectNode member) {
@@ -114,9 +171,17 @@ final class ApiDocument {
     ObjectNode page = node().put("type", "object").put("additionalProperties", false);
     require(page, "items", node().put("type", "array").set("items", ref("schemas", type)));
     page.withObjectProperty("properties").putObject("next").put("type", "string");
+    require(page, "cursor", ref("schemas", "ListCursor"));
+    schemas.set(type + "List", page);
     String summary = "List " + kind.plural().replace('_', ' ') + " by name";
-    ObjectNode list = call("list" + camel(kind.plural()), summary, kind == Kind.SWITCH, ok(page));
-    collection.set("get", takes(list, List.of("limit", "after")));
+    ObjectNode list =
+        call(
+            "list" + camel(kind.plural()),
+            summary,
+            kind == Kind.SWITCH,
+            ok(ref("schemas", type + "List")));
+    collection.set(
+        "get", takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)));
 
     ObjectNode get =
         call("get" + type, "Read " + one, kind == Kind.SWITCH, ok(ref("schemas", type)));

@@ -21,14 +21,10 @@ final class Assets {
           "/status.css", load("status.css", "text/css; charset=utf-8"),
           "/status.js", load("status.js", SCRIPT),
           "/charts.js", load("charts.js", SCRIPT),
-          "/v1/openapi.json", serve(apiDocument(), Response.JSON));
+          "/v1/openapi.json", serve(ApiDocument.served(read("openapi.json")), Response.JSON));
 
   @Nullable Response find(String path) {
     return byPath.get(path);
-  }
-
-  static byte[] apiDocument() {
-    return ApiDocument.completed(read("openapi.json"));
   }
 
   private static Response load(String name, String contentType) {
@@ -42,7 +38,7 @@ final class Assets {
         .withHeader("Cache-Control", "no-cache");
   }
 
-  private static byte[] read(String name) {
+  static byte[] read(String name) {
     try (InputStream in = Objects.requireNonNull(Assets.class.getResourceAsStream(name), name)) {
       return in.readAllBytes();
     } catch (IOException e) {

@@ -97,6 +97,10 @@ record DryRunAnswers(
     return Responses.object(
         json -> {
           counts.accept(json.writeObjectPropertyStart("dry_run"));
+          List<Cutoff> cut = Cutoff.of(run, configuration.upPorts());
+          if (!cut.isEmpty()) {
+            json.writePOJOProperty("cuts_off", cut);
+          }
           Responses.writeList(
               json.writeEndObject(), "resources", ports.show(run.answer().resources(), false));
           if (!run.alsoChanged().isEmpty()) {

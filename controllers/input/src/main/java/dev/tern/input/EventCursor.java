@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -24,6 +25,11 @@ record EventCursor(long cluster, Place next, List<Place> awaited) {
 
   /** One change, by its group and its index there. */
   record Place(long group, int index) {}
+
+  /** For a follower who has seen everything through a group. */
+  static EventCursor after(Position seen) {
+    return new EventCursor(seen.cluster(), new Place(seen.group() + 1, 0), List.of());
+  }
 
   static EventCursor parse(String text) {
     if (!SHAPE.matcher(text).matches()) {

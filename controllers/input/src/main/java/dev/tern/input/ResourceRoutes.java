@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,11 +41,19 @@ record ResourceRoutes(
       boolean forTenants = kind != Kind.SWITCH;
       String options = kind == Kind.PORT ? "?wait&timeout" : "";
       routes.add("GET " + item(kind) + options, forTenants, call -> get(call, kind));
-      routes.add("GET " + collection(kind) + "?limit&after", forTenants, call -> list(call, kind));
+      routes.add(
+          "GET " + collection(kind) + "?limit&after&" + filters(kind),
+          forTenants,
+          call -> list(call, kind));
     }
-    routes.forOperators("GET /v1/resources?kind&limit&after", this::listEverywhere);
-    routes.forOperators("GET " + item(Kind.SWITCH) + "/ports", this::portsOn);
+    routes.forOperators(
+        "GET /v1/resources?kind&limit&after&" + filters(Kind.PORT), this::listEverywhere);
+    routes.forOperators("GET " + item(Kind.SWITCH) + "/ports?" + filters(Kind.PORT), this::portsOn);
     routes.forOperators("GET " + item(Kind.SWITCH) + "/rules", this::rules);
+  }
+
+  private static String filters(Kind kind) {
+    return String.join("&", ListFilter.parameters(kind));
   }
 
   private CompletableFuture<Response> get(Call call, Kind kind) {
@@ -86,7 +95,7 @@ record ResourceRoutes(
         workers.bulk(call),
         catalog -> {
           var items = catalog.list(call.access(), kind, call.variable("tenant"), after);
-          return page(call, catalog, items, limit, PAGE_BYTES, Resource::name);
+          return page(call, catalog, kind, items, limit, PAGE_BYTES, Resource::name);
         });
   }
 
@@ -98,6 +107,9 @@ record ResourceRoutes(
             .filter(each -> each.toString().equals(given))
             .findFirst()
             .orElseThrow(() -> Call.invalid("kind", "one of " + kinds, given));
+    if (kind != Kind.PORT) {
+      Api.refuseCompute(call.access());
+    }
     String[] after =
         Objects.requireNonNullElse(call.request().parameter("after"), "").split("/", 2);
     var start = new ResourceName(kind, after[0], after.length > 1 ? after[1] : "");
@@ -109,6 +121,7 @@ record ResourceRoutes(
             page(
                 call,
                 catalog,
+                kind,
                 catalog.listEverywhere(start),
                 limit,
                 PAGE_BYTES,
@@ -132,39 +145,52 @@ record ResourceRoutes(
                       Comparator.comparing(Resource::name)
                           .thenComparing(port -> catalog.get(Kind.TENANT, port.tenant()).name()))
                   .iterator();
-          return page(call, catalog, bound, Integer.MAX_VALUE, Integer.MAX_VALUE, Resource::name);
+          return page(
+              call,
+              catalog,
+              Kind.PORT,
+              bound,
+              Integer.MAX_VALUE,
+              Integer.MAX_VALUE,
+              Resource::name);
         });
   }
 
   private Response page(
       Call call,
       Catalog catalog,
+      Kind kind,
       Iterator<Resource> items,
       int limit,
       int enoughBytes,
       Function<Resource, String> place) {
+    var filter = ListFilter.of(call, kind);
+    String cursor =
+        EventCursor.after(catalog.position()).toString()
+            + PortFeed.MARK
+            + configuration.upPorts().next();
     Response page =
         Responses.object(
             json -> {
               json.writeArrayPropertyStart("items");
               Resource last = null;
+              Resource item = filter.next(items, catalog);
               for (int count = 0;
-                  items.hasNext() && count < limit && Responses.printed(json) < enoughBytes;
+                  item != null && count < limit && Responses.printed(json) < enoughBytes;
                   count++) {
-                Resource item = items.next();
                 ports.show(catalog.view(call.access(), item), false).writeTo(json);
                 last = item;
+                item = filter.next(items, catalog);
               }
               json.writeEndArray();
-              if (items.hasNext() && last != null) {
+              if (item != null && last != null) {
                 json.writeStringProperty("next", place.apply(last));
               }
             });
-    return tagged(catalog, 0, page);
-  }
-
-  private static Response tagged(Catalog catalog, long revision, Response response) {
-    return Etags.tagged(response, catalog.position().cluster(), revision, response.body());
+    // The tag leaves the cursor out, which every change in the cluster moves.
+    return Responses.merge(
+        Response.json(Map.of("cursor", cursor)),
+        Etags.tagged(page, catalog.position().cluster(), 0, page.body()));
   }
 
   private CompletableFuture<Response> rules(Call call) {

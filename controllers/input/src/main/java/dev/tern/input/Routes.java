@@ -19,6 +19,7 @@ final class Routes {
   private static final Set<String> FOR_COMPUTE =
       Set.of(
           "GET /v1/events",
+          "GET /v1/resources",
           "GET /v1/tenants/{tenant}/ports",
           "GET /v1/tenants/{tenant}/ports/{name}",
           "GET /v1/switches/{name}/ports",

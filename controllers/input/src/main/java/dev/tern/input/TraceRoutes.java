@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Traces a packet through the rules of the latest saved configuration, and says whether the
@@ -55,16 +57,38 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
                         standing -> answer(call, traced, standing), call.request().thread()));
   }
 
-  private static Traced trace(Call call, Catalog catalog) {
+  private Traced trace(Call call, Catalog catalog) {
     Probe probe = probe(call, catalog);
     int tenant = probe.from().tenant();
     Trace trace =
         Tracer.trace(
             catalog.resourcesOf(tenant), key -> catalog.get(Kind.SWITCH, key).name(), probe);
+    List<String> down =
+        Stream.of(probe.from().name(), trace.port())
+            .filter(Objects::nonNull)
+            .distinct()
+            .filter(
+                name ->
+                    !configuration
+                        .upPorts()
+                        .isUp(new ResourceName(Kind.PORT, call.variable("tenant"), name)))
+            .toList();
+    if (!down.isEmpty()) {
+      String but =
+          ", but only by the rules: "
+              + String.join(" and ", down)
+              + (down.size() == 1 ? " is" : " are")
+              + " not up";
+      trace = trace.withReason(reason -> reason + but);
+    }
     return new Traced(
         new Reach(catalog.position().group(), List.of(tenant), List.of()),
         Response.json(
-            Map.of("trace", call.access().isOperator() ? trace : trace.withoutPlacement())));
+            Map.of(
+                "not_up",
+                down,
+                "trace",
+                call.access().isOperator() ? trace : trace.withoutPlacement())));
   }
 
   private static Response answer(Call call, Traced traced, Standing standing) {

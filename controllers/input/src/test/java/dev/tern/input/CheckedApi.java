@@ -1,6 +1,5 @@
 package dev.tern.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.networknt.schema.SchemaLocation;
@@ -26,7 +25,8 @@ import tools.jackson.databind.JsonNode;
  */
 public record CheckedApi(URI base, String token) {
   private static final String DOCUMENT_ID = "urn:tern:openapi";
-  private static final String DOCUMENT_TEXT = new String(Assets.apiDocument(), UTF_8);
+  private static final String DOCUMENT_TEXT =
+      ApiDocument.strict(Assets.read("openapi.json")).toString();
   static final JsonNode DOCUMENT = Json.MAPPER.readTree(DOCUMENT_TEXT);
   private static final SchemaRegistry SCHEMAS =
       SchemaRegistry.withDialect(

@@ -94,13 +94,16 @@ class TenantAccessTest {
                 .ok()
                 .get("token")
                 .asString());
+    nova.get("/v1/resources?kind=port").ok();
+    nova.get("/v1/resources?kind=subnet").expect(403);
     assertThat(routes())
         .filteredOn(route -> call(nova, route, "acme", "p").status() != 403)
         .map(route -> route.method() + " " + route.path())
         .contains("GET /v1/events", "PATCH /v1/tenants/{tenant}/ports/{name}")
         .allMatch(
             route ->
-                route.matches("GET /v1/events|POST /v1/changes|(GET|PATCH) .*/ports(/\\{name})?"));
+                route.matches(
+                    "GET /v1/(events|resources)|POST /v1/changes|(GET|PATCH) .*/ports(/\\{name})?"));
   }
 
   @Test

@@ -40,9 +40,17 @@ public final class Suggestions {
 
   /** A caller's text, made short and safe for one line of a message. */
   public static String quote(String text) {
-    StringBuilder quoted = new StringBuilder("\"");
+    boolean cut = text.codePointCount(0, text.length()) > LONGEST_QUOTE;
+    return "\""
+        + printable(
+            cut ? text.substring(0, text.offsetByCodePoints(0, LONGEST_QUOTE)) + "..." : text)
+        + "\"";
+  }
+
+  /** Spells out the characters that a terminal would obey or hide. */
+  public static String printable(String text) {
+    StringBuilder shown = new StringBuilder();
     text.codePoints()
-        .limit(LONGEST_QUOTE)
         .forEach(
             c -> {
               int type = Character.getType(c);
@@ -51,11 +59,9 @@ public final class Suggestions {
                       || type == Character.FORMAT
                       || type == Character.SURROGATE
                       || (c != ' ' && Character.isSpaceChar(c));
-              quoted.append(hidden ? String.format("\\u%04x", c) : Character.toString(c));
+              shown.append(hidden ? String.format("\\u%04x", c) : Character.toString(c));
             });
-    return quoted
-        .append(text.codePointCount(0, text.length()) > LONGEST_QUOTE ? "...\"" : "\"")
-        .toString();
+    return shown.toString();
   }
 
   /**

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -84,6 +85,105 @@ class ClientCommandsTest {
         cluster.cli("apply", "-f", file("kind: tenant\nname: t\nqouta: {}"), "-o", "json");
     assertThat(invalid.exitCode()).isEqualTo(2);
     assertThat(invalid.out()).contains("\"line\" : 3", "did you mean");
+  }
+
+  @Test
+  void anExportAppliesBackAtAnySizeAndChangesNothing() throws IOException {
+    String token = "--token=" + cluster.cli("token", "issue", "shop").ok().out().strip();
+    String before = cluster.cli("get", "all", "-o", "yaml").ok().out();
+    cluster
+        .cli("apply", "-f", file(cluster.cli("get", "all", token, "-o", "yaml").ok().out()))
+        .ok();
+    assertThat(cluster.cli("get", "all", "-o", "yaml").ok().out()).isEqualTo(before);
+    assertThat(cluster.cli("apply", "-f", file("items: []")).ok().out())
+        .contains("nothing to apply");
+
+    // The first and the last group name each other, and no change can hold both.
+    var export = new StringBuilder("- {kind: tenant, name: big, revision: 1}\n");
+    for (int i = 0; i < 10_000; i++) {
+      export.append("- {kind: network, tenant: big, name: n%d, revision: 1}\n".formatted(i));
+      export.append(
+          "- {kind: security_group, tenant: big, name: g%d, revision: 1, rules: [{direction: ingress, remote_group: g%d}]}\n"
+              .formatted(i, 9999 - i));
+    }
+    assertThat(
+            cluster.cli("apply", "-f", file(export.toString()), "-o", "json").json().get("changes"))
+        .hasSizeGreaterThan(1);
+    assertThat(cluster.cli("get", "security_group", "big/g9999").ok().out()).contains("from g0");
+    cluster.cli("delete", "tenant", "big", "--cascade").ok();
+  }
+
+  @Test
+  void applyShowsADiffAndPrunesByLabel() throws IOException {
+    String a =
+        "- {kind: security_group, name: a, labels: {by: git}, rules: [{direction: egress}]}\n";
+    String both = file(a + "- {kind: network, name: b, labels: {by: git, n: 007}}");
+    cluster.cli("apply", "-t", "shop", "-f", both).ok();
+    assertThat(
+            cluster
+                .cli("get", "all", "-l", "n=007", "-o", "json")
+                .json()
+                .findValuesAsString("name"))
+        .containsExactly("b");
+    assertThat(cluster.cli("apply", "-t", "shop", "-f", both, "--diff").ok().out())
+        .contains("Nothing would change");
+    String one = file(a.replace("egress", "ingress"));
+    assertThat(
+            cluster
+                .cli("apply", "-t", "shop", "-f", one, "--prune", "by=git", "--diff")
+                .ok()
+                .out()
+                .lines())
+        .startsWith(
+            "~ security_group shop/a",
+            "    rules: - egress all",
+            "    rules: + ingress all",
+            "- network shop/b");
+    cluster.cli("get", "network", "shop/b").ok();
+    cluster.cli("apply", "-t", "shop", "-f", one, "--prune", "by=git").ok();
+    assertThat(cluster.cli("delete", "-t", "shop", "-f", both).ok().err())
+        .contains("skipped 1 of 2");
+    assertThat(cluster.cli("delete", "-t", "shop", "-f", both).ok().out())
+        .contains("nothing to delete");
+  }
+
+  @Test
+  void listsAreFiltered() {
+    JsonNode port = cluster.cli("get", "port", "shop/db-1", "-o", "json").json();
+    for (String field : List.of("subnet", "ip", "mac", "iface_id")) {
+      assertThat(
+              cluster
+                  .cli(
+                      "get",
+                      "ports",
+                      "--" + field.replace('_', '-'),
+                      port.get(field).asString(),
+                      "-o",
+                      "json")
+                  .json()
+                  .get("items"))
+          .containsExactly(port);
+    }
+  }
+
+  @Test
+  void anOperatorRotatesTheTokenThatItUses() {
+    String old = "--token=" + cluster.cli("token", "issue", "--operator", "ann").ok().out().strip();
+    String now =
+        "--token=" + cluster.cli("token", "rotate", "--operator", "ann", old).ok().out().strip();
+    assertThat(cluster.cli("get", "switches", old).err()).contains("revoked");
+    JsonNode held = cluster.cli("token", "list", now, "-o", "json").json().get("items");
+    assertThat(held).hasSize(1);
+    cluster.cli("token", "revoke", "--operator", "ann", held.at("/0/id").asString()).ok();
+    assertThat(cluster.cli("get", "switches", now).exitCode()).isEqualTo(1);
+  }
+
+  @Test
+  void aTraceSaysThatPortsAreNotUpAndNamesStayText() {
+    assertThat(cluster.cli("trace", "shop/app-1", "db-1", "--tcp", "5432").ok().out())
+        .contains("app-1 and db-1 are not up");
+    assertThat(cluster.cli("get", "port", "shop/a\u001b[2J\nb").err())
+        .contains("a\\u001b[2J\\u000ab");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.tern.pipeline.trace;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,18 @@ public record Trace(
       @Nullable String host,
       @Nullable String table,
       @Nullable String rule) {}
+
+  /** The same with more said about the packet, and about a reply that is not dropped. */
+  public Trace withReason(UnaryOperator<String> more) {
+    return verdict.equals(DROPPED)
+        ? this
+        : new Trace(
+            verdict,
+            port,
+            more.apply(reason),
+            steps,
+            reply == null ? null : reply.withReason(more));
+  }
 
   /** What a tenant may see. It is the same wherever the ports are plugged in. */
   public Trace withoutPlacement() {

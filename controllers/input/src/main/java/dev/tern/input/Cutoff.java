@@ -1,0 +1,76 @@
+package dev.tern.input;
+
+import dev.tern.config.Catalog;
+import dev.tern.config.DryRun;
+import dev.tern.config.ResourceName;
+import dev.tern.config.UpPorts;
+import dev.tern.model.Addresses;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.node.http.Response;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A port that is up, and whose guest a change would take off the network.
+ *
+ * @param reason follows "the port is up, and"
+ */
+record Cutoff(String tenant, String name, String reason) {
+  static List<Cutoff> of(DryRun run, UpPorts up) {
+    Catalog before = run.before();
+    List<Cutoff> found = new ArrayList<>();
+    for (ConfigRecord record : run.records()) {
+      if (record.kind() == Kind.PORT && before.find(Kind.PORT, record.key()) instanceof Port old) {
+        String tenant = before.get(Kind.TENANT, old.tenant()).name();
+        String reason =
+            record instanceof ConfigRecord.Put(Port now) ? reason(old, now) : "it is deleted";
+        if (reason != null && up.isUp(new ResourceName(Kind.PORT, tenant, old.name()))) {
+          found.add(new Cutoff(tenant, old.name(), reason));
+        }
+      }
+    }
+    return found;
+  }
+
+  /** Throws a 409 that lists them, if there are any. */
+  static void refuseAny(List<Cutoff> found) {
+    if (!found.isEmpty()) {
+      Cutoff first = found.getFirst();
+      throw new ApiException(
+          Response.problem(
+              409,
+              "port " + first.tenant + "/" + first.name + " is up, and " + first.reason,
+              Map.of(
+                  "type",
+                  "urn:tern:problem:running",
+                  "title",
+                  "It would cut off running guests",
+                  "cuts_off",
+                  found)));
+    }
+  }
+
+  private static @Nullable String reason(Port old, Port now) {
+    Port.Binding was = old.binding();
+    Port.Binding is = now.binding();
+    if (was == null) {
+      return null;
+    } else if (is == null) {
+      return "it is unbound";
+    } else if (!now.enabled()) {
+      return "it is disabled";
+    } else if (is.switchKey() != was.switchKey()) {
+      return "it moves to another switch";
+    } else if (!Objects.equals(old.ifaceId(), now.ifaceId())) {
+      return "it gets another iface_id";
+    } else if (old.ip() != now.ip()) {
+      return "its address becomes " + Addresses.ip(now.ip());
+    }
+    return old.mac() == now.mac() ? null : "it gets another MAC address";
+  }
+}

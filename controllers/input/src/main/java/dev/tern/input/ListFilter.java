@@ -1,0 +1,75 @@
+package dev.tern.input;
+
+import dev.tern.config.Catalog;
+import dev.tern.config.Labels;
+import dev.tern.config.Literals;
+import dev.tern.config.Problem;
+import dev.tern.config.Refusal;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The query parameters that narrow a list. Each is null if it was not given; all must hold. */
+record ListFilter(
+    @Nullable Predicate<Labels> labels,
+    @Nullable String subnet,
+    @Nullable Integer ip,
+    @Nullable Long mac,
+    @Nullable String ifaceId) {
+  private static final List<String> FOR_PORTS = List.of("label", "subnet", "ip", "mac", "iface_id");
+
+  static List<String> parameters(Kind kind) {
+    return kind == Kind.PORT ? FOR_PORTS : FOR_PORTS.subList(0, 1);
+  }
+
+  static ListFilter of(Call call, Kind kind) {
+    Map<String, List<String>> query = call.request().query();
+    for (String name : FOR_PORTS) {
+      if (query.containsKey(name) && !parameters(kind).contains(name)) {
+        throw Call.invalid(name, "kind=port with it", kind.toString());
+      }
+    }
+    if (query.containsKey("iface_id") && !call.access().isOperator()) {
+      throw new Refusal(Problem.Code.FORBIDDEN, "only operators see a port's iface_id");
+    }
+    return new ListFilter(
+        given(
+            call,
+            "label",
+            _ -> Labels.selector(String.join(",", query.getOrDefault("label", List.of())))),
+        given(call, "subnet", Literals::name),
+        given(call, "ip", Literals::ip),
+        given(call, "mac", Literals::mac),
+        given(call, "iface_id", Function.identity()));
+  }
+
+  private static <T> @Nullable T given(Call call, String name, Function<String, T> parse) {
+    return call.parameter(name, parse.andThen(Optional::of), Optional.<T>empty()).orElse(null);
+  }
+
+  /** Takes items up to the next one that is wanted, and gives that or null. */
+  @Nullable Resource next(Iterator<Resource> items, Catalog catalog) {
+    while (items.hasNext()) {
+      Resource item = items.next();
+      if ((!(item instanceof Port port) || takes(port, catalog))
+          && (labels == null || labels.test(catalog.labels(item)))) {
+        return item;
+      }
+    }
+    return null;
+  }
+
+  private boolean takes(Port port, Catalog catalog) {
+    return (ip == null || ip == port.ip())
+        && (mac == null || mac == port.mac())
+        && (ifaceId == null || ifaceId.equals(port.ifaceId()))
+        && (subnet == null || subnet.equals(catalog.get(Kind.SUBNET, port.subnet()).name()));
+  }
+}
