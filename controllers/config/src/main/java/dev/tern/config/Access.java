@@ -67,13 +67,25 @@ public record Access(int key, String tenant, Role role, String name) {
     return key == Resource.SYSTEM_TENANT;
   }
 
-  void checkRead(ResourceName name) {
+  /** Throws a {@link Refusal} unless the resource is the caller's to see. */
+  public void checkRead(ResourceName name) {
     if (!isOperator() && !name.owner().equals(tenant)) {
       throw new Refusal(
           Code.FORBIDDEN,
           name.kind() == Kind.SWITCH
               ? "switches are for operators only"
               : "this token is for tenant " + tenant + " only");
+    }
+  }
+
+  /** Throws the {@link Refusal} for the first operation that this caller may never make. */
+  public void checkWrites(List<Operation> ops) {
+    for (int i = 0; role != Role.OPERATOR && i < ops.size(); i++) {
+      try {
+        checkWrite(ops.get(i));
+      } catch (Refusal refusal) {
+        throw refusal.at(i, ops.get(i).target());
+      }
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tern.config.Access;
 import dev.tern.config.Caller;
 import dev.tern.config.Problem;
 import dev.tern.config.Refusal;
+import dev.tern.config.ResourceName;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.RequestHandler;
@@ -139,6 +140,9 @@ final class Api implements RequestHandler {
     }
     if (!route.forTenants()) {
       throw new Refusal(Problem.Code.FORBIDDEN, "this call is for operators only");
+    }
+    if (request.reads() && !call.variable("tenant").isEmpty()) {
+      who.access.checkRead(ResourceName.ofTenant(call.variable("tenant")));
     }
     if (request.lease().crowded()) {
       return completedFuture(Room.FULL);

@@ -90,6 +90,7 @@ final class Configuration {
   /** The same for one resource, at less cost to the changes that follow. */
   <T> CompletableFuture<T> read(
       Call call, Executor worker, ResourceName name, Function<View, T> query) {
+    call.access().checkRead(name);
     return read(
         call, worker, () -> machine.lookUp(call.access(), name), found -> query.apply(found.get()));
   }

@@ -1,16 +1,21 @@
 package dev.tern.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.config.Access;
 import dev.tern.config.Altered;
 import dev.tern.config.ResourceName;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.EventFeed.Page;
+import dev.tern.input.Followers.Mark;
+import dev.tern.input.Followers.Watch;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
 import tools.jackson.core.JsonGenerator;
 
@@ -22,6 +27,7 @@ record EventRoutes(
     Configuration configuration,
     AppliedState state,
     GroupHistory history,
+    Followers followers,
     InstallWaits waits,
     Workers workers) {
   private static final int LONGEST_PAGE = 1000;
@@ -29,6 +35,22 @@ record EventRoutes(
   private record News(Page changes, PortFeed ports) {
     boolean any() {
       return !changes.events().isEmpty() || !ports.events().isEmpty();
+    }
+
+    /** Whether everything before the mark is told. */
+    boolean reaches(Mark mark) {
+      return changes.cursor().awaited().isEmpty()
+          && changes.cursor().next().group() >= mark.group()
+          && ports.next() >= mark.portEvent();
+    }
+
+    News skipTo(Mark mark) {
+      EventCursor old = changes.cursor();
+      var next =
+          mark.group() > old.next().group() ? new EventCursor.Place(mark.group(), 0) : old.next();
+      return new News(
+          new Page(List.of(), new EventCursor(old.cluster(), next, List.of())),
+          new PortFeed(List.of(), Math.max(ports.next(), mark.portEvent())));
     }
   }
 
@@ -43,22 +65,29 @@ record EventRoutes(
     Predicate<Reach> wanted =
         reach -> reader.isOperator() || reach.tenants().contains(reader.key());
     var feed = new EventFeed(history, wanted, waits::installed);
+    var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
+    var watch = new AtomicReference<>(followers.watch(reader, poll::over));
     return configuration
         .caughtUp()
         .thenComposeAsync(
             _ ->
-                LongPoll.until(
-                    call,
-                    configuration,
-                    wait,
-                    workers.bulk(call),
+                poll.until(
                     start(call),
                     last -> {
+                      if (requireNonNull(watch.get()).woken().isDone()) {
+                        watch.set(followers.watch(reader, poll::over));
+                      }
                       PortFeed ports = last.ports().look(configuration.upPorts(), reader, limit);
                       return feed.look(last.changes().cursor(), limit, System.nanoTime())
                           .thenApply(page -> new News(page, ports));
                     },
-                    News::any),
+                    News::any,
+                    last -> {
+                      Watch sleep = requireNonNull(watch.get());
+                      return last.reaches(sleep.from())
+                          ? sleep.woken().thenApply(last::skipTo)
+                          : poll.pause(last);
+                    }),
             workers.bulk(call))
         .thenCompose(
             news ->

@@ -61,19 +61,17 @@ record GroupRoutes(
   private CompletableFuture<Response> run(Call call) {
     long from = call.number("from", GroupHistory.OLDEST, 1, Long.MAX_VALUE);
     long limit = Math.min(LONGEST_PAGE, call.number("limit", 1000, 1, Long.MAX_VALUE));
-    Duration wait = call.duration("wait", Duration.ZERO);
+    var poll =
+        new LongPoll(call, configuration, call.duration("wait", Duration.ZERO), workers.bulk());
     return configuration
         .caughtUp()
         .thenCompose(
             _ ->
-                LongPoll.until(
-                    call,
-                    configuration,
-                    wait,
-                    workers.bulk(),
+                poll.until(
                     List.<Entry>of(),
                     _ -> completedFuture(history.from(from, limit, PAGE_BYTES)),
-                    entries -> !entries.isEmpty()))
+                    entries -> !entries.isEmpty(),
+                    poll::pause))
         .thenApplyAsync(this::print, workers.bulk());
   }
 

@@ -155,7 +155,9 @@ public final class InputController implements AutoCloseable {
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
-      new EventRoutes(configuration, state, history, waits, workers).addTo(routes);
+      var followers =
+          new Followers(history, configuration::upPorts, log::ready, workers.housekeeping());
+      new EventRoutes(configuration, state, history, followers, waits, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
       new TraceRoutes(configuration, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);

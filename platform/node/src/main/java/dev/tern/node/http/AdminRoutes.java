@@ -7,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -22,6 +23,9 @@ import tools.jackson.databind.node.ObjectNode;
 public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements RequestHandler {
   /** The member of {@code /status} that gives the highest {@link FeatureLevel} of this release. */
   public static final String TOP_LEVEL = "top_feature_level";
+
+  /** These are answered even on a connection for which there is no room. */
+  static final Set<String> PATHS = Set.of("/metrics", "/healthz", "/readyz", "/status");
 
   @Override
   public void handle(Request request, Consumer<Response> respond) {

@@ -29,7 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -63,11 +62,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final EpollSocketChannel channel;
   private final HttpLimits limits;
-  private final Semaphore connections;
+  private final Connections connections;
   private final Room room;
   private final RequestHandler handler;
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
-  private boolean admitted;
+
+  /** Null if the server has no room for it. It then gets one answer. */
+  private Connections.@Nullable Slot slot;
+
   private @Nullable Future<?> idleTimer;
   private long activeNanos = System.nanoTime();
 
@@ -100,7 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(
       EpollSocketChannel channel,
       HttpLimits limits,
-      Semaphore connections,
+      Connections connections,
       Room room,
       RequestHandler handler) {
     this.channel = channel;
@@ -113,8 +115,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     OPEN.inc();
-    admitted = connections.tryAcquire();
-    long idleNanos = admitted ? limits.idle().toNanos() : TimeUnit.SECONDS.toNanos(1);
+    slot = connections.take(channel::close);
+    long idleNanos = slot != null ? limits.idle().toNanos() : TimeUnit.SECONDS.toNanos(1);
     idleTimer =
         channel
             .eventLoop()
@@ -132,8 +134,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelInactive(ChannelHandlerContext context) {
     OPEN.dec();
     closing = true;
-    if (admitted) {
-      connections.release();
+    if (slot != null) {
+      slot.release();
     }
     if (idleTimer != null) {
       idleTimer.cancel(false);
@@ -213,7 +215,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void begin(HttpRequest request) {
     activeNanos = System.nanoTime();
     keepAlive = request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
-    if (!admitted) {
+    keepAlive &= slot != null;
+    if (slot == null && !AdminRoutes.PATHS.contains(request.uri())) {
       refuseAndClose(
           Response.problem(503, "this node has its limit of " + limits.connections() + " clients"));
       return;
@@ -364,6 +367,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     } catch (RuntimeException e) {
       answer(request, failed(e));
     }
+    if (slot != null && isCurrent(request.lease())) {
+      slot.serves(request.lease().caller(), false);
+    }
   }
 
   private static Response failed(Throwable cause) {
@@ -446,6 +452,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     paused = false;
     if (request != null) {
       holdUntil(written, request.lease());
+      if (slot != null) {
+        slot.serves(request.lease().caller(), true);
+      }
     }
     if (!keepAlive) {
       lastAnswer = written;

@@ -18,7 +18,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup accepting = loops("http-accept", 1);
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
-    var connections = new Semaphore(limits.connections());
+    var connections = new Connections(limits.connections());
     var room = new Room(limits.roomBytes());
     var decoding =
         new HttpDecoderConfig()

@@ -48,6 +48,11 @@ public record Response(int status, String contentType, Map<String, String> heade
     return problem(405, path + " takes only " + methods).withHeader("Allow", methods);
   }
 
+  /** Says when the wait ends, in whole seconds and at least one. */
+  public Response retryAfter(long nanos) {
+    return withHeader("Retry-After", "" + Math.max(1, Math.ceilDiv(nanos, 1_000_000_000)));
+  }
+
   public Response withHeader(String name, String value) {
     var all = new LinkedHashMap<>(headers);
     all.put(name, value);

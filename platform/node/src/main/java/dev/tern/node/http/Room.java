@@ -25,8 +25,8 @@ public final class Room {
   public static final int FREE_BYTES = 8 << 10;
 
   private static final int SHARES = 4;
-  private static final int TRUSTED = Integer.MIN_VALUE;
-  private static final int UNKNOWN = -1;
+  static final int TRUSTED = Integer.MIN_VALUE;
+  static final int UNKNOWN = -1;
   private static final Gauge HELD =
       Gauge.builder()
           .name("tern_http_held_bytes")
@@ -82,6 +82,10 @@ public final class Room {
       if (bytes == 0) {
         caller = trusted ? TRUSTED : number;
       }
+    }
+
+    int caller() {
+      return caller;
     }
 
     /** Whether its caller has used up its share, and so should be given no further work. */

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
@@ -37,6 +38,10 @@ class HttpServerTest {
         @Override
         public void handle(Request request, Consumer<Response> respond) {
           latest = request;
+          String caller = request.parameter("caller");
+          if (caller != null) {
+            request.lease().chargeTo(caller.length(), caller.equals("operator"));
+          }
           switch (request.path()) {
             case "/park" -> parked.add(respond);
             case "/block" -> {
@@ -217,6 +222,41 @@ class HttpServerTest {
     assertThat(answers(send("GET /unfinished"))).isEmpty();
     respond.accept(Response.text(200, "late"));
     assertThat(answers(waiting)).contains("late");
+  }
+
+  @Test
+  void theCallerWithTheMostConnectionsLosesItsOldestRestingOneAndThenABusyOne() throws Exception {
+    server.close();
+    server = start(0, 4, Duration.ofMinutes(1));
+    List<Socket> sockets = new ArrayList<>();
+    List<Consumer<Response>> waits = new ArrayList<>();
+    for (String caller : List.of("quiet", "hog", "hog", "hog", "ab", "a")) {
+      sockets.add(send(post("/park?caller=" + caller, 0)));
+      waits.add(parked.take());
+      if (sockets.size() == 3) {
+        waits.getLast().accept(Response.text(200, "rests"));
+        assertThat(sockets.getLast().getInputStream().read()).isPositive();
+      }
+      if (sockets.size() == 5) {
+        assertThat(answers(sockets.get(2))).endsWith("rests\n");
+      }
+    }
+    assertThat(answers(sockets.get(1))).isEmpty();
+    waits.getFirst().accept(Response.text(200, "kept"));
+    assertThat(sockets.getFirst().getInputStream().read()).isPositive();
+  }
+
+  @Test
+  void operatorsKeepTheirBusyConnectionsAndProbesAreStillAnswered() throws Exception {
+    server.close();
+    server = start(0, 2, Duration.ofMinutes(1));
+    try (Socket _ = send(post("/park?caller=operator", 0));
+        Socket _ = send(post("/park?caller=operator", 0))) {
+      parked.take();
+      parked.take();
+      assertThat(answers(send(LAST))).contains("1.1 503");
+      assertThat(answers(send("GET /healthz HTTP/1.1\r\n\r\n"))).contains("/healthz=0");
+    }
   }
 
   @Test
