@@ -6,7 +6,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** Applies a log below feature level 3 and then at it, and prints digests of all its results: FILE. */
+/** Applies a log at feature levels 2, 3 and 4, and prints digests of all its results: FILE. */
 public final class SameResults {
   public static void main(String[] args) throws Exception {
     var digest = MessageDigest.getInstance("SHA-256");
@@ -37,11 +37,32 @@ public final class SameResults {
           machine.load(new ByteArrayInputStream(image.toByteArray()));
           System.out.println(HexFormat.of().formatHex(digest.digest(image.toByteArray())));
         }
-        if (entries == 3_000) {
-          machine.apply(entry.timeMillis(), Arrays.asList(new Command.RaiseLevel(3).encode()));
+        if (entries == 750 || entries == 1_500) {
+          var raise = new Command.RaiseLevel(entries == 750 ? 3 : 4);
+          machine.apply(entry.timeMillis(), Arrays.asList(raise.encode()));
+        }
+        if (entries > 750 && entries % 7 == 0) {
+          machine.apply(entry.timeMillis(), Arrays.asList(someUp(machine, entries).encode()));
+          long from = Math.max(0, machine.upPorts().next() - 3);
+          digest.update(String.valueOf(machine.upPorts().from(from, 3)).getBytes());
         }
       }
     }
     System.out.println(commands + " commands, " + refused + " refused");
+  }
+
+  private static Command someUp(ConfigMachine machine, int salt) {
+    var seats = new java.util.TreeMap<Integer, it.unimi.dsi.fastutil.ints.IntSet>();
+    Catalog catalog = machine.catalog();
+    for (var node : machine.switches().toList()) {
+      seats.put(
+          node.key(),
+          it.unimi.dsi.fastutil.ints.IntOpenHashSet.toSet(
+              catalog
+                  .portsOn(node.key())
+                  .mapToInt(port -> ((dev.tern.model.Port) port).binding().seat())
+                  .filter(seat -> (seat + salt) % 5 > 0)));
+    }
+    return new Command.ReportUp(seats);
   }
 }

@@ -11,8 +11,9 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.node.Suggestions;
 import dev.tern.stream.Position;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,9 +27,11 @@ import org.jspecify.annotations.Nullable;
 public final class Catalog implements Resources {
   private static final int SHORT_LIST = 64;
 
+  /** How many names on each side of a missing one are compared with it. */
+  static final int NEIGHBOURS = 100;
+
   private final Position position;
 
-  /** Only its tables may be used, since its own look-ups remember what they found. */
   private final Store store;
 
   Catalog(Position position, Store store) {
@@ -41,12 +44,17 @@ public final class Catalog implements Resources {
   }
 
   public @Nullable Resource find(Kind kind, int key) {
-    return store.keyed(kind).get(key);
+    return store.find(kind, key);
   }
 
   @Override
   public Resource get(Kind kind, int key) {
     return requireNonNull(find(kind, key));
+  }
+
+  @Override
+  public String name(Kind kind, int key) {
+    return store.name(kind, key);
   }
 
   @Override
@@ -59,16 +67,16 @@ public final class Catalog implements Resources {
   }
 
   public @Nullable Resource find(ResourceName name) {
-    return around(name).find(name.kind(), name.name());
+    return store.find(name);
   }
 
   /** A tenant's resources of one kind, or the system tenant's, in the order of names. */
   public Stream<Resource> all(int tenant, Kind kind) {
-    return named(tenant, kind).values().stream();
+    return store.after(tenant, kind, "");
   }
 
   public int count(int tenant, Kind kind) {
-    return store.holdings(tenant).count(kind);
+    return store.count(tenant, kind);
   }
 
   /** A tenant and all that it owns, or nothing if there is no such tenant. */
@@ -125,11 +133,13 @@ public final class Catalog implements Resources {
   private Supplier<Refusal> absence(ResourceName name) {
     ResourceName tenant = ResourceName.ofTenant(name.tenant());
     ResourceName missing = name.kind().inTenant() && find(tenant) == null ? tenant : name;
-    Holdings around = around(missing).frozen();
+    Supplier<NavigableSet<String>> names = store.namesAround(missing);
     return () ->
         new Refusal(
             Code.NOT_FOUND,
-            "there is no " + missing + Suggestions.hint(missing.name(), around.near(missing)));
+            "there is no "
+                + missing
+                + Suggestions.hint(missing.name(), near(names.get(), missing)));
   }
 
   public View view(Access access, Resource resource) {
@@ -151,7 +161,7 @@ public final class Catalog implements Resources {
         kind.inTenant()
             ? resource(access, ResourceName.ofTenant(tenant)).key()
             : Resource.SYSTEM_TENANT;
-    return named(holder, kind).tailMap(after == null ? "" : after, false).values().iterator();
+    return store.after(holder, kind, after == null ? "" : after).iterator();
   }
 
   /**
@@ -161,14 +171,11 @@ public final class Catalog implements Resources {
    */
   public Iterator<Resource> listEverywhere(ResourceName after) {
     Kind kind = after.kind();
-    return named(Resource.SYSTEM_TENANT, Kind.TENANT)
-        .tailMap(after.tenant(), true)
-        .values()
-        .stream()
+    return store.tenants.inOrder().tailMap(after.tenant(), true).values().stream()
         .flatMap(
             tenant -> {
               String start = tenant.name().equals(after.tenant()) ? after.name() : "";
-              return named(tenant.key(), kind).tailMap(start, false).values().stream();
+              return store.after(tenant.key(), kind, start);
             })
         .iterator();
   }
@@ -180,7 +187,7 @@ public final class Catalog implements Resources {
   }
 
   private String hint(ResourceName missing, List<Operation> ops) {
-    Set<String> near = around(missing).near(missing);
+    Set<String> near = near(store.namesAround(missing).get(), missing);
     for (Operation op : ops) {
       ResourceName target = op.target();
       if (target.kind() == missing.kind() && target.tenant().equals(missing.tenant())) {
@@ -206,15 +213,15 @@ public final class Catalog implements Resources {
     return access.isOperator() || find(Kind.TENANT, access.key()) != null;
   }
 
-  private Holdings around(ResourceName name) {
-    if (!name.kind().inTenant()) {
-      return store.holdings(Resource.SYSTEM_TENANT);
+  /** The names before this one, nearest first, and then those after it. */
+  static Set<String> near(NavigableSet<String> names, ResourceName missing) {
+    Set<String> near = new LinkedHashSet<>();
+    for (var side :
+        List.of(
+            names.headSet(missing.name(), false).descendingSet(),
+            names.tailSet(missing.name(), false))) {
+      side.stream().limit(NEIGHBOURS).forEach(near::add);
     }
-    Resource tenant = find(ResourceName.ofTenant(name.tenant()));
-    return tenant == null ? Store.NOTHING : store.holdings(tenant.key());
-  }
-
-  private NavigableMap<String, Resource> named(int holder, Kind kind) {
-    return store.holdings(holder).named(kind);
+    return near;
   }
 }

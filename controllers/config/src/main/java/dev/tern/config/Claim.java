@@ -1,7 +1,7 @@
 package dev.tern.config;
 
 /** One {@link Unique} value in its scope. */
-record Claim(Unique unique, int scope, long value) {
+record Claim(Unique unique, int tenant, int scope, long value) {
   /**
    * Scopes and values both count up from small numbers, which a record's own hash would pile up.
    * Tenants choose MACs, so the hash is not known in advance.

@@ -4,25 +4,25 @@ import dev.tern.model.Resource;
 import java.util.function.LongConsumer;
 
 /**
- * Who has each value, in a table for each scope: for one {@link Unique}, or for the references to
- * one kind. An owner is a {@link Store#id}.
+ * Who has each value, in a table for each scope: for one {@link Unique}, or for references. An
+ * owner is a {@link Store#id}.
  */
 final class Claims {
   private SharedTable<SharedTable<Void>> byScope = SharedTable.ofObjects();
 
   /** The owner, or {@link Resource#NO_KEY}. */
-  long owner(int scope, long value) {
+  long owner(long scope, long value) {
     return in(scope).number(value);
   }
 
   /** Passes on the scope's owners, in no order. */
-  void forEachOwner(int scope, LongConsumer action) {
+  void forEachOwner(long scope, LongConsumer action) {
     in(scope).forEachNumber((_, owner) -> action.accept(owner));
   }
 
   /** Gives the value to the owner. {@link Resource#NO_KEY} frees it. */
   @SuppressWarnings("ReferenceEquality")
-  void set(long edition, int scope, long value, long owner) {
+  void set(long edition, long scope, long value, long owner) {
     SharedTable<Void> before = in(scope);
     SharedTable<Void> after = before.withNumber(edition, value, owner);
     if (after != before || after.size() == 0) {
@@ -37,7 +37,7 @@ final class Claims {
     return copy;
   }
 
-  private SharedTable<Void> in(int scope) {
+  private SharedTable<Void> in(long scope) {
     SharedTable<Void> table = byScope.get(scope);
     return table == null ? SharedTable.ofNumbers() : table;
   }

@@ -149,7 +149,7 @@ public final class ConfigMachine {
 
   /** The switches as of the last whole entry, by name. Later writes copy no table for this. */
   public synchronized Stream<Resource> switches() {
-    return state.store.holdings(Resource.SYSTEM_TENANT).named(Kind.SWITCH).values().stream();
+    return state.store.switches.inOrder().values().stream();
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

@@ -118,10 +118,9 @@ final class Drafts {
       return Refusal.missing(name);
     }
     Set<String> near = new LinkedHashSet<>();
-    Holdings saved = store.around(name);
     if ((access.isOperator() || name.kind().inTenant())
-        && saved.count(name.kind()) <= MOST_NAMES_SEARCHED) {
-      near.addAll(saved.near(name));
+        && store.countAround(name) <= MOST_NAMES_SEARCHED) {
+      near.addAll(Catalog.near(store.namesAround(name).get(), name));
     }
     for (Draft draft : of(name.kind())) {
       if (draft.name.tenant().equals(name.tenant())) {

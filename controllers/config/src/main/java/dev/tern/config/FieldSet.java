@@ -100,7 +100,7 @@ final class FieldSet<R> {
         field,
         (saved, others) -> {
           int key = keyOf.applyAsInt(saved);
-          return key == Resource.NO_KEY ? null : others.get(target, key).name();
+          return key == Resource.NO_KEY ? null : others.name(target, key);
         });
   }
 
@@ -122,7 +122,7 @@ final class FieldSet<R> {
           List<Integer> keys = keysOf.apply(saved);
           String[] names = new String[keys.size()];
           for (int i = 0; i < names.length; i++) {
-            names[i] = others.get(target, keys.get(i)).name();
+            names[i] = others.name(target, keys.get(i));
           }
           return List.of(names);
         });

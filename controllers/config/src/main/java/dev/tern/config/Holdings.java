@@ -1,142 +1,188 @@
 package dev.tern.config;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * One tenant's resources by name, and its subnets by range. The system tenant holds the switches
- * and the tenants. Only its own {@link SharedTable edition} may write to it.
+ * One tenant and all that it owns, in a few arrays that are written in place. The system tenant has
+ * what is in no tenant, but for the switches and the tenants.
+ *
+ * <p>A snapshot freezes only the records, and a {@link Catalog} the indexes too. So the indexes
+ * have an edition of their own, which {@link #prepare} takes.
  */
-final class Holdings {
-  /** How many names on each side of a missing one are compared with it. */
-  static final int NEIGHBOURS = 100;
+final class Holdings extends Holder {
+  private static final int LONG_LIST = 200;
+  private static final int NAMES = 1;
+  private static final int KEYS = 2;
+  private static final int CLAIMS = 3;
+  private static final int KINDS = Operation.KINDS.size();
 
-  /** Seeded anew in each process, so that no tenant can choose names that collide. */
-  private static final Hasher64 HASHER = Hashing.komihash5_0(SharedTable.SCATTER);
+  private record Sorted(Kind kind, NavigableSet<String> names) {}
 
-  private record Sorted(Kind kind, NavigableMap<String, Resource> names) {}
+  final Records records;
 
-  /** That of its tables, which is its own, so that it can be frozen alone. */
-  private final long edition;
-
-  /** The edition of the store that may write to it, or 0 if none may. */
-  private long writer;
-
+  /** By kind, its resources; and then by kind, the references to them from within the tenant. */
   private final int[] counts;
-  private final RuleEstimate estimate;
 
-  /** Ports and switches are kept apart, so that the few things they refer to lie close together. */
-  private SharedTable<Resource> many = SharedTable.ofObjects();
+  private RowIndex index;
+  private RuleEstimate estimate;
 
-  private SharedTable<Resource> few = SharedTable.ofObjects();
+  /** Who refers to each of its resources. Most tenants never ask, so it is made on first use. */
+  private @Nullable Claims references;
 
-  /** Subnets by the key of their network or router, and then by first address. */
-  private TreePMap<Long, Subnet> ranges = TreePMap.empty();
-
-  /** These are many and seldom change, so they are kept in order. A list sorts any other kind. */
-  private TreePMap<String, Resource> switches = TreePMap.empty();
-
-  private TreePMap<String, Resource> tenants = TreePMap.empty();
+  /** Subnets by the key of their network or router, and then by first address. Made likewise. */
+  private @Nullable TreePMap<Long, Subnet> ranges;
 
   /** The last long list, for its next page. Readers may race to set it. */
   private @Nullable Sorted sorted;
 
-  Holdings() {
-    edition = 0;
-    counts = new int[Operation.KINDS.size()];
-    estimate = new RuleEstimate();
+  Holdings(int key, @Nullable Holdings other, long writer) {
+    super(key, other == null ? null : other.owner, writer);
+    if (other == null) {
+      records = new Records();
+      counts = new int[2 * KINDS];
+      index = new RowIndex(0);
+      estimate = new RuleEstimate();
+    } else {
+      records = other.records.copy();
+      counts = other.counts.clone();
+      index = other.index;
+      estimate = other.estimate;
+      references = other.references;
+      ranges = other.ranges;
+    }
   }
 
-  Holdings(Holdings other, long writer) {
-    this.writer = writer;
-    edition = SharedTable.newEdition();
-    counts = other.counts.clone();
-    estimate = new RuleEstimate(other.estimate, edition);
-    many = other.many;
-    few = other.few;
-    ranges = other.ranges;
-    switches = other.switches;
-    tenants = other.tenants;
+  /** Call before writing. */
+  Holdings prepare(long edition) {
+    if (index.edition != edition) {
+      index = new RowIndex(index, edition);
+      estimate = new RuleEstimate(estimate, edition);
+      references = references == null ? null : references.copy();
+    }
+    return this;
   }
 
-  boolean writableBy(long storeEdition) {
-    return writer == storeEdition;
-  }
-
-  /** From now on it never changes: the store writes to a copy. */
+  /** From now on its records never change: the store writes to a copy. */
   Holdings frozen() {
     writer = 0;
     return this;
   }
 
-  @Nullable Resource find(Kind kind, String name) {
-    Resource found = table(kind).get(hash(kind, name));
-    return found != null && found.kind() == kind && found.name().equals(name) ? found : null;
+  /** Or {@link Records#NONE}, as are those below. */
+  int row(Kind kind, String name) {
+    byte[] bytes = name.getBytes(UTF_8);
+    long tag = tag(kind, bytes);
+    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
+      int row = index.row(slot);
+      if (records.isOf(row, kind) && records.isCalled(row, bytes)) {
+        return row;
+      }
+    }
+    return Records.NONE;
+  }
+
+  int row(Kind kind, int key) {
+    long tag = tag(kind, key);
+    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
+      if (records.isOf(index.row(slot), kind)) {
+        return index.row(slot);
+      }
+    }
+    return Records.NONE;
+  }
+
+  @Nullable Resource owner(Claim claim) {
+    long tag = tag(claim);
+    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
+      Resource resource = records.resource(index.row(slot));
+      if (requireNonNull(claim.unique().valueInTenant).applyAsLong(resource) == claim.value()) {
+        return resource;
+      }
+    }
+    return null;
   }
 
   int count(Kind kind) {
     return counts[Store.index(kind)];
   }
 
-  /** The resources of a kind, by name. Do not change the map. */
-  NavigableMap<String, Resource> named(Kind kind) {
-    if (!kind.inTenant()) {
-      return kind == Kind.SWITCH ? switches : tenants;
-    }
+  /** Do not change the set. It reads only the records. */
+  NavigableSet<String> names(Kind kind) {
     Sorted last = sorted;
     if (last != null && last.kind == kind) {
       return last.names;
     }
-    var names = new TreeMap<String, Resource>();
-    table(kind)
-        .forEach(
-            resource -> {
-              if (resource.kind() == kind) {
-                names.put(resource.name(), resource);
-              }
-            });
-    if (names.size() > 2 * NEIGHBOURS) {
+    var names = new TreeSet<String>();
+    records.forEach(
+        row -> {
+          if (records.isOf(row, kind)) {
+            names.add(records.name(row));
+          }
+        });
+    if (names.size() > LONG_LIST) {
       sorted = new Sorted(kind, names);
     }
     return names;
   }
 
-  /** The names before this one, nearest first, and then those after it. */
-  Set<String> near(ResourceName missing) {
-    NavigableMap<String, Resource> names = named(missing.kind());
-    Set<String> near = new LinkedHashSet<>();
-    for (var side :
-        List.of(
-            names.headMap(missing.name(), false).descendingMap(),
-            names.tailMap(missing.name(), false))) {
-      side.values().stream().limit(NEIGHBOURS).map(Resource::name).forEach(near::add);
-    }
-    return near;
-  }
-
   /** Ordered by kind and then name. */
   List<Resource> all() {
-    return Operation.KINDS.stream()
-        .filter(kind -> count(kind) > 0)
-        .flatMap(kind -> named(kind).values().stream())
-        .toList();
+    List<Resource> all = new ArrayList<>(records.size());
+    records.forEach(row -> all.add(records.resource(row)));
+    all.sort(Comparator.comparing(Resource::kind).thenComparing(Resource::name));
+    return all;
   }
 
-  /** A subnet of the network or router that overlaps the range. */
+  /** Whether anything in the tenant refers to a resource of the kind. */
+  boolean refersTo(Kind kind) {
+    return counts[KINDS + Store.index(kind)] > 0;
+  }
+
+  /** Passes on the {@link Store#id} of each referrer, in no order. It counts as a write. */
+  void forEachReferrer(Resource to, LongConsumer action) {
+    if (references == null) {
+      references = new Claims();
+      records.forEach(
+          row -> {
+            Resource from = records.resource(row);
+            Schema.of(from.kind()).findReferences(from, (kind, key) -> note(from, kind, key, true));
+          });
+    }
+    references.forEachOwner(Store.id(to), action);
+  }
+
+  /** A subnet of the network or router that overlaps the range. It counts as a write. */
   @Nullable Subnet overlapping(int parent, Cidr cidr) {
-    Map.Entry<Long, Subnet> last = ranges.floorEntry(range(parent, cidr.base() | ~cidr.mask()));
+    if (count(Kind.SUBNET) == 0) {
+      return null;
+    }
+    if (ranges == null) {
+      ranges = TreePMap.empty();
+      records.forEach(
+          row -> {
+            if (records.isOf(row, Kind.SUBNET)) {
+              place((Subnet) records.resource(row), true);
+            }
+          });
+    }
+    Map.Entry<Long, Subnet> last =
+        requireNonNull(ranges).floorEntry(range(parent, cidr.base() | ~cidr.mask()));
     return last != null
             && last.getKey() >>> Integer.SIZE == parent
             && last.getValue().cidr().overlaps(cidr)
@@ -148,64 +194,82 @@ final class Holdings {
     return estimate;
   }
 
+  @Override
   boolean isEmpty() {
-    return many.size() + few.size() == 0;
+    return records.size() == 0;
   }
 
-  /** The name must be free. */
-  void add(Resource resource) {
-    int before = table(resource.kind()).size();
-    name(resource, resource);
-    if (table(resource.kind()).size() == before) {
-      // The odds are below one in 10^13, and the next start draws another seed.
-      throw new IllegalStateException("another name has the hash of " + resource.name());
-    }
-    counts[Store.index(resource.kind())]++;
-    estimate.count(resource, 1);
+  /** Makes room in the index for the records that were loaded. */
+  void reserve() {
+    index.reserve(4 * records.size());
+  }
+
+  /** Enters a row in the indexes or takes it out, but for its claims and references. */
+  void index(int row, Resource resource, boolean present) {
+    Kind kind = resource.kind();
+    set(tag(kind, resource.name().getBytes(UTF_8)), row, present);
+    set(tag(kind, resource.key()), row, present);
+    counts[Store.index(kind)] += present ? 1 : -1;
+    estimate.count(resource, present ? 1 : -1);
     if (resource instanceof Subnet subnet) {
-      ranges = ranges.plus(range(subnet.network(), subnet.cidr().base()), subnet);
-      if (subnet.routed()) {
-        ranges = ranges.plus(range(subnet.router(), subnet.cidr().base()), subnet);
+      place(subnet, present);
+    }
+    if (sorted != null) {
+      sorted = null;
+    }
+  }
+
+  void hold(Claim claim, int row, boolean held) {
+    set(tag(claim), row, held);
+  }
+
+  void refer(Resource from, Kind kind, int key, boolean present) {
+    counts[KINDS + Store.index(kind)] += present ? 1 : -1;
+    note(from, kind, key, present);
+  }
+
+  private void note(Resource from, Kind kind, int key, boolean present) {
+    if (references != null && kind.inTenant()) {
+      long id = Store.id(from);
+      references.set(index.edition, Store.id(kind, key), id, present ? id : Resource.NO_KEY);
+    }
+  }
+
+  private void place(Subnet subnet, boolean present) {
+    for (int parent : new int[] {subnet.network(), subnet.router()}) {
+      if (ranges != null && parent != Resource.NO_KEY) {
+        long range = range(parent, subnet.cidr().base());
+        ranges = present ? ranges.plus(range, subnet) : ranges.minus(range);
       }
     }
   }
 
-  void remove(Resource resource) {
-    name(resource, null);
-    counts[Store.index(resource.kind())]--;
-    estimate.count(resource, -1);
-    if (resource instanceof Subnet subnet) {
-      ranges =
-          ranges
-              .minus(range(subnet.network(), subnet.cidr().base()))
-              .minus(range(subnet.router(), subnet.cidr().base()));
-    }
-  }
-
-  /** Lets a resource's name stand for another form of it, or for nothing. */
-  void name(Resource resource, @Nullable Resource now) {
-    Kind kind = resource.kind();
-    String name = resource.name();
-    SharedTable<Resource> written = table(kind).with(edition, hash(kind, name), now);
-    if (kind == Kind.PORT || kind == Kind.SWITCH) {
-      many = written;
+  private void set(long tag, int row, boolean present) {
+    if (present) {
+      index.add(tag, row);
     } else {
-      few = written;
+      index.remove(tag, row);
     }
-    if (kind == Kind.SWITCH) {
-      switches = now == null ? switches.minus(name) : switches.plus(name, now);
-    } else if (kind == Kind.TENANT) {
-      tenants = now == null ? tenants.minus(name) : tenants.plus(name, now);
-    }
-    sorted = null;
   }
 
-  private SharedTable<Resource> table(Kind kind) {
-    return kind == Kind.PORT || kind == Kind.SWITCH ? many : few;
+  private static long tag(Kind kind, byte[] name) {
+    return RowIndex.tag(NAMES, (int) Directory.HASHER.hashBytesToLong(name) + kind.id());
   }
 
-  private static long hash(Kind kind, String name) {
-    return HASHER.hashCharsToLong(name) + kind.id();
+  /** No two keys of a kind have the same tag. */
+  private static long tag(Kind kind, int key) {
+    return RowIndex.tag(KEYS, spread(key, kind.id()));
+  }
+
+  /** No two scopes have the same tag for one value, so a record need only show the value. */
+  private static long tag(Claim claim) {
+    return RowIndex.tag(CLAIMS + claim.unique().index, spread(claim.scope(), claim.value()));
+  }
+
+  /** For each salt it is one to one. */
+  private static int spread(int number, long salt) {
+    long scattered = HashCommon.mix((salt + 1) * SharedTable.SCATTER);
+    return HashCommon.murmurHash3(number + (int) (scattered >>> Integer.SIZE));
   }
 
   private static long range(int parent, int ip) {

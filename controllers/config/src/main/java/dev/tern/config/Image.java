@@ -1,7 +1,6 @@
 package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
-import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.model.Switch;
@@ -11,7 +10,6 @@ import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -19,17 +17,14 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Its version is the feature level, and at least 2, since a member of an older release may need
- * it. From version 3 on, each resource and tombstone comes after its length.
+ * it. From version 3 on, each resource and tombstone comes after its length. Resources are in the
+ * order of kinds, and from version 5 on in that of tenants.
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
@@ -93,7 +89,7 @@ public final class Image {
   private final long revision;
   private final long historyBegan;
   private final @Nullable Long rulesPerChange;
-  private final Function<Kind, List<Resource>> live;
+  private final FrozenRecords live;
   private final List<Switch> deletedSwitches;
 
   private final byte[] tombstones;
@@ -129,20 +125,23 @@ public final class Image {
 
   /** Every resource and tombstone, by kind and then key. */
   public List<Resource> resources() {
-    Stream<Resource> switches =
-        Stream.concat(live.apply(Kind.SWITCH).stream(), deletedSwitches.stream())
-            .sorted(Comparator.comparingInt(Resource::key));
-    return Operation.KINDS.stream()
-        .flatMap(kind -> kind == Kind.SWITCH ? switches : live.apply(kind).stream())
-        .toList();
+    List<Resource> all = new ArrayList<>();
+    live.byKind(
+        _ -> true,
+        deletedSwitches,
+        (bytes, start, length) ->
+            all.add(ResourceCodec.read(Unpooled.wrappedBuffer(bytes, start, length))));
+    return all;
   }
 
   /** The records that take a logical shard from nothing to this state. */
   public List<byte[]> records(Shard shard) {
-    return resources().stream()
-        .filter(resource -> shard.owns(resource.tenant()))
-        .map(resource -> new ConfigRecord.Put(resource).encode())
-        .toList();
+    List<byte[]> records = new ArrayList<>();
+    live.byKind(
+        shard::owns,
+        deletedSwitches,
+        (bytes, start, length) -> records.add(ConfigRecord.Put.encode(bytes, start, length)));
+    return records;
   }
 
   /** Writes the head, and then each of the parts. */
@@ -215,19 +214,53 @@ public final class Image {
       }
     }
 
-    List<Resource> sorted =
-        Operation.KINDS.stream().flatMap(kind -> live.apply(kind).stream()).toList();
-    out.writeInt(Math.ceilDiv(sorted.size(), RESOURCES_PER_BLOCK));
-    for (int from = 0; from < sorted.size(); from += RESOURCES_PER_BLOCK) {
-      List<Resource> some =
-          sorted.subList(from, Math.min(sorted.size(), from + RESOURCES_PER_BLOCK));
-      writeBlock(out, Wire.toBytes(block -> Wire.writeList(block, some, this::writeResource)));
+    var blocks = new BlockWriter(out, live.size());
+    try {
+      if (version >= 5) {
+        live.byTenant(blocks);
+      } else {
+        live.byKind(_ -> true, List.of(), blocks);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     out.writeLong(answers.clock());
     out.writeLong(answers.logTime());
     out.writeLong(answers.openedAt());
     out.writeInt(answers.pages().size());
     out.flush();
+  }
+
+  /** Writes so many resources in blocks. */
+  private final class BlockWriter implements Records.Sink {
+    private final DataOutputStream out;
+    private final ByteBuf block = Unpooled.buffer();
+    private int left;
+    private int leftInBlock;
+
+    BlockWriter(DataOutputStream out, int count) throws IOException {
+      this.out = out;
+      left = count;
+      out.writeInt(Math.ceilDiv(count, RESOURCES_PER_BLOCK));
+    }
+
+    @Override
+    public void accept(byte[] bytes, int start, int length) {
+      if (leftInBlock == 0) {
+        leftInBlock = Math.min(left, RESOURCES_PER_BLOCK);
+        left -= leftInBlock;
+        Wire.writeVarLong(block.clear(), leftInBlock);
+      }
+      (version >= 3 ? block.writeInt(length) : block).writeBytes(bytes, start, length);
+      if (--leftInBlock == 0) {
+        try {
+          out.writeInt(block.writerIndex());
+          out.write(block.array(), 0, block.writerIndex());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
   }
 
   private void writeResource(ByteBuf out, Resource resource) {
@@ -287,12 +320,19 @@ public final class Image {
       section.read(Unpooled.wrappedBuffer(readBlock(in)));
     }
 
-    List<byte[]> blocks = new ArrayList<>();
+    var loader = new Loader(state.store);
     for (int left = in.readInt(); left > 0; left--) {
-      blocks.add(readBlock(in));
+      ByteBuf block = Unpooled.wrappedBuffer(readBlock(in));
+      for (int count = Wire.readCount(block); count > 0; count--) {
+        if (version >= 3) {
+          int length = block.readInt();
+          loader.accept(block.array(), block.skipBytes(length).readerIndex() - length, length);
+        } else {
+          FrozenRecords.pass(resource.apply(block), loader);
+        }
+      }
     }
-    var stored =
-        CompletableFuture.runAsync(() -> fill(state.store, blocks.parallelStream(), resource));
+    var stored = CompletableFuture.runAsync(loader::finish);
     Answers.Captured answers =
         new Answers.Captured(in.readLong(), in.readLong(), in.readLong(), new ArrayList<>());
     for (int pages = in.readInt(); pages > 0; pages--) {
@@ -301,21 +341,6 @@ public final class Image {
     state.answers.restore(answers);
     stored.join();
     return state;
-  }
-
-  private static void fill(
-      Store store, Stream<byte[]> blocks, Function<ByteBuf, Resource> resource) {
-    Stream<Resource> decoded =
-        blocks.flatMap(block -> Wire.readList(Unpooled.wrappedBuffer(block), resource).stream());
-    store.fill(byTenant(decoded.toList()));
-  }
-
-  /** A stable sort, of numbers: a comparator would miss the cache at each step. */
-  private static List<Resource> byTenant(List<Resource> resources) {
-    long[] ranks = resources.stream().mapToLong(Resource::tenant).toArray();
-    int[] places = IntStream.range(0, ranks.length).toArray();
-    LongArrays.radixSortIndirect(places, ranks, true);
-    return Arrays.stream(places).mapToObj(resources::get).toList();
   }
 
   private static void writeBlock(DataOutputStream out, byte[] block) throws IOException {

@@ -127,7 +127,8 @@ final class OpenGroup implements Transaction.Effects {
 
   private void rewritePorts(UnaryOperator<Port> rewrite) {
     List<Resource> ports =
-        state.store.all(Kind.PORT).stream()
+        state.store.tenants.all().stream()
+            .flatMap(tenant -> state.store.after(tenant.key, Kind.PORT, ""))
             .sorted(Comparator.comparingInt(Resource::tenant).thenComparingInt(Resource::key))
             .toList();
     for (Resource resource : ports) {

@@ -114,11 +114,11 @@ final class PortAllocator {
       if (!port.subnet.cidr().hasHost(ip)) {
         throw Resolver.outside(draft, PortSchema.IP, port.subnet.cidr());
       }
-      claimed.add(PortSchema.IPS.claim(port.subnet.key(), ip));
+      claimed.add(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip));
     }
     Long mac = draft.fields().get(PortSchema.MAC);
     if (mac != null && !draft.isLoose(PortSchema.MAC)) {
-      claimed.add(PortSchema.MACS.claim(port.subnet.network(), mac));
+      claimed.add(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac));
     }
     Integer ofport = draft.fields().get(PortSchema.OFPORT);
     if (ofport != null && port.switchKey == Resource.NO_KEY) {
@@ -145,8 +145,13 @@ final class PortAllocator {
     keepIf(
         draft,
         PortSchema.IP,
-        ip -> port.subnet.cidr().hasHost(ip) && take(PortSchema.IPS.claim(port.subnet.key(), ip)));
-    keepIf(draft, PortSchema.MAC, mac -> take(PortSchema.MACS.claim(port.subnet.network(), mac)));
+        ip ->
+            port.subnet.cidr().hasHost(ip)
+                && take(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip)));
+    keepIf(
+        draft,
+        PortSchema.MAC,
+        mac -> take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac)));
     keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
   }
 
@@ -168,7 +173,7 @@ final class PortAllocator {
               numbers.lastOffsets,
               subnet.key(),
               (int) cidr.size() - 2,
-              at -> take(PortSchema.IPS.claim(subnet.key(), cidr.base() + at)));
+              at -> take(PortSchema.IPS.claim(port.tenant, subnet.key(), cidr.base() + at)));
       if (offset == 0) {
         throw new Refusal(
                 Code.EXHAUSTED, "subnet " + subnet.name() + " (" + cidr + ") has no free address")
@@ -178,7 +183,7 @@ final class PortAllocator {
     }
     if (draft.fields().get(PortSchema.MAC) == null) {
       int low = draft.key;
-      while (!take(PortSchema.MACS.claim(subnet.network(), mac(low)))) {
+      while (!take(PortSchema.MACS.claim(port.tenant, subnet.network(), mac(low)))) {
         // An odd stride visits every value, and leaves the next ports' own alone.
         low += 0x9e3779b1;
       }

@@ -85,17 +85,20 @@ final class PortSchema extends Schema<Port> {
                   + " at its ofport until its switch gets an ovsdb.");
 
   /** In a subnet, whose gateway has one too. */
-  static final Unique IPS = new Unique(IP, ip -> Addresses.ip((int) ip), SUBNET);
+  static final Unique IPS =
+      new Unique(IP, ip -> Addresses.ip((int) ip))
+          .inTenant(
+              holder -> holder instanceof Port port ? port.ip() : ((Subnet) holder).gatewayIp());
 
   /** In a network. */
-  static final Unique MACS = new Unique(MAC, Addresses::mac);
+  static final Unique MACS = new Unique(MAC, Addresses::mac).inTenant(port -> ((Port) port).mac());
 
-  static final Unique OFPORTS = new Unique(OFPORT, Long::toString, SWITCH);
+  static final Unique OFPORTS = new Unique(OFPORT, Long::toString).onSwitchOf(SWITCH);
 
   /** Seats and zones, on a switch. */
-  static final Unique SEATS = new Unique(SWITCH, Long::toString);
+  static final Unique SEATS = new Unique(SWITCH, Long::toString).onSwitch();
 
-  /** A hash stands for the id. The scope only spreads them, so that no table grows large. */
+  /** A hash stands for the id. */
   private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
 
   static final PortSchema INSTANCE = new PortSchema();
@@ -124,8 +127,12 @@ final class PortSchema extends Schema<Port> {
   @Override
   List<Claim> claims(Port port, Resources others) {
     List<Claim> claims = new ArrayList<>(6);
-    claims.add(IPS.claim(port.subnet(), port.ip()));
-    claims.add(MACS.claim(((Subnet) others.get(Kind.SUBNET, port.subnet())).network(), port.mac()));
+    claims.add(IPS.claim(port.tenant(), port.subnet(), port.ip()));
+    claims.add(
+        MACS.claim(
+            port.tenant(),
+            ((Subnet) others.get(Kind.SUBNET, port.subnet())).network(),
+            port.mac()));
     Binding at = port.binding();
     if (at != null) {
       claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));
@@ -136,7 +143,7 @@ final class PortSchema extends Schema<Port> {
     }
     if (port.ifaceId() != null) {
       long hash = Digests.HASH.hashCharsToLong(port.ifaceId());
-      claims.add(IFACE_IDS.claim(1 + (int) (hash >>> 58), hash));
+      claims.add(IFACE_IDS.claim(Unique.CLUSTER, hash));
     }
     return claims;
   }

@@ -93,10 +93,10 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
     if (draft != null) {
       throw inUse(draft, from.name);
     }
-    Resource saved = store.find(name);
-    if (saved == null) {
+    int saved = store.keyOf(name);
+    if (saved == Resource.NO_KEY) {
       throw drafts.missing(name).in(field);
     }
-    return saved.key();
+    return saved;
   }
 }

@@ -8,6 +8,11 @@ interface Resources {
   /** The key must be in use. */
   Resource get(Kind kind, int key);
 
+  /** The name of the resource with a key that is in use. */
+  default String name(Kind kind, int key) {
+    return get(kind, key).name();
+  }
+
   /** Its {@link Notes}. */
   default Fields notes(Resource resource) {
     return Fields.EMPTY;

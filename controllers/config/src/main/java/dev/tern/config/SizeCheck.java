@@ -25,8 +25,7 @@ final class SizeCheck {
     this.drafts = drafts;
     for (Draft draft : drafts) {
       if (isNew(draft)) {
-        countsBefore.computeIfAbsent(
-            counted(draft), key -> store.around(draft.name).count(key.kind));
+        countsBefore.computeIfAbsent(counted(draft), _ -> store.countAround(draft.name));
       }
     }
   }
@@ -35,13 +34,12 @@ final class SizeCheck {
     for (Draft draft : drafts) {
       Resource resource = draft.after;
       if (resource != null) {
-        Holdings holdings = store.holdings(Store.holder(resource));
         try {
           if (isNew(draft)) {
-            checkCount(draft, resource, holdings.count(resource.kind()));
+            checkCount(draft, resource, store.count(resource.tenant(), resource.kind()));
           }
           if (resource.kind().inTenant()) {
-            checkRules(holdings.estimate(), access);
+            checkRules(store.holdings(resource.tenant()).estimate(), access);
           }
         } catch (Refusal refusal) {
           throw draft.blame(refusal);

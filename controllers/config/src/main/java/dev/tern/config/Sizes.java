@@ -54,7 +54,7 @@ public final class Sizes {
     names.clear();
     big.clear();
     wide.clear();
-    machine.store().keyed(Kind.TENANT).forEach(tenant -> measure(tenant.key()));
+    machine.store().tenants.inOrder().values().forEach(tenant -> measure(tenant.key()));
   }
 
   /** Call for each tenant that a change wrote. */

@@ -3,17 +3,22 @@ package dev.tern.config;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
+import dev.tern.model.Subnet;
 import dev.tern.model.Tenant;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,77 +26,79 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live resources, with the indexes that keep a change's work proportional to the change. The
  * indexes follow from the resources alone, so {@link #remove} undoes {@link #add} exactly. It
- * checks nothing, but a resource's tenant, and a port's subnet, must be present when it is added or
- * removed.
+ * checks nothing, but a port's subnet must be present when the port is added or removed.
  *
- * <p>A look-up in a large store costs what its cache misses cost. So the indexes hold numbers
- * rather than objects, and the resource of each kind that was used last is at hand without one.
- * Thus even look-ups write: only a {@link Catalog} may share a store between threads.
+ * <p>A look-up in a large store costs what its cache misses cost. So each tenant is in one piece,
+ * its {@link Holdings}, and so is each switch, its {@link Host}. What a tenant owns is held as
+ * bytes and decoded on demand: equal resources need not be the same object.
+ *
+ * <p>Threads may share a store that nobody writes to, and {@link #referrers} counts as writing.
  */
 final class Store implements Resources {
-  private static final int FILLED_AT_ONCE = 50_000;
-  static final Holdings NOTHING = new Holdings();
+  private static final Holdings NOTHING = new Holdings(Resource.NO_KEY, null, 0);
 
-  private final List<SharedTable<Resource>> byKey;
-  private SharedTable<Holdings> byHolder = SharedTable.ofObjects();
+  final Directory<Holdings> tenants;
+  final Directory<Host> switches;
 
-  /** By {@link #id}, and of {@link #keysEdition}. */
+  /** By kind and key, one more than the tenant's key. */
+  private final List<SharedTable<Void>> tenantByKey;
+
+  /** By {@link #id}, and of {@link #recordsEdition}. */
   private SharedTable<Notes> notes = SharedTable.ofObjects();
 
-  /** By {@link Unique#index}. */
+  /** By {@link Unique#index}, for those that are neither in a tenant nor on a switch. */
   private final Claims[] claims;
 
-  /** By the kind and key that are referred to. A referrer is both the value and its owner. */
-  private final Claims[] references;
+  /** To what is in no tenant, by its {@link #id}. A referrer is both the value and its owner. */
+  private final Claims references;
 
+  /** That of the indexes. */
   private long edition = SharedTable.newEdition();
 
-  /** That of {@link #byKey}, which is its own, so that it can be frozen alone. */
-  private long keysEdition = SharedTable.newEdition();
+  /** That of the resources themselves, which can be frozen alone. */
+  private long recordsEdition = SharedTable.newEdition();
 
-  /** By kind, the key that was used last, and its resource or null if it has none. */
+  /** By kind, the resource that was used last. Readers may race to set it. */
   private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
 
-  private final int[] recentKeys = new int[recent.length];
-  private final int[] recentHolders = new int[recent.length];
+  /** The tenant that was used last, where a key is looked for first. */
+  private int current;
+
+  private final ByteBuf scratch = Unpooled.buffer(0);
 
   Store() {
-    byKey = new ArrayList<>(Collections.nCopies(recent.length, SharedTable.ofObjects()));
+    tenants = new Directory<>(Holdings::new);
+    switches = new Directory<>(Host::new);
+    tenantByKey = new ArrayList<>(Collections.nCopies(recent.length, SharedTable.ofNumbers()));
     claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
-    references = Stream.generate(Claims::new).limit(recent.length).toArray(Claims[]::new);
+    references = new Claims();
   }
 
   private Store(Store other) {
-    byKey = new ArrayList<>(other.byKey);
-    byHolder = other.byHolder;
+    tenants = other.tenants.copy();
+    switches = other.switches.copy();
+    tenantByKey = new ArrayList<>(other.tenantByKey);
     notes = other.notes;
-    claims = copies(other.claims);
-    references = copies(other.references);
-  }
-
-  private static Claims[] copies(Claims[] originals) {
-    Claims[] copies = new Claims[originals.length];
-    Arrays.setAll(copies, i -> originals[i].copy());
-    return copies;
+    claims = Arrays.stream(other.claims).map(Claims::copy).toArray(Claims[]::new);
+    references = other.references.copy();
   }
 
   /** It takes the same short time at any size. Each of the two then copies what it writes to. */
   Store copy() {
     edition = SharedTable.newEdition();
-    keysEdition = SharedTable.newEdition();
+    recordsEdition = SharedTable.newEdition();
     return new Store(this);
   }
 
   /** The resources as they are now. Unlike a {@link #copy}, it shares none of the indexes. */
-  Function<Kind, List<Resource>> freezeResources() {
-    keysEdition = SharedTable.newEdition();
-    List<SharedTable<Resource>> frozen = List.copyOf(byKey);
-    return kind -> frozen.get(index(kind)).inOrder();
+  FrozenRecords freezeResources() {
+    recordsEdition = SharedTable.newEdition();
+    return new FrozenRecords(tenants.copy(), switches.copy());
   }
 
   /** The same for their notes. */
   Supplier<List<Notes>> freezeNotes() {
-    keysEdition = SharedTable.newEdition();
+    recordsEdition = SharedTable.newEdition();
     return notes::inOrder;
   }
 
@@ -104,9 +111,9 @@ final class Store implements Resources {
   /** Neither {@link #add} nor {@link #remove} touches a resource's notes. */
   void note(Kind kind, int key, Fields fields) {
     if (!fields.isEmpty()) {
-      notes = notes.with(keysEdition, id(kind, key), new Notes(kind, key, fields));
+      notes = notes.with(recordsEdition, id(kind, key), new Notes(kind, key, fields));
     } else if (notes.size() > 0 && notes.get(id(kind, key)) != null) {
-      notes = notes.with(keysEdition, id(kind, key), null);
+      notes = notes.with(recordsEdition, id(kind, key), null);
     }
   }
 
@@ -129,8 +136,22 @@ final class Store implements Resources {
     return Operation.KINDS.get((int) (id >>> Integer.SIZE));
   }
 
+  /** Null for the kinds that are held as records. */
+  @Nullable Directory<?> directory(Kind kind) {
+    return kind == Kind.SWITCH ? switches : kind == Kind.TENANT ? tenants : null;
+  }
+
   @Nullable Resource find(Kind kind, int key) {
-    return recentKeys[index(kind)] == key ? recent[index(kind)] : keep(keyed(kind).get(key));
+    Directory<?> directory = directory(kind);
+    if (directory != null) {
+      return ownerOf(directory.find(key));
+    }
+    Resource last = recent[index(kind)];
+    if (last != null && last.key() == key) {
+      return last;
+    }
+    Holdings holdings = holdingsWith(kind, key);
+    return decode(holdings, holdings.row(kind, key));
   }
 
   @Override
@@ -138,38 +159,107 @@ final class Store implements Resources {
     return requireNonNull(find(kind, key));
   }
 
-  @Nullable Resource find(ResourceName name) {
-    if (!name.kind().inTenant()) {
-      return find(Resource.SYSTEM_TENANT, name.kind(), name.name());
-    }
-    Resource tenant = find(Resource.SYSTEM_TENANT, Kind.TENANT, name.tenant());
-    return tenant == null ? null : find(tenant.key(), name.kind(), name.name());
+  Resource get(long id) {
+    return get(kindOf(id), (int) id);
   }
 
-  private @Nullable Resource find(int holder, Kind kind, String name) {
+  @Override
+  public String name(Kind kind, int key) {
     Resource last = recent[index(kind)];
-    return last != null && recentHolders[index(kind)] == holder && last.name().equals(name)
-        ? last
-        : keep(holdings(holder).find(kind, name));
+    if (directory(kind) != null || (last != null && last.key() == key)) {
+      return get(kind, key).name();
+    }
+    Holdings holdings = holdingsWith(kind, key);
+    return holdings.records.name(holdings.row(kind, key));
   }
 
-  private @Nullable Resource keep(@Nullable Resource resource) {
-    if (resource != null) {
-      int index = index(resource.kind());
-      recent[index] = resource;
-      recentKeys[index] = resource.key();
-      recentHolders[index] = holder(resource);
+  boolean has(Kind kind, int key) {
+    return directory(kind) != null
+        ? find(kind, key) != null
+        : tenantByKey.get(index(kind)).number(key) != 0;
+  }
+
+  private Holdings holdingsWith(Kind kind, int key) {
+    Holdings holdings = holdings(current);
+    if (holdings.row(kind, key) != Records.NONE) {
+      return holdings;
     }
+    long tenant = tenantByKey.get(index(kind)).number(key);
+    return tenant == 0 ? NOTHING : holdings((int) (tenant - 1));
+  }
+
+  @Nullable Resource find(ResourceName name) {
+    Directory<?> directory = directory(name.kind());
+    if (directory != null) {
+      return ownerOf(directory.find(name.name()));
+    }
+    Holdings holdings = around(name);
+    return decode(holdings, holdings.row(name.kind(), name.name()));
+  }
+
+  /** Or {@link Resource#NO_KEY}. It decodes nothing. */
+  int keyOf(ResourceName name) {
+    Directory<?> directory = directory(name.kind());
+    if (directory != null) {
+      Holder holder = directory.find(name.name());
+      return holder == null ? Resource.NO_KEY : holder.key;
+    }
+    Holdings holdings = around(name);
+    int row = holdings.row(name.kind(), name.name());
+    return row == Records.NONE ? Resource.NO_KEY : holdings.records.key(row);
+  }
+
+  private static @Nullable Resource ownerOf(@Nullable Holder holder) {
+    return holder == null ? null : holder.owner;
+  }
+
+  private @Nullable Resource decode(Holdings holdings, int row) {
+    if (row == Records.NONE) {
+      return null;
+    }
+    Resource resource = holdings.records.resource(row);
+    recent[index(resource.kind())] = resource;
     return resource;
   }
 
   /** The holdings that the name is, or would be, among. */
-  Holdings around(ResourceName name) {
-    if (!name.kind().inTenant()) {
-      return holdings(Resource.SYSTEM_TENANT);
+  private Holdings around(ResourceName name) {
+    Holdings holdings =
+        name.kind().inTenant() ? tenants.find(name.tenant()) : tenants.find(Resource.SYSTEM_TENANT);
+    if (holdings == null) {
+      return NOTHING;
     }
-    Resource tenant = find(Resource.SYSTEM_TENANT, Kind.TENANT, name.tenant());
-    return tenant == null ? NOTHING : holdings(tenant.key());
+    current = holdings.key;
+    return holdings;
+  }
+
+  /** How many of its kind there are where the name is, or would be. */
+  int countAround(ResourceName name) {
+    Directory<?> directory = directory(name.kind());
+    return directory != null ? directory.size() : around(name).count(name.kind());
+  }
+
+  /** Their names as they are now. The store may be written to before they are asked for. */
+  Supplier<NavigableSet<String>> namesAround(ResourceName name) {
+    Directory<?> directory = directory(name.kind());
+    if (directory != null) {
+      return directory.inOrder()::navigableKeySet;
+    }
+    Holdings holdings = around(name).frozen();
+    return () -> holdings.names(name.kind());
+  }
+
+  /** A tenant's resources of one kind, or the system tenant's, by name from after this one. */
+  Stream<Resource> after(int tenant, Kind kind, String name) {
+    Directory<?> directory = directory(kind);
+    if (directory != null) {
+      return directory.inOrder().tailMap(name, false).values().stream();
+    }
+    Holdings holdings = holdings(tenant);
+    return holdings.count(kind) == 0
+        ? Stream.empty()
+        : holdings.names(kind).tailSet(name, false).stream()
+            .map(each -> holdings.records.resource(holdings.row(kind, each)));
   }
 
   long placedFilters(int tenant) {
@@ -177,20 +267,27 @@ final class Store implements Resources {
   }
 
   int count(Kind kind) {
-    return keyed(kind).size();
+    Directory<?> directory = directory(kind);
+    return directory != null ? directory.size() : tenantByKey.get(index(kind)).size();
+  }
+
+  /** In a tenant, or in the system tenant. */
+  int count(int tenant, Kind kind) {
+    return directory(kind) != null ? count(kind) : holdings(tenant).count(kind);
   }
 
   Holdings holdings(int tenant) {
-    return requireNonNullElse(byHolder.get(tenant), NOTHING);
+    return requireNonNullElse(tenants.find(tenant), NOTHING);
   }
 
-  private Holdings toWrite(int holder) {
-    Holdings holdings = holdings(holder);
-    if (!holdings.writableBy(edition)) {
-      holdings = new Holdings(holdings, edition);
-      byHolder = byHolder.with(edition, holder, holdings);
-    }
-    return holdings;
+  Holdings toWrite(int tenant) {
+    current = tenant;
+    return tenants.toWrite(tenant, recordsEdition).prepare(edition);
+  }
+
+  /** Another subnet of the network or router that overlaps the range. */
+  @Nullable Subnet overlapping(int tenant, int parent, Cidr cidr) {
+    return toWrite(tenant).overlapping(parent, cidr);
   }
 
   /** What refers to the resource, by kind and then key. For a tenant, all that it owns. */
@@ -212,30 +309,45 @@ final class Store implements Resources {
         : Optional.of(get(ids.longStream().min().orElseThrow()));
   }
 
-  /** In no order. A claim in a resource's own scope, as a subnet has, is no reference. */
+  /** In no order, and perhaps twice. It only reads if the resource is in no tenant. */
   LongList referrerIds(Resource to) {
     LongList ids = new LongArrayList();
+    if (to.kind().inTenant()) {
+      if (holdings(to.tenant()).refersTo(to.kind())) {
+        toWrite(to.tenant()).forEachReferrer(to, ids::add);
+      }
+      return ids;
+    }
+    Host host = to.kind() == Kind.SWITCH ? switches.find(to.key()) : null;
     for (Unique unique : Unique.all()) {
-      if (unique.refersTo == to.kind()) {
-        claims[unique.index].forEachOwner(to.key(), ids::add);
+      if (host != null && unique.isReference) {
+        host.forEachOwner(unique, ids::add);
       }
     }
-    ids.rem(id(to));
-    references[index(to.kind())].forEachOwner(to.key(), ids::add);
+    references.forEachOwner(id(to), ids::add);
     return ids;
   }
 
-  private Resource get(long id) {
-    return get(kindOf(id), (int) id);
-  }
-
   boolean isTaken(Claim claim) {
-    return claims(claim).owner(claim.scope(), claim.value()) != Resource.NO_KEY;
+    return claim.unique().valueInTenant != null
+        ? owner(claim) != null
+        : ownerId(claim) != Resource.NO_KEY;
   }
 
   @Nullable Resource owner(Claim claim) {
-    long owner = claims(claim).owner(claim.scope(), claim.value());
+    if (claim.unique().valueInTenant != null) {
+      return holdings(claim.tenant()).owner(claim);
+    }
+    long owner = ownerId(claim);
     return owner == Resource.NO_KEY ? null : get(owner);
+  }
+
+  private long ownerId(Claim claim) {
+    if (!claim.unique().onSwitch) {
+      return claims[claim.unique().index].owner(claim.scope(), claim.value());
+    }
+    Host host = switches.find(claim.scope());
+    return host == null ? Resource.NO_KEY : host.owner(claim);
   }
 
   List<Claim> claimsOf(Resource resource) {
@@ -248,103 +360,101 @@ final class Store implements Resources {
 
   /** For a caller that has the {@link #claimsOf} the resource at hand. */
   void add(Resource resource, List<Claim> claimed) {
-    key(resource, resource);
-    toWrite(holder(resource)).add(resource);
-    link(resource, claimed, true);
-  }
-
-  /**
-   * Fills an empty store, several indexes at a time. One tenant's resources should follow
-   * another's, so that its tables are in the cache meanwhile.
-   */
-  void fill(List<Resource> resources) {
-    resources.forEach(each -> key(each, each));
-    Resources others = (kind, key) -> requireNonNull(keyed(kind).get(key));
-    for (int from = 0; from < resources.size(); from += FILLED_AT_ONCE) {
-      var some = resources.subList(from, Math.min(resources.size(), from + FILLED_AT_ONCE));
-      List<List<Claim>> claimed =
-          some.parallelStream().map(each -> Schema.of(each.kind()).claimsOf(each, others)).toList();
-      List<Runnable> indexes = new ArrayList<>();
-      indexes.add(() -> some.forEach(each -> toWrite(holder(each)).add(each)));
-      indexes.add(() -> some.forEach(each -> refer(each, true)));
-      Unique.all().forEach(unique -> indexes.add(() -> holdAll(unique, some, claimed)));
-      indexes.parallelStream().forEach(Runnable::run);
+    Directory<?> directory = directory(resource.kind());
+    if (directory != null) {
+      directory.add(resource, recordsEdition);
+      link(NOTHING, Records.NONE, resource, claimed, true);
+      return;
     }
+    Holdings holdings = toWrite(resource.tenant());
+    ResourceCodec.write(scratch.clear(), resource);
+    int row = holdings.records.add(scratch.array(), 0, scratch.writerIndex());
+    holdings.index(row, resource, true);
+    key(resource, true);
+    link(holdings, row, resource, claimed, true);
+    recent[index(resource.kind())] = resource;
   }
 
-  private void holdAll(Unique unique, List<Resource> owners, List<List<Claim>> claimed) {
-    for (int i = 0; i < owners.size(); i++) {
-      for (Claim claim : claimed.get(i)) {
-        if (claim.unique() == unique) {
-          hold(claim, owners.get(i), true);
-        }
-      }
-    }
-  }
-
-  /** Takes out the very object that was added. */
+  /** Takes out a resource that is equal to this one. */
   void remove(Resource resource) {
-    key(resource, null);
-    Holdings holdings = toWrite(holder(resource));
-    holdings.remove(resource);
-    if (holdings.isEmpty()) {
-      byHolder = byHolder.with(edition, holder(resource), null);
+    Directory<?> directory = directory(resource.kind());
+    if (directory != null) {
+      directory.remove(resource, recordsEdition);
+      link(NOTHING, Records.NONE, resource, claimsOf(resource), false);
+      return;
     }
-    link(resource, claimsOf(resource), false);
+    Holdings holdings = toWrite(resource.tenant());
+    int row = holdings.row(resource.kind(), resource.key());
+    link(holdings, row, resource, claimsOf(resource), false);
+    key(resource, false);
+    holdings.index(row, resource, false);
+    holdings.records.remove(row);
+    tenants.dropIfUnused(holdings, recordsEdition);
+    recent[index(resource.kind())] = null;
   }
 
-  /**
-   * Exchanges two forms of a port that differ at most in revision and claims; see {@link #hold}.
-   */
-  void swap(Resource old, Resource now) {
-    key(old, now);
-    toWrite(holder(old)).name(old, now);
-  }
-
-  /** Lets a resource's key stand for a form of it, or for nothing. */
-  private void key(Resource resource, @Nullable Resource now) {
-    int index = index(resource.kind());
-    byKey.set(index, byKey.get(index).with(keysEdition, resource.key(), now));
-    recent[index] = now;
-    recentKeys[index] = resource.key();
-    recentHolders[index] = holder(resource);
+  /** Rewrites a port that differs at most in revision and claims; see {@link #hold}. */
+  void swap(Resource now) {
+    Holdings holdings = toWrite(now.tenant());
+    ResourceCodec.write(scratch.clear(), now);
+    int row = holdings.row(now.kind(), now.key());
+    holdings.records.set(row, scratch.array(), 0, scratch.writerIndex());
+    recent[index(now.kind())] = now;
   }
 
   /** Enters one claim or takes it out. The caller must leave them as {@link #add} would. */
   void hold(Claim claim, Resource owner, boolean held) {
-    claims(claim).set(edition, claim.scope(), claim.value(), held ? id(owner) : Resource.NO_KEY);
+    if (claim.unique().valueInTenant == null) {
+      hold(claim, held ? id(owner) : Resource.NO_KEY);
+    } else {
+      Holdings holdings = toWrite(owner.tenant());
+      holdings.hold(claim, holdings.row(owner.kind(), owner.key()), held);
+    }
   }
 
-  /** In the order of keys. */
-  List<Resource> all(Kind kind) {
-    return keyed(kind).inOrder();
+  /** For a claim that is not in a tenant. */
+  void hold(Claim claim, long owner) {
+    if (claim.unique().onSwitch) {
+      Host host = switches.toWrite(claim.scope(), recordsEdition);
+      host.set(edition, claim, owner);
+      switches.dropIfUnused(host, recordsEdition);
+    } else {
+      claims[claim.unique().index].set(edition, claim.scope(), claim.value(), owner);
+    }
   }
 
-  SharedTable<Resource> keyed(Kind kind) {
-    return byKey.get(index(kind));
+  /** Notes whether the resource's key is in use, and in which tenant. */
+  void key(Resource resource, boolean present) {
+    int index = index(resource.kind());
+    long tenant = present ? resource.tenant() + 1L : 0;
+    tenantByKey.set(index, tenantByKey.get(index).withNumber(edition, resource.key(), tenant));
   }
 
-  private Claims claims(Claim claim) {
-    return claims[claim.unique().index];
-  }
-
-  static int holder(Resource resource) {
-    return resource.kind().inTenant() ? resource.tenant() : Resource.SYSTEM_TENANT;
+  /** Notes a reference to a resource that is in no tenant. */
+  void refer(Resource from, Kind kind, int key, boolean present) {
+    references.set(edition, id(kind, key), id(from), present ? id(from) : Resource.NO_KEY);
   }
 
   /** Enters the resource's claims and references, or takes them out. */
-  private void link(Resource resource, List<Claim> claimed, boolean present) {
-    for (Claim claim : claimed) {
-      hold(claim, resource, present);
+  private void link(
+      Holdings holdings, int row, Resource resource, List<Claim> claimed, boolean present) {
+    for (int i = 0; i < claimed.size(); i++) {
+      Claim claim = claimed.get(i);
+      if (claim.unique().valueInTenant == null) {
+        hold(claim, present ? id(resource) : Resource.NO_KEY);
+      } else {
+        holdings.hold(claim, row, present);
+      }
     }
-    refer(resource, present);
-  }
-
-  private void refer(Resource resource, boolean present) {
-    long id = id(resource);
-    long owner = present ? id : Resource.NO_KEY;
     Schema.of(resource.kind())
         .findReferences(
-            resource, (kind, key) -> references[index(kind)].set(edition, key, id, owner));
+            resource,
+            (kind, key) -> {
+              if (kind.inTenant()) {
+                holdings.refer(resource, kind, key, present);
+              } else {
+                refer(resource, kind, key, present);
+              }
+            });
   }
 }

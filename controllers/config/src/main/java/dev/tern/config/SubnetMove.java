@@ -103,7 +103,7 @@ final class SubnetMove {
     return range.hasHost(port.ip())
         && port.ip() != gateway
         && (toNetwork == from.network()
-            || !store.isTaken(PortSchema.MACS.claim(toNetwork, port.mac())));
+            || !store.isTaken(PortSchema.MACS.claim(port.tenant(), toNetwork, port.mac())));
   }
 
   /** Whether {@link PortAllocator} and {@link Seating} would leave the port as it is. */
@@ -126,20 +126,20 @@ final class SubnetMove {
       // The ranges may overlap, so every address is given up before any is taken.
       old.forEach(port -> store.hold(address((Port) port), port, false));
       for (int i = 0; i < now.size(); i++) {
-        store.swap(old.get(i), now.get(i));
+        store.swap(now.get(i));
         store.hold(address((Port) now.get(i)), now.get(i), true);
       }
     }
     if (network != oldNetwork) {
       for (Resource port : now) {
         long mac = ((Port) port).mac();
-        store.hold(PortSchema.MACS.claim(oldNetwork, mac), port, false);
-        store.hold(PortSchema.MACS.claim(network, mac), port, true);
+        store.hold(PortSchema.MACS.claim(port.tenant(), oldNetwork, mac), port, false);
+        store.hold(PortSchema.MACS.claim(port.tenant(), network, mac), port, true);
       }
     }
   }
 
   private static Claim address(Port port) {
-    return PortSchema.IPS.claim(port.subnet(), port.ip());
+    return PortSchema.IPS.claim(port.tenant(), port.subnet(), port.ip());
   }
 }

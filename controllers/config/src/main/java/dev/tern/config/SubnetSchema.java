@@ -54,6 +54,6 @@ final class SubnetSchema extends Schema<Subnet> {
 
   @Override
   List<Claim> claims(Subnet subnet, Resources others) {
-    return List.of(PortSchema.IPS.claim(subnet.key(), subnet.gatewayIp()));
+    return List.of(PortSchema.IPS.claim(subnet.tenant(), subnet.key(), subnet.gatewayIp()));
   }
 }

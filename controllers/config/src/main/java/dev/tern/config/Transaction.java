@@ -253,7 +253,7 @@ final class Transaction {
       draft.key =
           space.next(
               lastKeys.getOrDefault(space, space.last()),
-              key -> store.find(kind, key) != null || store.find(sharing, key) != null);
+              key -> store.has(kind, key) || (sharing != kind && store.has(sharing, key)));
       lastKeys.put(space, draft.key);
     }
   }
@@ -341,7 +341,7 @@ final class Transaction {
   }
 
   private void checkOverlap(Subnet subnet, Kind kind, int parent) {
-    Subnet other = store.holdings(subnet.tenant()).overlapping(parent, subnet.cidr());
+    Subnet other = store.overlapping(subnet.tenant(), parent, subnet.cidr());
     if (other != null) {
       throw new Refusal(
               Code.CONFLICT,

@@ -1,9 +1,10 @@
 package dev.tern.config;
 
-import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One sort of value that only one resource in a scope may have, such as an address in a subnet. */
@@ -32,24 +33,37 @@ final class Unique {
   /** Gives the value as the API spells it. */
   final LongFunction<String> spelling;
 
-  /** The kind whose keys are the scopes, if a claim also counts as a reference to its scope. */
-  final @Nullable Kind refersTo;
+  /** Gives a holder's value, if the scopes and all their holders are in one tenant. */
+  @Nullable ToLongFunction<Resource> valueInTenant;
+
+  /** Whether the scopes are switches. */
+  boolean onSwitch;
+
+  /** Whether a claim also counts as a reference to its switch. */
+  boolean isReference;
 
   Unique(Field<?> field, LongFunction<String> spelling) {
     this.field = field;
     this.spelling = spelling;
-    this.refersTo = null;
   }
 
-  /**
-   * For a value that every resource with the reference claims, in the scope of what it refers to.
-   * The reference then needs no index of its own.
-   */
-  Unique(Field<?> field, LongFunction<String> spelling, Field<String> scope) {
-    this.field = field;
-    this.spelling = spelling;
-    this.refersTo = scope.target;
-    scope.foundByClaim = true;
+  /** Its claims name their tenant, and are kept with it. A resource may have one at most. */
+  Unique inTenant(ToLongFunction<Resource> valueOfHolder) {
+    valueInTenant = valueOfHolder;
+    return this;
+  }
+
+  /** Its values are small numbers, and are kept with their switch. */
+  Unique onSwitch() {
+    onSwitch = true;
+    return this;
+  }
+
+  /** Every resource with this reference has a claim on that switch, so it needs no other index. */
+  Unique onSwitchOf(Field<String> reference) {
+    reference.foundByClaim = true;
+    isReference = true;
+    return onSwitch();
   }
 
   private static synchronized int declare(Unique unique) {
@@ -63,6 +77,14 @@ final class Unique {
 
   /** The scope is a resource's key, or {@link #CLUSTER}. */
   Claim claim(int scope, long value) {
-    return new Claim(this, scope, value);
+    if (valueInTenant != null) {
+      throw new IllegalStateException("a claim of " + field.name() + " must name its tenant");
+    }
+    return new Claim(this, Resource.SYSTEM_TENANT, scope, value);
+  }
+
+  /** For one that is {@link #inTenant}. */
+  Claim claim(int tenant, int scope, long value) {
+    return new Claim(this, tenant, scope, value);
   }
 }

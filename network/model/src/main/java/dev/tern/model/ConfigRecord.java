@@ -26,6 +26,14 @@ public sealed interface ConfigRecord {
 
   /** The resource is new, or replaces the one with its kind and key. */
   record Put(Resource resource) implements ConfigRecord {
+    /** The bytes of a put, from those of its resource. */
+    public static byte[] encode(byte[] resource, int start, int length) {
+      byte[] put = new byte[1 + length];
+      put[0] = PUT_V1;
+      System.arraycopy(resource, start, put, 1, length);
+      return put;
+    }
+
     @Override
     public Kind kind() {
       return resource.kind();

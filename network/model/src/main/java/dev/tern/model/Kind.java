@@ -51,6 +51,10 @@ public enum Kind implements StoredId {
     return BY_ID.read(in);
   }
 
+  public static Kind withId(int id) {
+    return BY_ID.get(id);
+  }
+
   @Override
   public int id() {
     return id;

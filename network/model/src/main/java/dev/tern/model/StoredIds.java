@@ -25,7 +25,10 @@ public final class StoredIds<E extends StoredId> {
 
   /** Reads an id of one byte. */
   public E read(ByteBuf in) {
-    int id = in.readByte();
+    return get(in.readByte());
+  }
+
+  public E get(int id) {
     E constant = id < 0 ? null : byId.get(id);
     if (constant == null) {
       throw new ProtocolException(what + " " + id + " needs a newer version of Tern");

@@ -1,0 +1,137 @@
+package dev.tern.config;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tern.model.Resource;
+import java.util.List;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * The tenants or the switches, by key and by name. The two that were used last are at hand without
+ * a look-up. Readers of a frozen directory may race to remember them, since any of them will do.
+ */
+@SuppressWarnings("ReferenceEquality")
+final class Directory<H extends Holder> {
+  /** Seeded anew in each process, so that nobody can choose names that collide. */
+  static final Hasher64 HASHER = Hashing.komihash5_0(SharedTable.SCATTER);
+
+  /** Makes a holder that an edition may write to: a copy, or else an empty one. */
+  interface Maker<H> {
+    H make(int key, @Nullable H other, long writer);
+  }
+
+  private final Maker<H> maker;
+  private SharedTable<H> byKey = SharedTable.ofObjects();
+  private SharedTable<H> byName = SharedTable.ofObjects();
+  private TreePMap<String, Resource> inOrder = TreePMap.empty();
+  private @Nullable H last;
+  private @Nullable H earlier;
+
+  Directory(Maker<H> maker) {
+    this.maker = maker;
+  }
+
+  /** Both must be written under new editions from now on. */
+  Directory<H> copy() {
+    var copy = new Directory<>(maker);
+    copy.byKey = byKey;
+    copy.byName = byName;
+    copy.inOrder = inOrder;
+    return copy;
+  }
+
+  @Nullable H find(int key) {
+    H holder = last;
+    if (holder != null && holder.key == key) {
+      return holder;
+    }
+    holder = earlier;
+    return holder != null && holder.key == key ? holder : remember(byKey.get(key));
+  }
+
+  @Nullable H find(String name) {
+    H holder = last;
+    if (isCalled(holder, name)) {
+      return holder;
+    }
+    holder = guess(name);
+    return isCalled(holder, name) ? remember(holder) : null;
+  }
+
+  /** The holder whose name has the same hash. It reads nothing of the holder. */
+  @Nullable H guess(String name) {
+    return byName.get(HASHER.hashCharsToLong(name));
+  }
+
+  /** The owners by name. It never changes. */
+  NavigableMap<String, Resource> inOrder() {
+    return inOrder;
+  }
+
+  int size() {
+    return byName.size();
+  }
+
+  /** In the order of keys. */
+  List<H> all() {
+    return byKey.inOrder();
+  }
+
+  H toWrite(int key, long edition) {
+    H holder = find(key);
+    if (holder != null && holder.writer == edition) {
+      return holder;
+    }
+    H copy = maker.make(key, holder, edition);
+    byKey = byKey.with(edition, key, copy);
+    if (copy.owner != null) {
+      byName = byName.with(edition, HASHER.hashCharsToLong(copy.owner.name()), copy);
+    }
+    earlier = last == holder ? earlier : last;
+    last = copy;
+    return copy;
+  }
+
+  /** The name must be free. */
+  void add(Resource owner, long edition) {
+    H holder = toWrite(owner.key(), edition);
+    holder.owner = owner;
+    int before = byName.size();
+    byName = byName.with(edition, HASHER.hashCharsToLong(owner.name()), holder);
+    if (byName.size() == before) {
+      // The odds are below one in 10^13, and the next start draws another seed.
+      throw new IllegalStateException("another name has the hash of " + owner.name());
+    }
+    inOrder = inOrder.plus(owner.name(), owner);
+  }
+
+  void remove(Resource owner, long edition) {
+    H holder = toWrite(owner.key(), edition);
+    holder.owner = null;
+    byName = byName.with(edition, HASHER.hashCharsToLong(owner.name()), null);
+    inOrder = inOrder.minus(owner.name());
+    dropIfUnused(holder, edition);
+  }
+
+  void dropIfUnused(H holder, long edition) {
+    if (holder.owner == null && holder.isEmpty()) {
+      byKey = byKey.with(edition, holder.key, null);
+      last = null;
+      earlier = null;
+    }
+  }
+
+  private @Nullable H remember(@Nullable H holder) {
+    if (holder != null && holder != last) {
+      earlier = last;
+      last = holder;
+    }
+    return holder;
+  }
+
+  private static boolean isCalled(@Nullable Holder holder, String name) {
+    return holder != null && holder.owner != null && holder.owner.name().equals(name);
+  }
+}

@@ -1,0 +1,24 @@
+package dev.tern.config;
+
+import dev.tern.model.Resource;
+import org.jspecify.annotations.Nullable;
+
+/** A tenant or a switch, with what the store keeps in one piece for it. */
+abstract class Holder {
+  final int key;
+
+  /** The {@link SharedTable edition} that may write to it, or 0 if none may. */
+  long writer;
+
+  /** Null while a change has taken it out of the store. */
+  @Nullable Resource owner;
+
+  Holder(int key, @Nullable Resource owner, long writer) {
+    this.key = key;
+    this.owner = owner;
+    this.writer = writer;
+  }
+
+  /** Whether it holds nothing but its owner. */
+  abstract boolean isEmpty();
+}

@@ -1,0 +1,192 @@
+package dev.tern.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+
+/**
+ * One tenant's resources as {@link ResourceCodec} writes them, in one array. Each has a row, which
+ * stays the same until it is removed. A free row keeps its room, so a resource that is rewritten
+ * mostly lands where it was.
+ */
+final class Records {
+  static final int NONE = -1;
+
+  /** Takes the bytes of one resource. */
+  interface Sink {
+    void accept(byte[] bytes, int start, int length);
+  }
+
+  private static final int ALIGNMENT = 4;
+  private static final int WIDTH = 3;
+  private static final int ROOM = 1;
+  private static final int LENGTH = 2;
+  private static final byte[] NO_BYTES = {};
+  private static final int[] NO_ROWS = {};
+
+  private byte[] bytes = NO_BYTES;
+  private int used;
+
+  /** For each row its start, room and length. A free row's length is {@code -2 - nextFreeRow}. */
+  private int[] rows = NO_ROWS;
+
+  private int rowCount;
+  private int free = NONE;
+  private int size;
+
+  Records copy() {
+    var copy = new Records();
+    copy.bytes = bytes.clone();
+    copy.rows = rows.clone();
+    copy.used = used;
+    copy.rowCount = rowCount;
+    copy.free = free;
+    copy.size = size;
+    return copy;
+  }
+
+  int size() {
+    return size;
+  }
+
+  int add(byte[] record, int start, int length) {
+    int row = free;
+    if (row == NONE) {
+      if (WIDTH * rowCount == rows.length) {
+        rows = Arrays.copyOf(rows, WIDTH * (rowCount + rowCount / 4 + 6));
+      }
+      row = rowCount++;
+    } else {
+      free = -2 - rows[WIDTH * row + LENGTH];
+    }
+    size++;
+    set(row, record, start, length);
+    return row;
+  }
+
+  void set(int row, byte[] record, int start, int length) {
+    int at = WIDTH * row;
+    if (length > rows[at + ROOM] || 2 * length < rows[at + ROOM]) {
+      rows[at + LENGTH] = 0;
+      int room = room(length);
+      if (used + room > bytes.length) {
+        repack(room, 4);
+      }
+      rows[at] = used;
+      rows[at + ROOM] = room;
+      used += room;
+    }
+    rows[at + LENGTH] = length;
+    System.arraycopy(record, start, bytes, rows[at], length);
+  }
+
+  void remove(int row) {
+    rows[WIDTH * row + LENGTH] = -2 - free;
+    free = row;
+    size--;
+  }
+
+  /** Gives back most of the spare room. */
+  void trim() {
+    repack(0, 8);
+  }
+
+  /** Drops the holes, and leaves room for some bytes and for a part of the rest again. */
+  private void repack(int more, int part) {
+    int live = more;
+    for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
+      live += rows[at + LENGTH] > 0 ? room(rows[at + LENGTH]) : 0;
+    }
+    byte[] packed = new byte[live + Math.max(live / part, 256)];
+    used = 0;
+    for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
+      int length = rows[at + LENGTH];
+      rows[at + ROOM] = length > 0 ? room(length) : 0;
+      if (length > 0) {
+        System.arraycopy(bytes, rows[at], packed, used, length);
+        rows[at] = used;
+        used += rows[at + ROOM];
+      }
+    }
+    bytes = packed;
+  }
+
+  /** With a little to spare, since the names and numbers of ports differ in length. */
+  private static int room(int length) {
+    return (length + 2 * ALIGNMENT - 1) & -ALIGNMENT;
+  }
+
+  void forEach(IntConsumer action) {
+    for (int row = 0; row < rowCount; row++) {
+      if (rows[WIDTH * row + LENGTH] > 0) {
+        action.accept(row);
+      }
+    }
+  }
+
+  void pass(int row, Sink sink) {
+    sink.accept(bytes, rows[WIDTH * row], rows[WIDTH * row + LENGTH]);
+  }
+
+  Resource resource(int row) {
+    int start = rows[WIDTH * row];
+    return ResourceCodec.read(
+        Unpooled.wrappedBuffer(bytes).setIndex(start, start + rows[WIDTH * row + LENGTH]));
+  }
+
+  boolean isOf(int row, Kind kind) {
+    return bytes[rows[WIDTH * row]] == kind.id();
+  }
+
+  Kind kind(int row) {
+    return Kind.withId(bytes[rows[WIDTH * row]]);
+  }
+
+  int key(int row) {
+    return numberAt(bytes, after(rows[WIDTH * row] + 1));
+  }
+
+  String name(int row) {
+    int at = nameAt(row);
+    return new String(bytes, after(at), numberAt(bytes, at), UTF_8);
+  }
+
+  boolean isCalled(int row, byte[] name) {
+    int at = nameAt(row);
+    int from = after(at);
+    return Arrays.equals(bytes, from, from + numberAt(bytes, at), name, 0, name.length);
+  }
+
+  private int nameAt(int row) {
+    return after(after(rows[WIDTH * row] + 1));
+  }
+
+  /** The place after the number that begins here. */
+  private int after(int number) {
+    int at = number;
+    while (bytes[at] < 0) {
+      at++;
+    }
+    return at + 1;
+  }
+
+  /** The tenant of the record that begins here. */
+  static int tenantAt(byte[] bytes, int start) {
+    return numberAt(bytes, start + 1);
+  }
+
+  private static int numberAt(byte[] bytes, int start) {
+    int value = 0;
+    for (int at = start, shift = 0; ; at++, shift += 7) {
+      value |= (bytes[at] & 0x7f) << shift;
+      if (bytes[at] >= 0) {
+        return value;
+      }
+    }
+  }
+}
