@@ -100,7 +100,7 @@ final class RowIndex {
   }
 
   private int home(long tag) {
-    return (int) ((tag >>> Integer.SIZE) * slots.length >>> Integer.SIZE);
+    return (int) (((tag >>> Integer.SIZE) * slots.length) >>> Integer.SIZE);
   }
 
   private int after(int slot) {

@@ -32,6 +32,7 @@ class RuleImpactTest {
   void aDryRunCountsWhatTheChangeThenDoesToEveryTable() {
     var changes = new RandomChanges(1, new Shape(5, 2, 12, false));
     var machine = new ConfigMachine();
+    machine.found(1);
     machine.replay(changes.nextGroup(1).changes());
     for (int step = 0; step < 400; step++) {
       Change change = changes.nextGroup(1).changes().getFirst();
@@ -54,6 +55,7 @@ class RuleImpactTest {
     for (int seed = 0; seed < 10; seed++) {
       var changes = new RandomChanges(seed, new Shape(8, 2, 40, true));
       var machine = new ConfigMachine();
+      machine.found(1);
       machine.replay(changes.nextGroup(1).changes());
       for (int step = 0; step < 300; step++) {
         Change change = changes.nextGroup(1).changes().getFirst();
