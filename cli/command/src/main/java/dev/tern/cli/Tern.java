@@ -61,7 +61,6 @@ public final class Tern {
           // Deploying.
           InitCommand.class,
           CertsCommand.class,
-          LabelCommand.class,
           ControllerCommand.Input.class,
           ControllerCommand.Logical.class,
           ControllerCommand.Chassis.class,

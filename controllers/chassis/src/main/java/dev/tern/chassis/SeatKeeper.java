@@ -2,13 +2,9 @@ package dev.tern.chassis;
 
 import dev.tern.chassis.seat.Sighting;
 import dev.tern.chassis.seat.WantedSeats;
-import dev.tern.chassis.seat.WantedSeats.Knowledge;
-import dev.tern.chassis.session.Session;
-import dev.tern.chassis.session.Version;
 import dev.tern.chassis.table.Update;
 import dev.tern.confirm.SeatReport;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a real switch's {@link WantedSeats}, and tells input controllers which are taken. */
@@ -31,14 +27,9 @@ final class SeatKeeper {
 
   void sighted(Sighting sighting) {
     if (wanted == null) {
-      Session session = Objects.requireNonNull(known.session);
-      wanted = new WantedSeats(known.table, known.head(), session::follow, session::seatReusedAt);
+      wanted = new WantedSeats(known.table, known.head());
     }
     wanted.sighted(sighting);
-  }
-
-  void chartWanted() {
-    Objects.requireNonNull(wanted).chartWanted();
   }
 
   void disconnected() {
@@ -50,25 +41,19 @@ final class SeatKeeper {
     if (wanted == null) {
       return;
     }
-    Version held = known.ours();
-    Knowledge knowledge;
-    if (known.silent || known.record.deleted() || !known.trust.vouches()) {
-      knowledge = Knowledge.NONE;
-    } else if (held != null && held.group() <= known.head() && known.duty.driving()) {
-      knowledge = Knowledge.FIRST_HAND;
-    } else {
-      knowledge =
-          held != null || known.author == Author.UNKNOWN ? Knowledge.FROM_TWIN : Knowledge.NONE;
-    }
-    wanted.review(knowledge, fleet.cluster(), known.head(), known.backlog.oldestGroup());
+    boolean vouched =
+        !known.silent
+            && !known.record.deleted()
+            && known.trust.vouches()
+            && (known.ours() != null || known.author == Author.UNKNOWN);
+    wanted.review(vouched, known.backlog.oldestGroup());
     // A table that is only unread, or is changing releases, still forwards.
     boolean dark =
         known.silent
             || known.trust.wrong()
             || known.author == Author.NOBODY
             || known.author == Author.ANOTHER_CLUSTER;
-    boolean overrulesTwin =
-        known.serving && knowledge == Knowledge.NONE && dark && known.record.ovsdb() != null;
+    boolean overrulesTwin = (known.serving || known.author == Author.NOBODY) && !vouched && dark;
     reportSeats(overrulesTwin ? IntSet.of() : wanted.taken());
   }
 

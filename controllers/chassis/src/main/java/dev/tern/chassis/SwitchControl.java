@@ -130,8 +130,7 @@ final class SwitchControl implements Session.Listener {
 
   void put(SwitchPut next) {
     if (!next.address().equals(known.record.address())
-        || next.datapathId() != known.record.datapathId()
-        || !Objects.equals(next.ovsdb(), known.record.ovsdb())) {
+        || next.datapathId() != known.record.datapathId()) {
       known.displaced = false;
       hangUp();
     }
@@ -211,12 +210,6 @@ final class SwitchControl implements Session.Listener {
   public void sighted(Sighting sighting) {
     seats.sighted(sighting);
     changed();
-  }
-
-  @Override
-  public void chartWanted() {
-    seats.chartWanted();
-    fleet.toDecide(this);
   }
 
   @Override

@@ -46,8 +46,7 @@ final class Cloud {
             machine.datapathId(),
             group,
             adoptFrom,
-            false,
-            null));
+            false));
     return key;
   }
 
@@ -68,8 +67,7 @@ final class Cloud {
         old.datapathId(),
         old.createdGroup(),
         adoptFrom,
-        deleted,
-        null);
+        deleted);
   }
 
   List<Integer> liveSwitches() {

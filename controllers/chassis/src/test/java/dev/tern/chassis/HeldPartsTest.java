@@ -67,7 +67,7 @@ class HeldPartsTest {
     void play() {
       for (int key = 1; key <= SWITCHES; key++) {
         var address = new Endpoint("hv-" + key, 1, false);
-        cloud.switches.put(key, new SwitchPut(key, "hv-" + key, address, key, 1, 0, false, null));
+        cloud.switches.put(key, new SwitchPut(key, "hv-" + key, address, key, 1, 0, false));
       }
       for (int step = 0; step < 200; step++) {
         switch (random.nextInt(6)) {

@@ -39,8 +39,7 @@ final class SystemTenant {
         saved.datapathId(),
         saved.createdGroup(),
         saved.adoptFrom(),
-        saved.deleted(),
-        saved.ovsdb() == null ? null : endpoint(saved.ovsdb()));
+        saved.deleted());
   }
 
   private static Endpoint endpoint(SwitchAddress address) {

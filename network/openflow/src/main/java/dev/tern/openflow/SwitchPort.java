@@ -38,19 +38,10 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted, 
     return out.writeZero(6).writeInt(-1).writeZero(4);
   }
 
-  /** Mutes this port. The switch refuses if an interface with another MAC has its number now. */
-  public ByteBuf mute(ByteBuf out, int xid) {
-    return modify(out, xid, NO_RECEIVE_AND_NO_FORWARD, NO_RECEIVE_AND_NO_FORWARD);
-  }
-
-  /** Sets its device up, on the same condition. */
-  public ByteBuf setUp(ByteBuf out, int xid) {
-    return modify(out, xid, 0, DOWN);
-  }
-
-  private ByteBuf modify(ByteBuf out, int xid, int config, int mask) {
+  /** Ends a muting. The switch refuses if an interface with another MAC has its number now. */
+  public ByteBuf unmute(ByteBuf out, int xid) {
     Messages.header(out, PORT_MOD, 32, xid).writeInt(number).writeZero(4).writeLong(mac << 16);
-    return out.writeInt(config).writeInt(mask);
+    return out.writeInt(0).writeInt(NO_RECEIVE_AND_NO_FORWARD);
   }
 
   public boolean isNamed(String name) {

@@ -32,8 +32,8 @@ class RuleGrowthTest {
     for (int members : new int[] {10, 100, 1000}) {
       saved.accept(list(members, i -> port("p" + i, "hv-0", "['peers']")));
       CompiledTenant rules = PlainCompiler.compile(saved.resourcesOf("t"));
-      assertThat(rules.on(rules.span().first())).hasSize(5 * members + 2 + 2);
-      assertThat(rules.on(rules.span().last())).hasSize(2 * members + 5);
+      assertThat(rules.on(rules.span().first())).hasSize(6 * members + 2 + 2);
+      assertThat(rules.on(rules.span().last())).hasSize(2 * members + 6);
     }
   }
 

@@ -82,9 +82,6 @@ final class ChassisRecordCodec {
         writeEndpoint(out, put.address());
         out.writeLong(put.datapathId()).writeLong(put.createdGroup());
         out.writeLong(put.adoptFrom()).writeBoolean(put.deleted());
-        if (put.ovsdb() != null) {
-          writeEndpoint(out, put.ovsdb());
-        }
       }
     }
   }
@@ -116,8 +113,7 @@ final class ChassisRecordCodec {
               in.readLong(),
               in.readLong(),
               in.readLong(),
-              in.readBoolean(),
-              in.isReadable() ? readEndpoint(in) : null);
+              in.readBoolean());
       default -> throw new ProtocolException("unknown chassis record type " + type);
     };
   }

@@ -25,12 +25,6 @@ public final class SeatChanges {
     return seats;
   }
 
-  /** Takes off those that a table gives already. */
-  public SeatChanges beyond(List<EncodedRule> table) {
-    table.forEach(rule -> count(rule, -1));
-    return this;
-  }
-
   private void count(List<UniversalRule> rules, int step) {
     for (UniversalRule rule : rules) {
       if (rule instanceof UniversalRule.Local local) {
@@ -41,7 +35,7 @@ public final class SeatChanges {
 
   private void count(EncodedRule rule, int step) {
     Seat seat = Seat.givenBy(rule);
-    if (seat != null) {
+    if (seat != null && seat.mark() != Seat.UNMARKED) {
       net.addTo(seat, step);
     }
   }

@@ -1,13 +1,12 @@
 package dev.tern.chassis.seat;
 
-import dev.tern.universal.Seat;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What an {@link Usher} sees on its switch.
+ * What a {@link MapWatch} sees on its switch.
  *
- * @param taken the seats that hold their own interface; null while that cannot be seen
- * @param trouble what is wrong with the bridge or its database
+ * @param plugged the marks of the interfaces that are plugged in; null while that is not known
+ * @param trouble what the agent finds wrong with its hypervisor, or that there is no agent
  */
-public record Sighting(@Nullable Set<Seat> taken, @Nullable String trouble) {}
+public record Sighting(@Nullable Set<Long> plugged, @Nullable String trouble) {}

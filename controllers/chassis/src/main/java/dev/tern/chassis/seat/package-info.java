@@ -1,5 +1,5 @@
 /**
- * Keeps each interface at the OpenFlow port number that the switch's rules give to its {@code
- * iface-id}, and every other interface away from those numbers.
+ * Works out which ports are up: those whose rules the switch has confirmed, and whose interfaces
+ * the hypervisor's agent has mapped.
  */
 package dev.tern.chassis.seat;

@@ -1,6 +1,6 @@
 package dev.tern.chassis.session;
 
-import dev.tern.chassis.seat.Usher;
+import dev.tern.chassis.seat.MapWatch;
 import dev.tern.chassis.table.Delta;
 import dev.tern.node.Link;
 import dev.tern.openflow.Reply;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class JobQueue implements BundleWindow.Holder {
   private final Driver driver;
   private final Link link;
-  private final @Nullable Usher usher;
+  private final @Nullable MapWatch map;
   private final int switchKey;
   private final Session.Listener listener;
   private final Consumer<Runnable> toCompute;
@@ -45,14 +45,14 @@ final class JobQueue implements BundleWindow.Holder {
   JobQueue(
       Driver driver,
       Link link,
-      @Nullable Usher usher,
+      @Nullable MapWatch map,
       int switchKey,
       Session.Listener listener,
       Consumer<Runnable> toCompute) {
     this.driver = driver;
     this.link = link;
     this.answer = driver.nudges().new Wait(link);
-    this.usher = usher;
+    this.map = map;
     this.switchKey = switchKey;
     this.listener = listener;
     this.toCompute = toCompute;
@@ -145,7 +145,7 @@ final class JobQueue implements BundleWindow.Holder {
         new JobRun(
             driver.loop(),
             link,
-            usher,
+            map,
             accepted,
             switchKey,
             job,

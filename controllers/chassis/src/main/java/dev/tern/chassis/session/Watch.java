@@ -3,11 +3,12 @@ package dev.tern.chassis.session;
 import dev.tern.node.Endpoint;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Reply;
+import dev.tern.universal.InterfaceMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads one connection's flow monitor, and tells edits by hand from the bundles of replicas. */
+/** Reads one connection's flow monitor, and tells edits by hand from the writes of replicas and of the agent. */
 final class Watch {
   private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
 
@@ -56,6 +57,10 @@ final class Watch {
         toCompute.accept(listener::missedEdits);
       }
       case INITIAL, ADDED, REMOVED, MODIFIED -> {
+        if (edits.events().stream().allMatch(event -> InterfaceMap.hasTable(event.table()))) {
+          midCommit &= edits.more();
+          return;
+        }
         if (!midCommit && !paused) {
           if (Swap.begins(edits.events())) {
             swapped.run();

@@ -12,6 +12,8 @@ import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
 import dev.tern.pipeline.Table;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -71,11 +73,15 @@ final class Interpreter {
   Walk send(int switchKey, int seat, Packet packet) {
     visits = new ArrayList<>();
     exit = null;
-    lookUp(switchKey, Table.ADMIT.id(), packet.copy().set(MatchField.IN_PORT, seat));
+    lookUp(switchKey, Table.ENTER.id(), packet.copy().set(MatchField.IN_PORT, seat));
     return new Walk(visits, exit);
   }
 
   private void lookUp(int switchKey, int table, Packet packet) {
+    if (InterfaceMap.hasTable(table)) {
+      playAgent(switchKey, table, packet);
+      return;
+    }
     Entry entry =
         tablesOfSwitch
             .computeIfAbsent(switchKey, this::tables)
@@ -87,6 +93,19 @@ final class Interpreter {
     visits.add(new Visit(switchKey, Table.withId(table), entry, packet.copy()));
     if (entry != null) {
       entry.rule().actions().forEach(action -> run(switchKey, action, packet));
+    }
+  }
+
+  /** Every port's interface is taken to be plugged in, at the number of its seat. */
+  private void playAgent(int switchKey, int table, Packet packet) {
+    for (Entry delivery :
+        Objects.requireNonNull(tablesOfSwitch.get(switchKey)).getOrDefault(Seat.TABLE, List.of())) {
+      Seat seat = Objects.requireNonNull(Seat.givenBy(delivery.rule().encode()));
+      if (table == InterfaceMap.FROM && seat.number() == packet.get(MatchField.IN_PORT)) {
+        packet.set(InterfaceMap.MARK, seat.mark());
+      } else if (table == InterfaceMap.TO && seat.mark() == packet.get(InterfaceMap.MARK)) {
+        output(switchKey, seat.number(), packet);
+      }
     }
   }
 
@@ -129,7 +148,7 @@ final class Interpreter {
               .headers()
               .set(MatchField.TUN_ID, packet.get(MatchField.TUN_ID))
               .set(MatchField.IN_PORT, seat);
-      lookUp(tunnelEnd(), Table.ADMIT.id(), received);
+      lookUp(tunnelEnd(), Table.ENTER.id(), received);
     } else {
       exit = new Exit(switchKey, seat, packet.copy());
     }

@@ -1,0 +1,195 @@
+package dev.tern.chassis.seat;
+
+import dev.tern.node.Link;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ExpiringNote;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.InterfaceMap.Entry;
+import dev.tern.universal.Seat;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one real switch's {@link InterfaceMap} for one connection, on that connection's loop. It
+ * strikes out an entry whose interface has gone, in case the agent is dead. That is safe for any
+ * replica at any time: it gives nobody a packet, and a living agent puts back what is right.
+ */
+public final class MapWatch {
+  /** Of every message sent here. No job may use it. */
+  private static final int XID = 0x7fff_0000;
+
+  /** An agent shows itself only once the switch has rules, so it is not missed at once. */
+  private static final int MISSED_AT_TICK = 4;
+
+  private static final int FIRST_RULES_WITH_MAP = 4;
+
+  private final Link link;
+  private final Consumer<Sighting> listener;
+  private final Map<Integer, SwitchPort> ports = new HashMap<>();
+  private final List<EncodedRule> reading = new ArrayList<>();
+
+  private @Nullable List<Entry> entries;
+  private @Nullable String note;
+  private int ticksWithoutAgent;
+  private @Nullable Sighting reported;
+  private boolean asked;
+  private boolean askAgain;
+  private boolean seeding;
+
+  /** Open vSwitch before 3.0 has no monitor, so its map is read at each tick. */
+  private boolean unmonitored;
+
+  /** Starts on a connection that has finished its handshake, before any job. */
+  public MapWatch(Link link, Consumer<Sighting> listener) {
+    this.link = link;
+    this.listener = listener;
+    ByteBuf out = SwitchPort.watchAll(link.buffer(128), XID);
+    Messages.monitorTable(out, XID, InterfaceMap.TO);
+    link.send(Messages.monitorTable(out, XID, InterfaceMap.PULSE));
+    read();
+  }
+
+  /** To be called twice a second. */
+  public void tick() {
+    if (unmonitored) {
+      read();
+    }
+    if (entries != null && note == null && ++ticksWithoutAgent == MISSED_AT_TICK) {
+      look();
+    }
+  }
+
+  /** Must be shown every reply but echoes. Returns whether it was for this watch alone. */
+  public boolean handle(Reply reply) {
+    switch (reply) {
+      case Reply.Ports part -> part.ports().forEach(port -> ports.put(port.number(), port));
+      case Reply.PortStatus(int _, SwitchPort port, boolean gone) -> {
+        ports.compute(port.number(), (_, _) -> gone ? null : port);
+        look();
+        return true;
+      }
+      case Reply.Edits edits when edits.events().stream().anyMatch(MapWatch::mayChangeMap) -> {
+        read();
+        return false;
+      }
+      case Reply.Bundle _ when seeding -> {
+        seeding = false;
+        entries = null;
+        read();
+      }
+      case Reply.Flows flows when flows.xid() == XID -> reading.addAll(flows.rules());
+      case Reply.Barrier(int xid) when xid == XID -> finishReading();
+      case Reply.Failure failure when failure.xid() == XID -> unmonitored = true;
+      default -> {}
+    }
+    return reply.xid() == XID;
+  }
+
+  private static boolean mayChangeMap(FlowEvent event) {
+    return InterfaceMap.hasTable(event.table()) || event.kind() == FlowEvent.Kind.RESUMED;
+  }
+
+  private void read() {
+    askAgain = asked;
+    if (!asked) {
+      asked = true;
+      ByteBuf out = Messages.dumpFlows(link.buffer(128), XID, InterfaceMap.TO);
+      link.send(Messages.barrier(Messages.dumpFlows(out, XID, InterfaceMap.PULSE), XID));
+    }
+  }
+
+  private void finishReading() {
+    entries = new ArrayList<>();
+    note = null;
+    for (EncodedRule rule : reading) {
+      Entry entry = Entry.of(rule);
+      if (entry != null) {
+        entries.add(entry);
+      } else if (rule.table() == InterfaceMap.PULSE) {
+        note = ExpiringNote.text(rule);
+        ticksWithoutAgent = 0;
+      }
+    }
+    reading.clear();
+    asked = false;
+    if (askAgain) {
+      read();
+    }
+    look();
+  }
+
+  private void look() {
+    if (entries == null) {
+      return;
+    }
+    List<Entry> stale = entries.stream().filter(each -> !each.fits(at(each.number()))).toList();
+    if (entries.removeAll(stale)) {
+      ByteBuf out = link.buffer(256);
+      stale.stream()
+          .flatMap(entry -> entry.rules().stream())
+          .forEach(rule -> Messages.flowMod(out, XID, FlowCommand.DELETE_STRICT, rule));
+      link.send(out);
+    }
+    Set<Long> plugged = new HashSet<>();
+    entries.forEach(entry -> plugged.add(entry.mark()));
+    report(new Sighting(seeding ? null : plugged, trouble()));
+  }
+
+  private @Nullable String trouble() {
+    if (note == null) {
+      return ticksWithoutAgent < MISSED_AT_TICK
+          ? null
+          : "its agent is not running, so no new interface comes up";
+    }
+    return note.isEmpty() ? null : note;
+  }
+
+  private void report(Sighting now) {
+    if (!now.equals(reported)) {
+      reported = now;
+      listener.accept(now);
+    }
+  }
+
+  private @Nullable SwitchPort at(int number) {
+    return ports.get(number);
+  }
+
+  /**
+   * What the bundle that takes a switch over must add, so that no guest loses a packet. Release
+   * 0.3.0 moved each interface to its seat's number, and named its mark in a cookie of table 0.
+   *
+   * @param rulesVersion that of the table which the bundle replaces
+   */
+  public List<EncodedRule> seed(int rulesVersion, List<EncodedRule> table) {
+    List<EncodedRule> seeds = new ArrayList<>();
+    if (rulesVersion >= FIRST_RULES_WITH_MAP) {
+      return seeds;
+    }
+    for (EncodedRule each : table) {
+      Rule rule = each.table() == 0 ? each.decode().orElse(null) : null;
+      SwitchPort port = rule == null ? null : at((int) rule.match().value(MatchField.IN_PORT));
+      if (port != null && !port.muted() && each.cookie() != Seat.UNMARKED) {
+        Entry device = Entry.ofDevice(port, each.cookie());
+        seeds.addAll((device.fits(port) ? device : Entry.madeBySwitch(port, each.cookie())).rules());
+      }
+    }
+    seeding = true;
+    look();
+    return seeds;
+  }
+}

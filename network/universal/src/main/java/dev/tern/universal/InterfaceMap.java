@@ -1,0 +1,78 @@
+package dev.tern.universal;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.SwitchPort;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tables that belong to a hypervisor's agent. They say which interface has which label, and are
+ * no part of a switch's version. Chassis controllers read them, and strike out stale entries.
+ */
+public final class InterfaceMap {
+  /** Loads the {@link Seat#mark} of the interface that a packet came from. */
+  public static final int FROM = 240;
+
+  /** Sends a packet to the interface that has the mark. */
+  public static final int TO = 241;
+
+  /** Holds one rule, which expires unless the agent is alive, and whose note names any trouble. */
+  public static final int PULSE = 242;
+
+  public static final MatchField MARK = MatchField.XREG6;
+
+  /**
+   * One interface and its label.
+   *
+   * @param device tells the interface from another that comes to its number. It is the MAC of a
+   *     device, or stands for the name of an interface that the switch makes itself
+   */
+  public record Entry(int number, long mark, long device) {
+    public static Entry ofDevice(SwitchPort port, long mark) {
+      return new Entry(port.number(), mark, port.mac());
+    }
+
+    /** Such an interface cannot vanish, but looks gone and down once it is in another namespace. */
+    public static Entry madeBySwitch(SwitchPort port, long mark) {
+      return new Entry(port.number(), mark, named(port));
+    }
+
+    private static long named(SwitchPort port) {
+      return 1L << 48 | Integer.toUnsignedLong(port.shortName().hashCode());
+    }
+
+    /** The entry that a rule of {@link #TO} stands for, if any. */
+    public static @Nullable Entry of(EncodedRule encoded) {
+      Rule rule = encoded.table() == TO ? encoded.decode().orElse(null) : null;
+      return rule != null
+              && rule.actions().size() == 1
+              && rule.actions().getFirst() instanceof Action.Output(int number)
+          ? new Entry(number, rule.match().value(MARK), rule.cookie())
+          : null;
+    }
+
+    /** Whether the port at its number is still its interface. A vanished device's MAC is 0. */
+    public boolean fits(@Nullable SwitchPort port) {
+      return port != null
+          && (device == named(port) || (device != 0 && device == port.mac() && !port.down()));
+    }
+
+    public List<EncodedRule> rules() {
+      Match from = Match.ANY.with(MatchField.IN_PORT, Integer.toUnsignedLong(number));
+      Match to = Match.ANY.with(MARK, mark);
+      return List.of(
+          Rule.of(FROM, 0, from, Action.set(MARK, mark)).withCookie(device).encode(),
+          Rule.of(TO, 0, to, Action.output(number)).withCookie(device).encode());
+    }
+  }
+
+  private InterfaceMap() {}
+
+  public static boolean hasTable(int table) {
+    return table >= FROM && table <= PULSE;
+  }
+}
