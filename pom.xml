@@ -23,6 +23,7 @@
     <module>controllers/logical</module>
     <module>controllers/chassis</module>
     <module>controllers/daemon</module>
+    <module>hypervisor/agent</module>
     <module>cli/client</module>
     <module>testing/launcher</module>
     <module>testing/load</module>

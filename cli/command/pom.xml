@@ -38,6 +38,13 @@
       <artifactId>tern-check</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- So that the release has it. -->
+    <dependency>
+      <groupId>dev.tern</groupId>
+      <artifactId>tern-agent</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-yaml</artifactId>

@@ -4,7 +4,7 @@ usage: python3 tools/rack user|kernel ADDRESS FIRST_PORT HYPERVISORS
 
 Use "kernel" only inside tools/guest: it changes a setting of the whole kernel.
 
-Hypervisor N takes OpenFlow at FIRST_PORT + 2N of the address, and OVSDB at the next port. Each line
+Hypervisor N takes OpenFlow at FIRST_PORT + N of the address. Each line
 of input is a JSON list: a method of Rack, and its arguments. Each line of output is the "result" or
 the "error". Everything ends with the input. The tests' Rack class is the other end.
 """
@@ -20,7 +20,7 @@ import machine
 import noise
 import threads
 from host import Host, wait_for
-from hypervisor import CONNECTION_TABLE, OPENFLOW, OVSDB, Hypervisor, tunnel_ip
+from hypervisor import CONNECTION_TABLE, OPENFLOW, Hypervisor, tunnel_ip
 from relay import relay
 
 
@@ -34,8 +34,7 @@ class Rack:
         for number in range(count):
             name = f"hv-{number}"
             hypervisor = Hypervisor(os.path.join(folder, name), number, count, kernel, self._underlay)
-            relay((address, first_port + 2 * number), hypervisor, OPENFLOW)
-            relay((address, first_port + 2 * number + 1), hypervisor, OVSDB)
+            relay((address, first_port + number), hypervisor, OPENFLOW)
             self._hypervisors[name] = hypervisor
         if kernel:
             self.resize_connection_table("hv-0", 1 << 18)  # tern-attach may not, from its namespace.
@@ -106,8 +105,8 @@ class Rack:
 
     # Machines, which have a TCP/IP stack
 
-    def add_machine(self, name, hypervisor, device, mtu):
-        self._machines[name] = machine.Machine(self._hypervisors[hypervisor], device, mtu)
+    def add_machine(self, name, hypervisor, device, mtu, up=True):
+        self._machines[name] = machine.Machine(self._hypervisors[hypervisor], device, mtu, up)
 
     def configure(self, name, mac, cidr, gateway):
         self._machines[name].configure(mac, cidr, gateway)

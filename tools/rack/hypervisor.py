@@ -11,7 +11,7 @@ import time
 import threads
 from host import Host, wait_for
 
-OPENFLOW, OVSDB = 6653, 6640
+OPENFLOW = 6653
 CONNECTION_TABLE = "/proc/sys/net/netfilter/nf_conntrack_max"
 _TUNSETIFF, _TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
 _SIOCSIFFLAGS, _UP = 0x8914, 1
@@ -80,8 +80,7 @@ class Hypervisor(Host):
             return False
 
     def start_database(self):
-        self._start("ovsdb-server", "--remote=punix:" + self._path("db.sock"),
-                    "--remote=db:Open_vSwitch,Open_vSwitch,manager_options")
+        self._start("ovsdb-server", "--remote=punix:" + self._path("db.sock"))
 
     def start_switch(self):
         self._start("ovs-vswitchd")

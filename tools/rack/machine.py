@@ -16,11 +16,11 @@ _SO_RCVBUFFORCE = 33
 
 
 class Machine(Host):
-    def __init__(self, hypervisor, device, mtu):
+    def __init__(self, hypervisor, device, mtu, up):
         super().__init__()
         self.hypervisor, self.device = hypervisor, device
         self.sockets = []
-        hypervisor.ip(f"link add {device} up type veth peer eth0 mtu {mtu} netns {self.netns}")
+        hypervisor.ip(f"link add {device} {'up' if up else 'down'} type veth peer eth0 mtu {mtu} netns {self.netns}")
         if not hypervisor.kernel:
             self.compute_checksums("eth0")
         self.wire = self.keep(self.socket(socket.AF_PACKET, socket.SOCK_RAW, _ALL_PROTOCOLS))

@@ -40,13 +40,7 @@ final class Cloud {
     switches.put(
         key,
         new SwitchPut(
-            key,
-            "hv-" + key,
-            machine.address(),
-            machine.datapathId(),
-            group,
-            adoptFrom,
-            false));
+            key, "hv-" + key, machine.address(), machine.datapathId(), group, adoptFrom, false));
     return key;
   }
 

@@ -159,8 +159,7 @@ class InstallTest {
   @Test
   void aSwitchWithAnotherDatapathIdIsNotWritten() {
     ModelSwitch machine = bed.newMachine();
-    bed.cloud.switches.put(
-        9, new SwitchPut(9, "typo", machine.address(), 0xbad, 9, 0, false));
+    bed.cloud.switches.put(9, new SwitchPut(9, "typo", machine.address(), 0xbad, 9, 0, false));
     bed.commit();
     bed.world.run(ofSeconds(2));
     assertThat(machine.version()).isNull();

@@ -23,8 +23,8 @@ final class SwitchSchema extends Schema<Switch> {
           .since(FeatureLevel.IDENTITY)
           .kept()
           .about(
-              "The database listener: tcp:HOST:PORT or ssl:HOST:PORT. Without it no interface"
-                  + " gets traffic. Kept if left out.");
+              "No controller dials it. Setting it makes the ports that are bound by_number go by"
+                  + " their iface_id. Kept if left out.");
   static final Field<Long> DATAPATH_ID =
       FIELDS.value(23, "datapath_id", ValueType.HEX_ID, Switch::datapathId).required();
   static final Field<Integer> TUNNEL_IP =

@@ -16,7 +16,15 @@ import org.junit.jupiter.api.Test;
 /** Notices a change to the compiler's output that leaves the rules version as it was. */
 class RulesVersionTest {
   private static final Map<Integer, String> DIGEST_BY_VERSION =
-      Map.of(1, "bfd24f2d009281d7", 2, "2568b63766254787", 3, "235dbc549a4e47b7", 4, "7cbb9758f1f2d6dd");
+      Map.of(
+          1,
+          "bfd24f2d009281d7",
+          2,
+          "2568b63766254787",
+          3,
+          "235dbc549a4e47b7",
+          4,
+          "7cbb9758f1f2d6dd");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

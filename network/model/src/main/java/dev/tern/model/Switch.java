@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param adoptFrom the id of another cluster whose rules on this switch may be replaced, or 0
  * @param deleted whether this is the tombstone of a deleted switch. No two switch records, live or
  *     deleted, share a datapath id
- * @param ovsdb its database listener, or null if it has none, and then no interface is seated
+ * @param ovsdb null until the ports that it has by number are to go by their labels
  */
 public record Switch(
     int key,

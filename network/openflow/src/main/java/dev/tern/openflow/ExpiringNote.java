@@ -40,7 +40,10 @@ public final class ExpiringNote {
 
   /** Sends an empty frame through the table. That edits no rule, so no monitor hears of it. */
   public static ByteBuf refresh(ByteBuf out, int xid, int table) {
-    Messages.header(out, PACKET_OUT, 48 + FRAME_BYTES, xid).writeInt(-1).writeShort(16).writeZero(2);
+    Messages.header(out, PACKET_OUT, 48 + FRAME_BYTES, xid)
+        .writeInt(-1)
+        .writeShort(16)
+        .writeZero(2);
     RuleCodec.writeMatch(out, Match.ANY.with(MatchField.IN_PORT, 0xffff_fffdL)); // The controller.
     out.writeShort(-1).writeShort(16).writeInt(NICIRA).writeShort(RESUBMIT);
     return out.writeShort(0xfff8).writeInt(table << 24).writeZero(FRAME_BYTES);

@@ -15,7 +15,9 @@ public enum Register {
   IDENTITY(
       MatchField.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
   MAC(MatchField.METADATA.slice(0, 48), "That MAC alone"),
-  SEAT(MatchField.REG3.slice(0, 16), "The number of the port being filtered, among those of its switch"),
+  SEAT(
+      MatchField.REG3.slice(0, 16),
+      "The number of the port being filtered, among those of its switch"),
   ZONE(MatchField.REG3.slice(16, 16), "Its connection tracking zone"),
   FILTERED(MatchField.REG4.slice(0, 1), "The port is filtered"),
   INBOUND(MatchField.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
@@ -42,7 +44,8 @@ public enum Register {
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
-  LABEL_MARK(InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
+  LABEL_MARK(
+      InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),
   LEFT(MatchField.XREG6.all(), "One side of a comparison"),
   RIGHT(MatchField.XREG7.all(), "The other side");
 

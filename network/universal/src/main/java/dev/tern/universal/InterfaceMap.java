@@ -23,6 +23,9 @@ public final class InterfaceMap {
   /** Holds one rule, which expires unless the agent is alive, and whose note names any trouble. */
   public static final int PULSE = 242;
 
+  /** The tables up to this one are kept for the agent's other jobs. */
+  private static final int LAST = 249;
+
   public static final MatchField MARK = MatchField.XREG6;
 
   /**
@@ -73,6 +76,6 @@ public final class InterfaceMap {
   private InterfaceMap() {}
 
   public static boolean hasTable(int table) {
-    return table >= FROM && table <= PULSE;
+    return table >= FROM && table <= LAST;
   }
 }

@@ -7,9 +7,7 @@ public enum Framing {
   /** Between controllers: a 32-bit length of the whole frame comes first. See {@link Wire}. */
   TERN(4, 4, 16 << 20),
   /** To switches: the 16-bit length at offset 2 of the OpenFlow header. */
-  OPENFLOW(4, 8, 0xffff),
-  /** To a switch's database, whose messages state no length: whatever bytes have come. */
-  BYTES(1, 1, Integer.MAX_VALUE);
+  OPENFLOW(4, 8, 0xffff);
 
   private final int prefixBytes;
   private final int minBytes;
@@ -35,7 +33,6 @@ public enum Framing {
         switch (this) {
           case TERN -> in.getInt(at);
           case OPENFLOW -> in.getUnsignedShort(at + 2);
-          case BYTES -> in.readableBytes();
         };
     if (length < minBytes || length > maxBytes) {
       throw new ProtocolException("impossible frame length " + length);

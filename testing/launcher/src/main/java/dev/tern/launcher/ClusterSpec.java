@@ -42,7 +42,7 @@ public record ClusterSpec(
 
   /** How many ports the cluster takes, from {@link #basePort} up. */
   public int ports() {
-    return Layout.CONTROLLER_PORTS + switches + (ovs == 0 ? 0 : OvsRange.DATABASE_OFFSET + ovs);
+    return Layout.CONTROLLER_PORTS + switches + ovs;
   }
 
   /** The options of {@code tern up} that cannot change when a cluster is resumed. */

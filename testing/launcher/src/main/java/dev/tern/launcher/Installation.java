@@ -25,8 +25,12 @@ final class Installation {
     return Path.of(switchProgram()).resolveSibling("tern-delay").toString();
   }
 
-  static String ovsProgram() {
-    return home() + "/libexec/ovs-switch";
+  static List<String> ovsProgram() {
+    String program = home() + "/libexec/ovs-switch";
+    String classes = System.getProperty("tern.classpath");
+    return classes == null
+        ? List.of(program)
+        : List.of("env", "TERN_CLASSPATH=" + classes, program);
   }
 
   static String classPath() {

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.tern.client.TernClient;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 record OvsRange(int first, int count, String host, int firstPort, Path folder, @Nullable Path tls) {
   /** The wires between them grow with the square of their number. */
   static final int MOST = 32;
-
-  /** How far above its OpenFlow port each one's database listens, as the script has it. */
-  static final int DATABASE_OFFSET = 32;
 
   private static final Duration WIRING_LIMIT = Duration.ofMinutes(1);
 
@@ -46,9 +43,9 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
   private Node node(int number) {
     String name = SwitchRange.name(number);
     Path own = folder.resolve(name);
-    var command =
+    var command = new ArrayList<>(Installation.ovsProgram());
+    command.addAll(
         List.of(
-            Installation.ovsProgram(),
             own.toString(),
             "p" + scheme() + ":" + port(number) + ":" + host,
             SwitchRange.datapathId(number),
@@ -61,7 +58,7 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
             "--pidfile=" + own.resolve("ovs-vswitchd.pid"),
             "--enable-dummy=system",
             "--disable-system",
-            "--disable-system-route");
+            "--disable-system-route"));
     String output = own.resolve("ovs.log").toString();
     return new Node(
         name, Role.SWITCH, 0, host, port(number), own.toString(), output, null, command);
@@ -81,10 +78,7 @@ record OvsRange(int first, int count, String host, int firstPort, Path folder, @
   }
 
   private Map<String, String> put(int number) {
-    String place = scheme() + ":" + host + ":";
-    var put = new HashMap<>(SwitchRange.put(number, place + port(number)));
-    put.put("ovsdb", place + (port(number) + DATABASE_OFFSET));
-    return put;
+    return SwitchRange.put(number, scheme() + ":" + host + ":" + port(number));
   }
 
   /** Waits until each switch can send to every other. */

@@ -43,6 +43,7 @@ class ArchitectureTest {
           entry("logical", "node model stream pipeline universal openflow"),
           entry("chassis", "node stream confirm universal openflow"),
           entry("daemon", "node input logical chassis"),
+          entry("agent", "node openflow universal"),
           // The tools see a cluster only from outside, and the checker has no incremental code.
           entry("client", "node"),
           entry("launcher", "node client"),

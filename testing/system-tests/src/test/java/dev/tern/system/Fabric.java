@@ -2,6 +2,7 @@ package dev.tern.system;
 
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.OpenVSwitch;
+import dev.tern.universal.Seat;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
  * thread at a time.
  */
 public final class Fabric {
-  private static final Pattern NUMBERED = Pattern.compile("(?m)^\\s+(vm\\S+) (\\d+)/");
+  private static final Pattern NUMBERED = Pattern.compile("(?m)^\\s+((?:vm|tap)\\S+) (\\d+)/");
 
   /** A virtual machine's interface. The device's name starts with "vm". */
   public record Plug(String switchName, String device) {}
@@ -120,6 +121,19 @@ public final class Fabric {
               each -> numbers.put(new Plug(name, each.group(1)), Integer.valueOf(each.group(2))));
     }
     return numbers;
+  }
+
+  /** Whether the switch's map gives the interface this label; or none, if that is empty. */
+  public boolean mapped(Plug plug, String label) {
+    String from = "in_port=" + numbers().get(plug) + ",";
+    List<String> entries =
+        switches
+            .appctl(plug.switchName(), "bridge/dump-flows", OpenVSwitch.BRIDGE)
+            .lines()
+            .filter(rule -> rule.startsWith("table_id=240,") && rule.contains(from))
+            .toList();
+    String mark = Long.toHexString(Seat.mark(label));
+    return label.isEmpty() ? entries.isEmpty() : entries.toString().contains(mark);
   }
 
   /**

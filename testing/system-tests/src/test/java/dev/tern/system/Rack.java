@@ -30,8 +30,13 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
   public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
 
-  public static final String ATTACH =
-      Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString();
+  /** The command that attaches a hypervisor, and starts its agent from the classes under test. */
+  public static final List<String> ATTACH =
+      List.of(
+          "env",
+          "TERN_CLASSPATH=" + System.getProperty("java.class.path"),
+          "JAVA_HOME=" + System.getProperty("java.home"),
+          Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString());
 
   /** Well within the queue between the datapath and the switch. */
   private static final int FRAMES_AT_ONCE = 64;
@@ -73,7 +78,8 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
     var words = new ArrayList<String>();
     if (KERNEL) {
       words.add(Cli.ROOT.resolve("tools/guest").toString());
-      IntStream.range(firstPort, firstPort + 2 * SWITCHES.size())
+      words.addAll(List.of("--share", System.getProperty("user.home") + "/.m2"));
+      IntStream.range(firstPort, firstPort + SWITCHES.size())
           .forEach(port -> words.addAll(List.of("--forward", "" + port)));
     }
     words.addAll(List.of("python3", "-B", Cli.ROOT.resolve("tools/rack").toString()));
@@ -86,7 +92,7 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
     int number = SWITCHES.indexOf(name);
     String datapathId = "%016x".formatted(number + 1);
     String type = KERNEL ? "system" : "netdev";
-    run(name, List.of(ATTACH, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type));
+    attachWith(name, "--no-tls", "--datapath-id", datapathId, "--datapath-type", type);
     return Map.of(
         "op",
         "put",
@@ -95,24 +101,20 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
         "name",
         name,
         "address",
-        "tcp:127.0.0.1:" + (firstPort + 2 * number),
-        "ovsdb",
-        ovsdb(name),
+        "tcp:127.0.0.1:" + (firstPort + number),
         "datapath_id",
         datapathId,
         "tunnel_ip",
         call("tunnel_ip", name).asString());
   }
 
-  /** Kills Open vSwitch and its database, and starts them as an attached hypervisor does. */
+  /** Kills Open vSwitch and its database, and starts them again. The agent lives on. */
   public void restart(String switchName) {
     call("restart", switchName);
-    run(switchName, List.of(ATTACH, "--limits-only"));
   }
 
-  /** Where the controllers reach a hypervisor's database. */
-  public String ovsdb(String switchName) {
-    return "tcp:127.0.0.1:" + (firstPort + 2 * SWITCHES.indexOf(switchName) + 1);
+  public String attachWith(String switchName, String... options) {
+    return run(switchName, Stream.concat(ATTACH.stream(), Stream.of(options)).toList());
   }
 
   /** Calls a method of the tool's {@code Rack}. */

@@ -100,7 +100,9 @@ public final class MapWatch {
   }
 
   private static boolean mayChangeMap(FlowEvent event) {
-    return InterfaceMap.hasTable(event.table()) || event.kind() == FlowEvent.Kind.RESUMED;
+    return event.table() == InterfaceMap.TO
+        || event.table() == InterfaceMap.PULSE
+        || event.kind() == FlowEvent.Kind.RESUMED;
   }
 
   private void read() {
@@ -185,7 +187,8 @@ public final class MapWatch {
       SwitchPort port = rule == null ? null : at((int) rule.match().value(MatchField.IN_PORT));
       if (port != null && !port.muted() && each.cookie() != Seat.UNMARKED) {
         Entry device = Entry.ofDevice(port, each.cookie());
-        seeds.addAll((device.fits(port) ? device : Entry.madeBySwitch(port, each.cookie())).rules());
+        seeds.addAll(
+            (device.fits(port) ? device : Entry.madeBySwitch(port, each.cookie())).rules());
       }
     }
     seeding = true;

@@ -14,7 +14,9 @@ public final class WantedSeats {
   private final Set<Seat> seats;
   private long changedAt;
 
-  /** The seats when the switch had last confirmed them all; null unless its table is vouched for. */
+  /**
+   * The seats when the switch had last confirmed them all; null unless its table is vouched for.
+   */
   private @Nullable Set<Seat> confirmed;
 
   private boolean unconfirmed;

@@ -8,7 +8,10 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads one connection's flow monitor, and tells edits by hand from the writes of replicas and of the agent. */
+/**
+ * Reads one connection's flow monitor, and tells edits by hand from the writes of replicas and of
+ * the agent.
+ */
 final class Watch {
   private static final Logger LOG = LoggerFactory.getLogger(Watch.class);
 

@@ -297,8 +297,13 @@ class ForwardingTest {
 
     String token = client.call("POST", "/v1/tenants/red/tokens", null).get("token").asString();
     String[] asTenant = {"trace", "client", "server", "--tcp=80", "-o", "json", "--token", token};
+    client.get("/v1/tenants/red/ports/client?wait=up");
+    client.get("/v1/tenants/red/ports/server?wait=up");
     JsonNode apart = cluster.cli(asTenant).ok().json();
-    install(port("red", "server", 3, new Plug(CLIENT.switchName(), "vm-near")));
+    var near = new Plug(CLIENT.switchName(), "vm-near");
+    plug(List.of(near));
+    install(port("red", "server", 3, near));
+    client.get("/v1/tenants/red/ports/server?wait=up");
     assertThat(cluster.cli(asTenant).ok().json().get("trace")).isEqualTo(apart.get("trace"));
     assertThat(apart.toString()).contains("rules[0]").doesNotContain("hv-", "table", "vm-server");
 

@@ -103,7 +103,6 @@ final class Plugging {
     gone.forEach(labels::remove);
     await(ports);
 
-    Map<Plug, Integer> before = fabric.numbers();
     var evicted = new ArrayList<Plug>();
     for (Machine port : ports) {
       Machine neighbour = pick(intent.machinesOn(port.switchName()));
@@ -139,11 +138,8 @@ final class Plugging {
     await(ports);
     // A port's "up" says nothing of the interface that it lost, so look at that on the switch.
     awaitNone(
-        "relabelled interfaces that keep their number",
-        () -> {
-          Map<Plug, Integer> now = fabric.numbers();
-          return evicted.stream().filter(plug -> before.get(plug).equals(now.get(plug))).toList();
-        });
+        "relabelled interfaces that keep their label",
+        () -> evicted.stream().filter(plug -> !fabric.mapped(plug, labels.get(plug))).toList());
   }
 
   private void add(String switchName, String label, Machine pose, int ofport) {

@@ -165,7 +165,7 @@ class RealSwitchFaultTest {
     List<String> before = rules(server);
     for (List<String> edit :
         List.of(
-            List.of("del-flows", "table=0,in_port=" + fabric.numbers().get(SERVER)),
+            List.of("del-flows", "table=1,dl_src=" + serverAt(0).mac()),
             List.of(
                 "add-flow",
                 "table=0,priority=65535,actions=output:" + fabric.numbers().get(SERVER)),
@@ -188,7 +188,7 @@ class RealSwitchFaultTest {
     long refusals = chassisMetric(REFUSALS);
     String fullTable =
         "-- --id=@full create Flow_Table flow_limit=1 overflow_policy=refuse"
-            + " -- set bridge br-int flow_tables:0=@full";
+            + " -- set bridge br-int flow_tables:1=@full";
     server.vsctl(List.of(fullTable.split(" ")));
     try {
       long sentAt = System.nanoTime();
@@ -252,7 +252,7 @@ class RealSwitchFaultTest {
   private static List<String> dump(OpenVSwitch ovs, String option) {
     return ovs.ofctl(option, "dump-flows", BRIDGE)
         .lines()
-        .filter(line -> line.contains("actions=") && !line.contains("table=250"))
+        .filter(line -> line.contains("actions=") && !line.matches(".*table=2[45]\\d,.*"))
         .sorted()
         .toList();
   }

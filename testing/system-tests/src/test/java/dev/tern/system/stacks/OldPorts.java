@@ -104,10 +104,6 @@ abstract class OldPorts {
     site.rack().vsctl(host, words);
   }
 
-  String ids(String host, String device) {
-    return site.rack().vsctl(host, List.of("get", "interface", device, "external_ids")).strip();
-  }
-
   /** The two ends of a new connection, or null if there is none in time. */
   JsonNode attempt(String client, String server, Number seconds) {
     String from = port(client).get("ip").asString();
@@ -122,15 +118,13 @@ abstract class OldPorts {
         site.rack(), client + " to " + server, ends.get(0).asInt(), ends.get(1).asInt());
   }
 
-  int databasePort(String name) {
-    return Integer.parseInt(site.rack().ovsdb(name).replaceAll(".*:", ""));
-  }
-
-  Cli.Result label(String name, int databasePort, String... options) {
-    var words =
-        new ArrayList<>(List.of("label", name, "--cluster", clusterFile(), "--name=chassis-0"));
-    words.add("--ovsdb-port=" + databasePort);
-    words.addAll(List.of(options));
-    return site.cluster().cli(words.toArray(String[]::new));
+  /** The manual's steps, for these ports of one switch. */
+  void label(String host, String... ports) {
+    for (String name : ports) {
+      String label = Fabric.labelled(port(name).get("iface_id").asString());
+      site.rack().vsctl(host, List.of("set", "interface", name, label));
+    }
+    site.install(
+        "{'op':'patch','kind':'switch','name':'%s','ovsdb':'tcp:unused:1'}".formatted(host));
   }
 }

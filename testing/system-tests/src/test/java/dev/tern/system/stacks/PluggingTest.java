@@ -14,7 +14,6 @@ import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
-import dev.tern.universal.Seat;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -224,6 +223,7 @@ class PluggingTest {
     Vm stranger = stranger(Mistake.NO_LABEL_AT_THE_PORTS_NUMBER);
     owner.plugWith(labelled(database.label()));
     assertTogether(running, app);
+    Site.await("it is plugged in", () -> passing(owner, app).size() == 2);
 
     site.startControllers();
     database.awaitUp();
@@ -236,91 +236,84 @@ class PluggingTest {
   @CsvSource({"true,true", "true,false", "false,true", "false,false"})
   void aTapsNextUserGetsNothingOfItsLast(boolean controllersDown, boolean rowReplaced) {
     Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
-    Vm vm = guarded();
+    Vm vm = running();
     if (controllersDown) {
       site.killControllers();
     }
     vm.crash();
-    awaitForgotten(vm);
     vm.startNamesake();
-    assertGetsNothing(vm);
     if (rowReplaced) {
       vm.plugWith(labelled(twin.label()));
     } else {
       vm.relabel(twin.label());
     }
+    vm.setUp();
     assertApart(vm, app);
 
     site.startControllers();
     twin.awaitUp();
     assertApart(vm, app);
     database.awaitDown();
-  }
-
-  /** A hypervisor does not wait for the guard before it starts the next machine. */
-  @Test
-  void aTapThatIsReusedAtOnceGetsNothingOfItsLast() {
-    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
-    Vm vm = guarded();
-    site.killControllers();
-    vm.crash();
-    vm.startNamesake();
-    vm.plugWith(labelled(twin.label()));
-    assertApart(vm, app);
-
-    site.startControllers();
-    twin.awaitUp();
-    assertApart(vm, app);
   }
 
   /** The switch never sees the device missing, so its database keeps the number. */
   @Test
   void aTapThatWasReplacedWhileTheSwitchWasDownGetsNothing() {
-    Vm vm = guarded();
+    Vm vm = running();
     site.rack().call("stop", "hv-1");
     vm.crash();
     vm.startNamesake();
     site.rack().restart("hv-1");
-    awaitForgotten(vm);
     site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
-    assertGetsNothing(vm);
     database.awaitDown();
+    vm.relabel("another");
+    vm.setUp();
+    assertGetsNothing(vm);
   }
 
-  /** After a crash of the host, another machine's tap can have both the name and the index. */
+  /** libvirt gives a tap its guest's MAC, but for the first byte. */
   @Test
-  void aLabelOfAnEarlierBootCountsForNothing() {
-    Vm vm = guarded();
-    String stamp = vm.onHypervisor("ovs-vsctl get interface %s external_ids:tern-device").strip();
-    String earlier = stamp.replaceFirst("[-0-9a-f]+/", "earlier/");
-    vm.onHypervisor("ovs-vsctl set interface %s external_ids:tern-device=" + earlier);
-    awaitForgotten(vm);
+  void anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled() {
+    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
+    String ownTap = "ip link set %s address fe" + database.mac().substring(2);
+    vm.onHypervisor(ownTap);
+    vm.plugWith(labelled(database.label()), "external_ids:attached-mac=\"" + database.mac() + "\"");
+    database.awaitUp();
+    vm.crash();
+    database.awaitDown();
+    vm.startNamesake();
+    vm.onHypervisor("ip link set %s address fe:00:00:00:00:01 up");
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
     assertGetsNothing(vm);
+
+    vm.onHypervisor(ownTap);
+    database.awaitUp();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void whileControllersAreDownARelabelledInterfaceLosesItsSeat(boolean rowReplaced) {
-    Vm vm = guarded();
+  void whileControllersAreDownARelabelledInterfaceLosesItsPort(boolean rowReplaced) {
+    Vm vm = running();
     site.killControllers();
     if (rowReplaced) {
       vm.plugWith(labelled("another"));
     } else {
       vm.relabel("another");
     }
-    Site.await("it has left its seat", () -> vm.ofport() < Seat.FIRST);
+    Site.await("it has left the map", () -> !vm.mappedAs(database.label()));
     assertGetsNothing(vm);
   }
 
+  /** Nova does not label a device again after a soft reboot. */
   @Test
   void aCrashedMachinesPortIsDownUntilItStartsAgainUnderAnyName() {
-    Vm first = guarded();
+    Vm first = running();
     first.crash();
     database.awaitDown();
-    awaitForgotten(first);
     first.startNamesake();
-    first.relabel(database.label());
+    first.setUp();
     database.awaitUp();
+    Site.await("it is heard", () -> passing(first, app).size() == 2);
     assertTogether(first, app);
 
     first.crash();
@@ -330,10 +323,8 @@ class PluggingTest {
   }
 
   @Test
-  void seatingSetsADeviceUpAndAPortIsDownWhileItsDeviceIs() {
-    Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
-    vm.onHypervisor("ip link set %s down");
-    vm.plug();
+  void aPortIsDownWhileItsDeviceIs() {
+    Vm vm = running();
     assertTogether(vm, app);
 
     vm.onHypervisor("ip link set %s down");
@@ -343,16 +334,10 @@ class PluggingTest {
     assertTogether(vm, app);
   }
 
-  private Vm guarded() {
+  private Vm running() {
     Vm vm = site.boot(database.bind("hv-1"));
-    Site.await("the guard has seen it", vm::stamped);
+    assertThat(vm.mappedAs(database.label())).isTrue();
     return vm;
-  }
-
-  private static void awaitForgotten(Vm vm) {
-    Site.await(
-        "it has lost its label and its seat",
-        () -> !vm.externalIds().contains("iface-id") && vm.ofport() < Seat.FIRST);
   }
 
   @Test
@@ -363,24 +348,6 @@ class PluggingTest {
     database.awaitUp();
     assertTogether(owner, app);
     assertGetsNothing(stranger);
-  }
-
-  @Test
-  void aSwitchWithoutADatabaseGivesAMistakeNothing() {
-    String patch = "{'op':'patch','kind':'switch','name':'hv-1','ovsdb':%s}";
-    site.install(patch.formatted("null"));
-    try {
-      database.bind("hv-1", OFPORT);
-      for (Mistake mistake : Mistake.values()) {
-        Vm stranger = stranger(mistake);
-        assertGetsNothing(stranger);
-        assertThat(database.up()).isFalse();
-        stranger.unplug();
-      }
-    } finally {
-      site.install(patch.formatted("'" + site.rack().ovsdb("hv-1") + "'"));
-    }
-    assertTogether(site.boot(database), app);
   }
 
   @Test

@@ -2,8 +2,8 @@ package dev.tern.system.stacks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.system.Rack;
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -21,12 +21,12 @@ class RestoredNumbersTest extends OldPorts {
   void aNumberGivesNothingUntilTheOperatorHasLabelledIt() throws IOException {
     moveOntoTheRack(true);
     boot("web-1");
-    boot("app-1", "external_ids:attached-mac=\"02:00:00:00:00:99\"");
-    boot("app-2", "external_ids:attached-mac=\"" + port("app-2").get("mac").asString() + "\"");
+    boot("app-1");
+    boot("app-2");
     assertThat(attempt("web-1", "app-2", 1).isNull()).isTrue();
 
-    for (String name : Rack.SWITCHES) {
-      label(name, databasePort(name), "--restored").ok();
+    for (String name : List.of("web-1", "app-2")) {
+      label(port(name).get("switch").asString(), name);
     }
 
     Site.await(
@@ -34,7 +34,6 @@ class RestoredNumbersTest extends OldPorts {
         () -> Stream.of("web-1", "app-2").allMatch(name -> port(name).get("up").asBoolean()));
     site.forgetCachedVerdicts();
     assertThat(connect("web-1", "app-2").forwards().carries(10_000)).isTrue();
-    assertThat(ids("hv-1", "app-1")).doesNotContain("iface-id");
     assertThat(attempt("web-1", "app-1", 1).isNull()).isTrue();
   }
 }

@@ -148,7 +148,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   private List<String> rules(String switchName) {
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
-        .filter(line -> !line.matches("table_id=25[04],.*"))
+        .filter(line -> !line.matches("table_id=(242|25[04]),.*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         .sorted()
         .toList();

@@ -94,7 +94,7 @@ class UpkeepTest {
     String settings = "ovs-vsctl get-ssl -- get-controller br-other -- get-manager";
     try {
       String before = shell(settings);
-      assertThat(refusal("--bridge br-other --name hv --tls \"$OVS_RUNDIR\" --ovsdb-port 7640"))
+      assertThat(refusal("--bridge br-other --name hv --tls \"$OVS_RUNDIR\""))
           .contains(named, "--replace");
       assertThat(shell(settings)).isEqualTo(before);
     } finally {
@@ -107,18 +107,18 @@ class UpkeepTest {
     shell("ovs-appctl -t ovsdb-server ovsdb-server/add-remote ptcp:7640:127.0.0.1");
     try {
       Site.await("the port is taken", () -> shell("ss -Hltn").contains(":7640"));
-      assertThat(refusal("--no-tls --ovsdb-port 7640")).contains("7640", "--ovsdb-port");
       assertThat(refusal("--no-tls --openflow-port 7640")).contains("7640", "--openflow-port");
       assertThat(shell("ovs-vsctl get-manager -- get-controller br-int")).doesNotContain("7640");
-      assertThat(refusal("--no-tls --ovsdb-port 7641 --listen 198.18.0.99"))
+      assertThat(refusal("--no-tls --openflow-port 7641 --listen 198.18.0.99"))
           .contains("does not listen");
-      assertThat(shell("ovs-vsctl get-manager")).doesNotContain("7641");
     } finally {
       shell("ovs-appctl -t ovsdb-server ovsdb-server/remove-remote ptcp:7640:127.0.0.1");
+      site.rack().attachWith("hv-0", "--no-tls");
     }
   }
 
   private static String refusal(String options) {
-    return shell("! %s --datapath-id %016x %s 2>&1".formatted(Rack.ATTACH, 1, options));
+    return shell(
+        "! %s --datapath-id %016x %s 2>&1".formatted(String.join(" ", Rack.ATTACH), 1, options));
   }
 }

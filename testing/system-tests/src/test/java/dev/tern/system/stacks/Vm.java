@@ -2,6 +2,7 @@ package dev.tern.system.stacks;
 
 import static dev.tern.system.Fabric.labelled;
 
+import dev.tern.system.Fabric;
 import dev.tern.system.Rack;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -74,12 +75,6 @@ final class Vm {
     rack.vsctl(switchName, List.of("--if-exists", "del-port", device));
   }
 
-  /** The number that the interface has now. */
-  int ofport() {
-    return Integer.parseInt(
-        rack.vsctl(switchName, List.of("get", "interface", device, "ofport")).strip());
-  }
-
   /** Moves to another hypervisor, with its connections open. */
   void migrate(String destination) {
     port.bind(destination);
@@ -94,10 +89,14 @@ final class Vm {
     rack.call("remove_machine", device);
   }
 
-  /** After a crash, a new VM starts whose device has the same name. */
+  /** After a crash, a new VM starts whose device has the same name. That is not yet set up. */
   void startNamesake() {
-    rack.call("add_machine", device, switchName, device, MTU);
+    rack.call("add_machine", device, switchName, device, MTU, false);
     poseAs(port);
+  }
+
+  void setUp() {
+    onHypervisor("ip link set %s up");
   }
 
   /** Runs a command on its hypervisor, with its device's name for the {@code %s}. */
@@ -105,13 +104,8 @@ final class Vm {
     return rack.run(switchName, List.of(command.formatted(device).split(" ")));
   }
 
-  /** Whether the hypervisor's guard has noted this device. */
-  boolean stamped() {
-    return externalIds().contains("tern-device");
-  }
-
-  String externalIds() {
-    return onHypervisor("ovs-vsctl get interface %s external_ids");
+  boolean mappedAs(String label) {
+    return new Fabric(rack).mapped(new Fabric.Plug(switchName, device), label);
   }
 
   void destroy() {

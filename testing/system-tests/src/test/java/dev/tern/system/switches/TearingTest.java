@@ -11,6 +11,7 @@ import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.system.TestCluster;
+import dev.tern.universal.InterfaceMap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -90,7 +91,11 @@ class TearingTest {
     assertThat(seen).hasSizeGreaterThan(2);
     for (List<EncodedRule> table = seen.poll(); table != null; table = seen.poll()) {
       Version version = Version.in(table);
-      assertThat(withoutVersion(table.stream().map(rule -> rule.decode().orElseThrow() + "")))
+      assertThat(
+              withoutVersion(
+                  table.stream()
+                      .filter(rule -> !InterfaceMap.hasTable(rule.table()))
+                      .map(rule -> rule.decode().orElseThrow() + "")))
           .as("the table of %s", version)
           .containsExactlyInAnyOrderElementsOf(
               version == null ? Set.of() : wanted.floorEntry(version.group()).getValue());

@@ -1,0 +1,50 @@
+package dev.tern.agent;
+
+import dev.tern.agent.map.Binder;
+import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.upkeep.Upkeep;
+import dev.tern.agent.upkeep.Zones;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a thread for each of the agent's jobs. If one fails, the process ends. */
+public final class Agent {
+  private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
+
+  private Agent() {}
+
+  /** Takes Open vSwitch's run folder, and the bridge's name. */
+  public static void main(String[] arguments) {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, failure) -> {
+          LOG.error("the {} thread failed", thread.getName(), failure);
+          Runtime.getRuntime().halt(1);
+        });
+    var ovs = new LocalSwitch(Path.of(arguments[0]), arguments[1]);
+    Supervisor supervisor;
+    try {
+      supervisor = new Supervisor(ovs.ownFile("pid"));
+    } catch (IOException e) {
+      LOG.error("cannot serve {}: {}", ovs.bridge(), e.toString());
+      System.exit(1);
+      return;
+    }
+    var complaints = new Complaints();
+    var database = new Database(ovs, complaints);
+    var binder = new Binder(ovs, database, complaints, supervisor::alive);
+    var zones = new Zones(ovs);
+    var upkeep = new Upkeep(ovs, database, zones, complaints);
+    start("database", database);
+    start("map", binder);
+    start("zones", zones);
+    start("upkeep", upkeep);
+  }
+
+  private static void start(String name, Runnable job) {
+    Thread.ofPlatform().name(name).start(job);
+  }
+}

@@ -1,0 +1,127 @@
+package dev.tern.agent.map;
+
+import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.node.Pause;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ExpiringNote;
+import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.InterfaceMap.Entry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that writes the {@link InterfaceMap}. It trusts nothing that it finds there: at any
+ * news it works the map out afresh, and writes the difference in one bundle.
+ */
+public final class Binder implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(Binder.class);
+  private static final Duration REDIAL = Duration.ofMillis(20);
+  private static final int PULSE_SECONDS = 5;
+
+  private final LocalSwitch ovs;
+  private final Database database;
+  private final Complaints complaints;
+  private final Runnable alive;
+  private final Mapper mapper = new Mapper();
+  private final CachedVerdicts verdicts = new CachedVerdicts();
+
+  private volatile @Nullable SwitchLink link;
+  private volatile boolean databaseNews;
+  private String note = "";
+
+  /** {@code alive} is run at least once a second. */
+  public Binder(LocalSwitch ovs, Database database, Complaints complaints, Runnable alive) {
+    this.ovs = ovs;
+    this.database = database;
+    this.complaints = complaints;
+    this.alive = alive;
+    database.onNews(this::wake);
+  }
+
+  private void wake() {
+    databaseNews = true;
+    SwitchLink waiting = link;
+    if (waiting != null) {
+      waiting.wake();
+    }
+  }
+
+  @Override
+  public void run() {
+    while (true) {
+      try (SwitchLink opened = ovs.openFlow()) {
+        link = opened;
+        serve(new SwitchView(opened, database::ticket, complaints));
+      } catch (IOException e) {
+        if (link != null) {
+          LOG.warn("lost {}: {}", ovs.bridge(), e.getMessage());
+        }
+      }
+      link = null;
+      verdicts.whileSwitchIsAway();
+      alive.run();
+      Pause.sleep(REDIAL);
+    }
+  }
+
+  private void serve(SwitchView view) throws IOException {
+    LOG.info("serving {}", ovs.bridge());
+    var reopener = new Reopener(ovs);
+    while (true) {
+      boolean news = view.awaitNews();
+      if (view.known()) {
+        news |= databaseNews;
+        databaseNews = false;
+        Database.Reading reading = database.reading();
+        if (news || !note.equals(complaints.text())) {
+          look(view, reading, reopener);
+        }
+      }
+      alive.run();
+    }
+  }
+
+  private void look(SwitchView view, Database.@Nullable Reading reading, Reopener reopener) {
+    note = complaints.text();
+    verdicts.switchHas(view.ports());
+    if (!view.called()) {
+      view.write(Set.of()); // An older release's controllers take any rule here for a stray one.
+      return;
+    }
+    Set<Entry> held = view.entries();
+    Set<Entry> entries = new HashSet<>(held);
+    entries.removeIf(entry -> !entry.fits(view.ports().get(entry.number())));
+    if (reading != null) {
+      entries =
+          mapper.entries(
+              reading.bridge().interfaces(),
+              view.ports(),
+              number -> view.ticket(number) <= reading.ticket(),
+              entries);
+    }
+    Set<EncodedRule> rules = new HashSet<>();
+    for (Entry entry : entries) {
+      rules.addAll(entry.rules());
+      SwitchPort port = view.ports().get(entry.number());
+      if (port != null && !held.contains(entry)) {
+        LOG.info("{} is plugged in at {}", port.shortName(), port.number());
+      }
+    }
+    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, note));
+    view.write(rules);
+    view.unmuteSeats();
+    verdicts.mapped(entries, view.ports());
+    if (reading != null) {
+      reopener.look(reading.bridge(), view.ports());
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.tern.agent.map;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.BundleControl;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.ExpiringNote;
+import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.InterfaceMap.Entry;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** The switch's ports and the agent's tables, as one connection shows them. */
+final class SwitchView {
+  private static final int READ = 1;
+  private static final int MONITOR = 2;
+  private static final int WRITE = 3;
+  private static final int UNCHECKED = 4;
+  private static final int BUNDLE = 1;
+  private static final long BEAT_NANOS = SECONDS.toNanos(1);
+  private static final String TOPIC = "map";
+
+  /** Release 0.3.0 gave interfaces the numbers from here up, and muted some. */
+  private static final int FIRST_SEAT = 32_769;
+
+  /** Table 0 is read last, so entries that a takeover brings are never seen without its rules. */
+  private static final List<Integer> TABLES =
+      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, 0);
+
+  private final SwitchLink link;
+  private final LongSupplier tickets;
+  private final Complaints complaints;
+  private final Map<Integer, SwitchPort> ports = new HashMap<>();
+  private final Map<Integer, Long> ticketOfPort = new HashMap<>();
+  private final Set<EncodedRule> rules = new HashSet<>();
+
+  private boolean called;
+  private boolean reading;
+  private boolean outdated = true;
+
+  /** Whether to read again at the next beat, after a refusal or for want of a monitor. */
+  private boolean doubtful;
+
+  private boolean unmonitored;
+  private long beatAt = System.nanoTime();
+
+  /** {@code tickets} gives one of the database's each time that a port changes. */
+  SwitchView(SwitchLink link, LongSupplier tickets, Complaints complaints) {
+    this.link = link;
+    this.tickets = tickets;
+    this.complaints = complaints;
+    SwitchPort.watchAll(link.out(), READ);
+    TABLES.forEach(table -> Messages.monitorTable(link.out(), MONITOR, table));
+  }
+
+  /** Waits until the next beat at most, and returns whether the switch has changed. */
+  boolean awaitNews() throws IOException {
+    if (System.nanoTime() - beatAt >= 0) {
+      beatAt = System.nanoTime() + BEAT_NANOS;
+      outdated |= doubtful || unmonitored;
+      doubtful = false;
+      if (called && known()) {
+        ExpiringNote.refresh(link.out(), UNCHECKED, InterfaceMap.PULSE);
+      }
+    }
+    if (outdated && !reading) {
+      outdated = false;
+      reading = true;
+      called = false;
+      rules.clear();
+      TABLES.forEach(table -> Messages.dumpFlows(link.out(), READ, table));
+      Messages.barrier(link.out(), READ);
+    }
+    boolean news = false;
+    long millis = NANOSECONDS.toMillis(beatAt - System.nanoTime()) + 1;
+    for (Reply reply = link.receive(millis); reply != null; reply = link.receive(0)) {
+      news |= handle(reply);
+    }
+    return news;
+  }
+
+  private boolean handle(Reply reply) {
+    switch (reply) {
+      case Reply.Ports part -> part.ports().forEach(this::put);
+      case Reply.PortStatus status when status.gone() -> {
+        ports.remove(status.port().number());
+        ticketOfPort.remove(status.port().number());
+      }
+      case Reply.PortStatus status -> put(status.port());
+      case Reply.Flows part -> part.rules().forEach(this::put);
+      case Reply.Barrier _ -> reading = false;
+      case Reply.Edits edits ->
+          outdated |= edits.events().stream().anyMatch(each -> each.kind() != FlowEvent.Kind.OWN);
+      case Reply.Bundle _ when !doubtful -> complaints.set(TOPIC, null);
+      case Reply.Failure failure when failure.xid() == MONITOR -> unmonitored = true;
+      case Reply.Failure failure when failure.xid() != UNCHECKED -> {
+        doubtful = true;
+        complaints.set(TOPIC, "it refuses the map of its interfaces: " + failure.error());
+      }
+      default -> {}
+    }
+    return reply instanceof Reply.PortStatus || reply instanceof Reply.Barrier;
+  }
+
+  private void put(SwitchPort port) {
+    ports.put(port.number(), port);
+    ticketOfPort.put(port.number(), tickets.getAsLong());
+  }
+
+  private void put(EncodedRule rule) {
+    if (InterfaceMap.hasTable(rule.table())) {
+      rules.add(rule);
+    } else {
+      Action call = Action.resubmit(InterfaceMap.FROM);
+      called |= rule.decode().filter(known -> known.actions().contains(call)).isPresent();
+    }
+  }
+
+  /** Whether the tables have been read. News follows whenever that becomes true. */
+  boolean known() {
+    return !reading;
+  }
+
+  /** Whether the switch holds rules that use the map. */
+  boolean called() {
+    return called;
+  }
+
+  Map<Integer, SwitchPort> ports() {
+    return ports;
+  }
+
+  /** The database's ticket that was taken after this port last changed. */
+  long ticket(int number) {
+    return ticketOfPort.getOrDefault(number, Long.MAX_VALUE);
+  }
+
+  Set<Entry> entries() {
+    return rules.stream().map(Entry::of).filter(Objects::nonNull).collect(Collectors.toSet());
+  }
+
+  /** Makes the agent's tables hold just these rules. */
+  void write(Set<EncodedRule> wanted) {
+    if (wanted.equals(rules)) {
+      return;
+    }
+    addToBundle(FlowCommand.DELETE_STRICT, rules, wanted);
+    addToBundle(FlowCommand.ADD, wanted, rules);
+    Messages.bundleControl(link.out(), WRITE, BUNDLE, BundleControl.COMMIT);
+    rules.clear();
+    rules.addAll(wanted);
+  }
+
+  private void addToBundle(FlowCommand command, Set<EncodedRule> these, Set<EncodedRule> butNot) {
+    for (EncodedRule rule : these) {
+      if (!butNot.contains(rule)) {
+        Messages.bundleAdd(link.out(), WRITE, BUNDLE, command, rule);
+      }
+    }
+  }
+
+  /** A number no longer gives an interface anything, so none needs muting. */
+  void unmuteSeats() {
+    for (SwitchPort port : ports.values()) {
+      if (port.muted() && port.number() >= FIRST_SEAT) {
+        port.unmute(link.out(), UNCHECKED);
+      }
+    }
+  }
+}

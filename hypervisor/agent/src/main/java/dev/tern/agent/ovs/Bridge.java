@@ -1,0 +1,29 @@
+package dev.tern.agent.ovs;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the database says of Tern's bridge.
+ *
+ * @param datapathType {@code system} for the kernel's
+ * @param geneve the interfaces of any bridge that receive Geneve on the usual UDP port
+ * @param keys null unless the bridge listens with TLS
+ */
+public record Bridge(
+    String datapathType,
+    String failMode,
+    Map<String, String> externalIds,
+    List<Interface> interfaces,
+    List<Interface> geneve,
+    @Nullable Keys keys) {
+  /** The files of the switch's identity. */
+  public record Keys(Path key, Path certificate) {}
+
+  /** Its datapath, as {@code dpctl} names it. */
+  public String datapath() {
+    return datapathType + "@ovs-" + datapathType;
+  }
+}

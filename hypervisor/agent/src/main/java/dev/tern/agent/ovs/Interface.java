@@ -1,0 +1,51 @@
+package dev.tern.agent.ovs;
+
+import dev.tern.universal.Seat;
+import java.util.Map;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * A row of the Interface table. It outlives its device, and then serves the next of that name.
+ *
+ * @param mark that of its label, which is {@code external_ids:iface-id}
+ * @param attachedMac the MAC that the hypervisor says its guest has, or empty
+ * @param ofport its number; 0 until the switch has looked at it, and -1 if it found no device
+ * @param request the number that it asks for, or 0
+ * @param ifindex the kernel's number for its device, or 0
+ * @param error why it has no device, or empty
+ */
+public record Interface(
+    String uuid,
+    String name,
+    String type,
+    Map<String, String> options,
+    long mark,
+    String attachedMac,
+    int ofport,
+    int request,
+    int ifindex,
+    String error) {
+  static final String COLUMNS =
+      "name type options external_ids ofport ofport_request ifindex error";
+
+  static Interface read(String uuid, JsonNode row) {
+    Map<String, String> ids = Datum.map(row.path("external_ids"));
+    String label = ids.get("iface-id");
+    return new Interface(
+        uuid,
+        Datum.text(row.path("name")),
+        Datum.text(row.path("type")),
+        Datum.map(row.path("options")),
+        label == null ? Seat.UNMARKED : Seat.mark(label),
+        ids.getOrDefault("attached-mac", ""),
+        Datum.number(row.path("ofport")),
+        Datum.number(row.path("ofport_request")),
+        Datum.number(row.path("ifindex")),
+        Datum.text(row.path("error")));
+  }
+
+  /** Whether it names a device that somebody else made, such as a guest's tap. */
+  public boolean isDevice() {
+    return type.isEmpty() || type.equals("system");
+  }
+}

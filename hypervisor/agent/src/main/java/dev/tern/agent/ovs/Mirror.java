@@ -1,0 +1,85 @@
+package dev.tern.agent.ovs;
+
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** A copy of part of the database, which its monitor keeps up to date. */
+final class Mirror {
+  /** What to monitor. Counters and link states change often, and are left out. */
+  static final Map<String, Object> COLUMNS =
+      Map.of(
+          "Bridge", columns("name datapath_type fail_mode external_ids ports controller"),
+          "Port", columns("interfaces"),
+          "Interface", columns(Interface.COLUMNS),
+          "Controller", columns("target"),
+          "SSL", columns("private_key certificate"));
+
+  private final Map<String, JsonNode> bridges = new HashMap<>();
+  private final Map<String, List<String>> ports = new HashMap<>();
+  private final Map<String, Interface> interfaces = new HashMap<>();
+  private final Map<String, String> listeners = new HashMap<>();
+  private final Map<String, Bridge.Keys> keys = new HashMap<>();
+
+  private static Object columns(String names) {
+    return Map.of("columns", List.of(names.split(" ")));
+  }
+
+  void update(JsonNode tables) {
+    update(tables.path("Bridge"), bridges, (_, row) -> row);
+    update(tables.path("Port"), ports, (_, row) -> Datum.uuids(row.path("interfaces")));
+    update(tables.path("Interface"), interfaces, Interface::read);
+    update(tables.path("Controller"), listeners, (_, row) -> Datum.text(row.path("target")));
+    update(
+        tables.path("SSL"),
+        keys,
+        (_, row) ->
+            new Bridge.Keys(
+                Path.of(Datum.text(row.path("private_key"))),
+                Path.of(Datum.text(row.path("certificate")))));
+  }
+
+  private static <T> void update(
+      JsonNode changes, Map<String, T> rows, BiFunction<String, JsonNode, T> reader) {
+    changes.forEachEntry(
+        (uuid, change) ->
+            rows.compute(
+                uuid, (_, _) -> change.has("new") ? reader.apply(uuid, change.get("new")) : null));
+  }
+
+  @Nullable Bridge bridge(String name) {
+    return bridges.values().stream()
+        .filter(row -> Datum.text(row.path("name")).equals(name))
+        .map(this::bridge)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Bridge bridge(JsonNode row) {
+    String type = Datum.text(row.path("datapath_type"));
+    boolean tls =
+        Datum.uuids(row.path("controller")).stream()
+            .anyMatch(uuid -> listeners.getOrDefault(uuid, "").startsWith("pssl:"));
+    return new Bridge(
+        type.isEmpty() ? "system" : type,
+        Datum.text(row.path("fail_mode")),
+        Datum.map(row.path("external_ids")),
+        Datum.uuids(row.path("ports")).stream()
+            .flatMap(port -> ports.getOrDefault(port, List.of()).stream())
+            .map(interfaces::get)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(Interface::name))
+            .toList(),
+        interfaces.values().stream()
+            .filter(each -> each.type().equals("geneve"))
+            .filter(each -> each.options().getOrDefault("dst_port", "6081").equals("6081"))
+            .toList(),
+        tls ? keys.values().stream().findFirst().orElse(null) : null);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tern.agent.ovs;
+
+import dev.tern.node.Framing;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SelectionKey;
+import java.nio.channels.Selector;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** An OpenFlow connection to the local bridge, for one thread. It answers probes by itself. */
+public final class SwitchLink implements Closeable {
+  private final SocketChannel channel;
+  private final Selector selector;
+  private final SelectionKey key;
+  private final ByteBuffer in = ByteBuffer.allocate(1 << 16).flip();
+  private final ByteBuf unsent = Unpooled.buffer();
+
+  SwitchLink(Path socket) throws IOException {
+    channel = SocketChannel.open(UnixDomainSocketAddress.of(socket));
+    selector = Selector.open();
+    key = channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    Messages.hello(unsent);
+  }
+
+  /** Takes the messages to send. They go out with the next {@link #receive}. */
+  public ByteBuf out() {
+    return unsent;
+  }
+
+  /** The next message, or null if none has come in so long, or by a {@link #wake}. */
+  public @Nullable Reply receive(long millis) throws IOException {
+    if (unsent.isReadable()) {
+      unsent.skipBytes(channel.write(unsent.nioBuffer())).discardReadBytes();
+      key.interestOps(SelectionKey.OP_READ | (unsent.isReadable() ? SelectionKey.OP_WRITE : 0));
+    }
+    if (wholeFrame() == 0) {
+      if (millis > 0) {
+        selector.select(_ -> {}, millis);
+      }
+      int read = channel.read(in.compact());
+      in.flip();
+      if (read < 0) {
+        throw new EOFException("it hung up");
+      }
+    }
+    int length = wholeFrame();
+    if (length == 0) {
+      return null;
+    }
+    Reply reply = Reply.read(Unpooled.wrappedBuffer(in.array(), in.position(), length));
+    in.position(in.position() + length);
+    if (reply instanceof Reply.EchoRequest probe) {
+      Messages.echoReply(unsent, probe);
+    }
+    return reply;
+  }
+
+  private int wholeFrame() {
+    return Framing.OPENFLOW.wholeFrame(Unpooled.wrappedBuffer(in));
+  }
+
+  /** Ends the present wait, or else the next. Any thread may call this. */
+  public void wake() {
+    selector.wakeup();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (selector) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package dev.tern.agent.upkeep;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.agent.ovs.Bridge;
+import dev.tern.agent.ovs.Complaints;
+import dev.tern.agent.ovs.Database;
+import dev.tern.agent.ovs.LocalSwitch;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The thread that does each chore in turn, once a second and at any news. */
+public final class Upkeep implements Runnable {
+  /** One thing to look after. */
+  interface Chore {
+    /** Returns what is still wrong, if anything. */
+    @Nullable String tend(Bridge bridge) throws IOException;
+  }
+
+  private final Database database;
+  private final Zones zones;
+  private final Complaints complaints;
+  private final Map<String, Chore> chores;
+
+  public Upkeep(LocalSwitch ovs, Database database, Zones zones, Complaints complaints) {
+    this.database = database;
+    this.zones = zones;
+    this.complaints = complaints;
+    this.chores =
+        Map.of(
+            "bridge", new BridgeRepair(ovs),
+            "certificate", new Renewal(),
+            "connection table", new ConnectionTable(ovs, zones));
+  }
+
+  @Override
+  public void run() {
+    Thread self = Thread.currentThread();
+    database.onNews(() -> LockSupport.unpark(self));
+    zones.onNews(() -> LockSupport.unpark(self));
+    while (true) {
+      Database.Reading reading = database.reading();
+      if (reading != null) {
+        chores.forEach((topic, chore) -> complaints.set(topic, tend(topic, chore, reading)));
+      }
+      LockSupport.parkNanos(SECONDS.toNanos(1));
+    }
+  }
+
+  private static @Nullable String tend(String topic, Chore chore, Database.Reading reading) {
+    try {
+      return chore.tend(reading.bridge());
+    } catch (IOException e) {
+      return "its agent cannot look after its " + topic + ": " + e.getMessage();
+    }
+  }
+}
