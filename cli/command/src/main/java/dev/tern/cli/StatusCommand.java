@@ -3,8 +3,11 @@ package dev.tern.cli;
 import dev.tern.client.TernClient;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
 /** {@code tern status}. */
@@ -12,15 +15,54 @@ import tools.jackson.databind.JsonNode;
 final class StatusCommand implements Callable<Integer> {
   private static final int MOST_SWITCHES_SHOWN = 20;
 
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SWITCH",
+      description = "Show what waits for this switch instead.")
+  @Nullable String switchName;
+
   @Mixin ClientOptions client = new ClientOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   @Override
   public Integer call() {
     try (TernClient api = client.connect()) {
+      if (switchName != null) {
+        JsonNode waiting = api.get("/v1/status/switches/" + TernClient.escape(switchName));
+        output.print(waiting, out -> printWaiting(waiting, out));
+        return 0;
+      }
       JsonNode status = api.get("/v1/status");
       output.print(status, out -> print(status, out));
       return 0;
+    }
+  }
+
+  private static void printWaiting(JsonNode waiting, PrintWriter out) {
+    String tenants =
+        waiting
+            .path("tenants")
+            .valueStream()
+            .map(JsonNode::asString)
+            .collect(Collectors.joining(", "));
+    out.println("Tenants that wait for it: " + (tenants.isEmpty() ? "none known" : tenants));
+    out.println(
+        "Changes that wait for it: "
+            + (waiting.path("at_least").asBoolean() ? "at least " : "")
+            + cell(waiting, "count"));
+    if (!waiting.path("changes").isEmpty()) {
+      var table = new TextTable("GROUP", "TIME", "CALLER", "OPERATIONS", "FIRST");
+      waiting
+          .path("changes")
+          .forEach(
+              each ->
+                  table.row(
+                      cell(each, "group"),
+                      cell(each, "time"),
+                      cell(each, "caller"),
+                      cell(each, "operations"),
+                      cell(each, "first")));
+      table.print(out);
     }
   }
 
@@ -38,6 +80,7 @@ final class StatusCommand implements Callable<Integer> {
     nodes.print(out);
     JsonNode lagging = status.path("lagging_switches");
     out.printf("%n%s%n", summary(status, lagging.size()));
+    status.path("advice").forEach(advice -> out.println(advice.asString()));
     for (JsonNode gone : status.path("gone_switches")) {
       out.printf(
           "Another datapath has the address of the deleted %s. If that one is gone for good, run 'tern forget %<s'.%n",
@@ -47,11 +90,17 @@ final class StatusCommand implements Callable<Integer> {
       return;
     }
     out.println();
-    var switches = new TextTable("SWITCH", "LAG", "REASON");
+    var switches = new TextTable("SWITCH", "LAG", "SINCE", "REASON");
     lagging
         .valueStream()
         .limit(MOST_SWITCHES_SHOWN)
-        .forEach(each -> switches.row(cell(each, "name"), lag(status, each), cell(each, "reason")));
+        .forEach(
+            each ->
+                switches.row(
+                    cell(each, "name"),
+                    lag(status, each),
+                    cell(each, "since"),
+                    cell(each, "reason")));
     switches.print(out);
     if (lagging.size() > MOST_SWITCHES_SHOWN) {
       out.println("and " + (lagging.size() - MOST_SWITCHES_SHOWN) + " more; -o json lists them");

@@ -50,6 +50,7 @@ public final class Tern {
           AdoptCommand.class,
           ForgetCommand.class,
           StatusCommand.class,
+          AuditCommand.class,
           TraceCommand.class,
 
           // Testing.

@@ -6,6 +6,8 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.StoredId;
 import dev.tern.model.StoredIds;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Locale;
 
@@ -18,7 +20,7 @@ import java.util.Locale;
  *     for the token in the cluster file
  */
 public record Access(int key, String tenant, Role role, String name) {
-  static final Access OPERATOR = named(Role.OPERATOR, "");
+  public static final Access OPERATOR = named(Role.OPERATOR, "");
 
   /** What a token is for. */
   public enum Role implements StoredId {
@@ -48,6 +50,15 @@ public record Access(int key, String tenant, Role role, String name) {
 
   static Access named(Role role, String name) {
     return new Access(Resource.SYSTEM_TENANT, "", role, name);
+  }
+
+  public void write(ByteBuf out) {
+    Wire.writeString(out.writeInt(key), tenant);
+    Wire.writeString(out.writeByte(role.id()), name);
+  }
+
+  public static Access read(ByteBuf in) {
+    return new Access(in.readInt(), Wire.readString(in), Role.BY_ID.read(in), Wire.readString(in));
   }
 
   /** Such as {@code operator:alice} or {@code tenant:acme/5c0ffee5a1b2c3d4}. */

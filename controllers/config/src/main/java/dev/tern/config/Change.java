@@ -10,13 +10,17 @@ import tools.jackson.core.JsonGenerator;
 public record Change(List<Operation> ops, @Nullable String idempotencyKey) implements JsonWritable {
   @Override
   public void writeTo(JsonGenerator json) {
-    json.writeStartObject().writeArrayPropertyStart("ops");
+    writeMembers(json.writeStartObject());
+    json.writeEndObject();
+  }
+
+  public void writeMembers(JsonGenerator json) {
+    json.writeArrayPropertyStart("ops");
     ops.forEach(op -> op.writeTo(json));
     json.writeEndArray();
     if (idempotencyKey != null) {
       json.writeStringProperty("idempotency_key", idempotencyKey);
     }
-    json.writeEndObject();
   }
 
   /** Writes a form several times smaller than the JSON or the objects. */

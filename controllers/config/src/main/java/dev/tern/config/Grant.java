@@ -1,7 +1,6 @@
 package dev.tern.config;
 
 import dev.tern.config.Caller.Token;
-import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -14,16 +13,14 @@ import io.netty.buffer.ByteBuf;
 public record Grant(Token token, Access access, long issuedMillis, long request, long salt) {
   static void write(ByteBuf out, Grant grant) {
     out.writeLong(grant.token.high()).writeLong(grant.token.low());
-    Wire.writeString(out.writeInt(grant.access.key()), grant.access.tenant());
-    Wire.writeString(out.writeByte(grant.access.role().id()), grant.access.name());
+    grant.access.write(out);
     out.writeLong(grant.issuedMillis).writeLong(grant.request).writeLong(grant.salt);
   }
 
   static Grant read(ByteBuf in) {
     return new Grant(
         new Token(in.readLong(), in.readLong()),
-        new Access(
-            in.readInt(), Wire.readString(in), Access.Role.BY_ID.read(in), Wire.readString(in)),
+        Access.read(in),
         in.readLong(),
         in.readLong(),
         in.readLong());

@@ -4,27 +4,68 @@ import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * A follower's place in the event feed. It is all in the text that the follower holds, and names
  * only places in the committed order, so any input controller can go on from it:
  *
  * <pre>
- * "1" . cluster . group-index [ . groups before that-index ]...
+ * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index ]...
  * </pre>
  *
  * @param next the first change not yet looked at
- * @param awaited earlier changes that were not installed when last looked at, oldest first
+ * @param awaited earlier changes that were not installed when last looked at
  */
-record EventCursor(long cluster, Place next, List<Place> awaited) {
+record EventCursor(long cluster, Place next, List<Awaited> awaited) {
+  /** Of those that have had no event, and again of those that have had one. */
   static final int MOST_AWAITED = 200;
 
-  private static final Pattern SHAPE =
-      Pattern.compile("1\\.\\p{XDigit}{16}(\\.\\d{1,18}-\\d{1,9}){1," + (MOST_AWAITED + 1) + "}");
+  private static final Pattern HEAD =
+      Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
+  private static final Pattern AWAITED = Pattern.compile("\\.(\\d{1,18})([-tfu])(\\d{1,9})");
 
   /** One change, by its group and its index there. */
-  record Place(long group, int index) {}
+  record Place(long group, int index) implements Comparable<Place> {
+    static final int LAST_INDEX = 999_999_999;
+
+    static Place of(SavedChange change) {
+      return new Place(change.reach().group(), change.index());
+    }
+
+    @Override
+    public int compareTo(Place other) {
+      return group == other.group
+          ? Integer.compare(index, other.index)
+          : Long.compare(group, other.group);
+    }
+  }
+
+  /** What the follower is owed. Release 0.3.0 knows only the first. */
+  enum Debt {
+    /** A first event. */
+    UNTOLD('-'),
+    /** A second event, since the first said that the change was not installed. */
+    TOLD('t'),
+    /** A second event for every change from this one on, as too many were told to list them. */
+    FROM('f'),
+    /** The last of those. */
+    UNTIL('u');
+
+    private final char sign;
+
+    Debt(char sign) {
+      this.sign = sign;
+    }
+
+    private static Debt of(char sign) {
+      return Stream.of(values()).filter(debt -> debt.sign == sign).findAny().orElseThrow();
+    }
+  }
+
+  record Awaited(Place place, Debt debt) {}
 
   /** For a follower who has seen everything through a group. */
   static EventCursor after(Position seen) {
@@ -32,24 +73,45 @@ record EventCursor(long cluster, Place next, List<Place> awaited) {
   }
 
   static EventCursor parse(String text) {
-    if (!SHAPE.matcher(text).matches()) {
-      throw Call.invalid("cursor", "the cursor of an earlier answer", text);
+    Matcher part = HEAD.matcher(text);
+    if (part.lookingAt()) {
+      long cluster = HexFormat.fromHexDigitsToLong(part.group(1));
+      var next = new Place(Long.parseLong(part.group(2)), Integer.parseInt(part.group(3)));
+      List<Awaited> awaited = new ArrayList<>();
+      int end = part.end();
+      for (part.usePattern(AWAITED);
+          part.region(end, text.length()).lookingAt();
+          end = part.end()) {
+        var place =
+            new Place(next.group - Long.parseLong(part.group(1)), Integer.parseInt(part.group(3)));
+        awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0))));
+      }
+      var cursor = new EventCursor(cluster, next, awaited);
+      int runs = cursor.owed(Debt.FROM).size();
+      if (end == text.length()
+          && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
+          && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
+          && runs <= 1
+          && runs == cursor.owed(Debt.UNTIL).size()) {
+        return cursor;
+      }
     }
-    String[] parts = text.split("[.-]", -1);
-    var next = new Place(Long.parseLong(parts[2]), Integer.parseInt(parts[3]));
-    List<Place> awaited = new ArrayList<>();
-    for (int i = 4; i < parts.length; i += 2) {
-      awaited.add(new Place(next.group - Long.parseLong(parts[i]), Integer.parseInt(parts[i + 1])));
-    }
-    return new EventCursor(HexFormat.fromHexDigitsToLong(parts[1]), next, awaited);
+    throw Call.invalid("cursor", "the cursor of an earlier answer", text);
+  }
+
+  List<Place> owed(Debt debt) {
+    return awaited.stream().filter(each -> each.debt == debt).map(Awaited::place).toList();
   }
 
   @Override
   public String toString() {
     var text = new StringBuilder("1.").append(HexFormat.of().toHexDigits(cluster));
     text.append('.').append(next.group).append('-').append(next.index);
-    for (Place place : awaited) {
-      text.append('.').append(next.group - place.group).append('-').append(place.index);
+    for (Awaited each : awaited) {
+      text.append('.')
+          .append(next.group - each.place.group)
+          .append(each.debt.sign)
+          .append(each.place.index);
     }
     return text.toString();
   }

@@ -1,72 +1,99 @@
 package dev.tern.input;
 
+import dev.tern.input.EventCursor.Awaited;
+import dev.tern.input.EventCursor.Debt;
 import dev.tern.input.EventCursor.Place;
 import dev.tern.input.GroupHistory.Entry;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gives each change that altered something exactly one event: when it is installed, or when the
- * feed stops waiting for it. A change that a dead switch holds up is carried in the cursor, and
- * those after it go by.
- *
- * @param wanted which changes this follower may see
- * @param installed says whether a change is installed just now
+ * One request's looks at the event feed. Each change that altered something gets an event when it
+ * is installed. One that a dead switch holds up is carried in the cursor, and those after it go by.
+ * After a short while it gets an event that says so, and later one of the {@link SecondEvents}.
  */
-record EventFeed(
-    GroupHistory history,
-    Predicate<Reach> wanted,
-    Function<Reach, CompletableFuture<Boolean>> installed) {
-  static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(60);
+final class EventFeed {
+  static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /**
-   * For the oldest change of a full cursor, which makes the feed stand still; and in a rolling
-   * restart, when a change must be told while some controller still has it.
-   */
-  static final long SHORT_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** A switch may be dead for days, so what waits for one is looked at less often. */
+  private static final long SECOND_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final int SCANNED_BYTES = 1 << 20;
 
   /** A page ends with the event that brings its changes, as they are saved, to this size. */
   private static final int PAGE_BYTES = 256 << 10;
 
-  record Event(SavedChange change, boolean installed) {}
+  /**
+   * What the feed is made from.
+   *
+   * @param wanted which changes this follower may see
+   * @param installed says whether a change is installed just now
+   * @param installedThrough the group through which every change is
+   */
+  record Source(
+      GroupHistory history,
+      Predicate<Reach> wanted,
+      Function<Reach, CompletableFuture<Boolean>> installed,
+      LongSupplier installedThrough) {
+    boolean wants(SavedChange change) {
+      return !change.idle() && wanted.test(change.reach());
+    }
+  }
+
+  /** The change is null in a second event, if it has left the history. */
+  record Event(long group, @Nullable SavedChange change, boolean installed) {}
 
   record Page(List<Event> events, EventCursor cursor) {}
 
   private record Candidate(
-      SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {
-    Place place() {
-      return new Place(change.reach().group(), change.index());
-    }
+      SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {}
+
+  private final Source source;
+  private final boolean tellsTwice;
+  private volatile @Nullable Long secondLookAt;
+
+  /**
+   * @param tellsTwice whether every input controller can read a cursor that is owed second events
+   */
+  EventFeed(Source source, boolean tellsTwice) {
+    this.source = source;
+    this.tellsTwice = tellsTwice;
   }
 
   /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
   CompletableFuture<Page> look(EventCursor cursor, int limit, long nowNanos) {
     List<Candidate> candidates = new ArrayList<>();
-    for (Place place : cursor.awaited()) {
-      for (Entry entry : history.from(place.group(), 1, SCANNED_BYTES)) {
+    for (Place place : cursor.owed(Debt.UNTOLD)) {
+      for (Entry entry : source.history.from(place.group(), 1, SCANNED_BYTES)) {
         entry.changes().stream()
             .filter(change -> change.index() == place.index())
             .forEach(change -> consider(entry, change, candidates));
       }
     }
-    int awaited = candidates.size();
-    Place next = scan(cursor.next(), awaited + limit, candidates);
-    return CompletableFuture.allOf(
-            candidates.stream().map(Candidate::installed).toArray(CompletableFuture[]::new))
-        .thenApply(_ -> decide(cursor, candidates, next, limit, nowNanos));
+    Place next = scan(cursor.next(), candidates.size() + limit, candidates);
+    var second = new SecondEvents(cursor);
+    List<CompletableFuture<Boolean>> asked = new ArrayList<>();
+    Long last = secondLookAt;
+    if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
+      secondLookAt = nowNanos;
+      asked.addAll(second.ask(source));
+    }
+    candidates.forEach(candidate -> asked.add(candidate.installed));
+    return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos));
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */
   private Place scan(Place from, int enough, List<Candidate> candidates) {
     Place next = from;
-    for (Entry entry : history.from(from.group(), Long.MAX_VALUE, SCANNED_BYTES)) {
+    for (Entry entry : source.history.from(from.group(), Long.MAX_VALUE, SCANNED_BYTES)) {
       for (SavedChange change : entry.changes()) {
         if (change.index() >= next.index()) {
           if (candidates.size() == enough) {
@@ -81,46 +108,59 @@ record EventFeed(
   }
 
   private void consider(Entry entry, SavedChange change, List<Candidate> candidates) {
-    if (!change.idle() && wanted.test(change.reach())) {
-      candidates.add(new Candidate(change, entry.appliedNanos(), installed.apply(change.reach())));
+    if (source.wants(change)) {
+      candidates.add(
+          new Candidate(change, entry.appliedNanos(), source.installed.apply(change.reach())));
     }
   }
 
   private Page decide(
-      EventCursor last, List<Candidate> candidates, Place end, int limit, long nowNanos) {
-    List<Event> events = new ArrayList<>();
-    var awaited = new ArrayDeque<Candidate>();
+      EventCursor last,
+      List<Candidate> candidates,
+      SecondEvents second,
+      Place end,
+      Filling page,
+      long nowNanos) {
+    second.tell(page::take);
+    List<Awaited> untold = new ArrayList<>();
     Place next = end;
-    long bytes = 0;
     for (Candidate candidate : candidates) {
-      if (events.size() == limit || bytes >= PAGE_BYTES) {
-        if (!last.awaited().contains(candidate.place())) {
-          next = candidate.place();
-          break;
-        }
-        awaited.addLast(candidate);
-        continue;
-      }
+      Place place = Place.of(candidate.change);
       boolean installed = candidate.installed.join();
-      long patience =
-          history.endangered(candidate.place().group()) ? SHORT_PATIENCE_NANOS : PATIENCE_NANOS;
-      if (installed || nowNanos - candidate.appliedNanos >= patience) {
-        events.add(new Event(candidate.change, installed));
-        bytes += candidate.change.encoded().readableBytes();
-        continue;
-      }
-      if (awaited.size() == EventCursor.MOST_AWAITED) {
-        if (nowNanos - awaited.getFirst().appliedNanos < SHORT_PATIENCE_NANOS) {
-          next = candidate.place();
-          break;
+      boolean due = installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS;
+      if (due && page.take(new Event(place.group(), candidate.change, installed))) {
+        if (!installed && tellsTwice) {
+          second.add(place);
         }
-        bytes += awaited.getFirst().change.encoded().readableBytes();
-        events.add(new Event(awaited.removeFirst().change, false));
+      } else if (place.compareTo(last.next()) >= 0
+          && (due || untold.size() == EventCursor.MOST_AWAITED)) {
+        next = place;
+        break;
+      } else {
+        untold.add(new Awaited(place, Debt.UNTOLD));
       }
-      awaited.addLast(candidate);
     }
     return new Page(
-        events,
-        new EventCursor(last.cluster(), next, awaited.stream().map(Candidate::place).toList()));
+        page.events,
+        new EventCursor(
+            last.cluster(), next, Stream.concat(second.owed(), untold.stream()).toList()));
+  }
+
+  private static final class Filling {
+    final List<Event> events = new ArrayList<>();
+    private final int limit;
+    private long bytes;
+
+    Filling(int limit) {
+      this.limit = limit;
+    }
+
+    boolean take(Event event) {
+      if (events.size() == limit || bytes >= PAGE_BYTES) {
+        return false;
+      }
+      bytes += event.change == null ? 0 : event.change.encoded().readableBytes();
+      return events.add(event);
+    }
   }
 }

@@ -4,11 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tern.config.Access;
 import dev.tern.config.Altered;
+import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
+import dev.tern.config.View;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.EventFeed.Page;
 import dev.tern.input.Followers.Mark;
 import dev.tern.input.Followers.Watch;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Response;
 import java.time.Duration;
@@ -17,11 +21,12 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * The event feed as a long poll. An event names resources and shows none of their fields, and a
- * tenant is matched by key, so it sees neither placement nor an earlier tenant of its name.
+ * The event feed as a long poll. A tenant is matched by key, so it sees nothing of an earlier
+ * tenant of its name.
  */
 record EventRoutes(
     Configuration configuration,
@@ -29,8 +34,12 @@ record EventRoutes(
     GroupHistory history,
     Followers followers,
     InstallWaits waits,
+    PortStates ports,
     Workers workers) {
   private static final int LONGEST_PAGE = 1000;
+
+  /** Past this size, a page only names resources. */
+  private static final int RESOURCE_BYTES = 8 << 20;
 
   private record News(Page changes, PortFeed ports) {
     boolean any() {
@@ -55,7 +64,7 @@ record EventRoutes(
   }
 
   void addTo(Routes routes) {
-    routes.forTenants("GET /v1/events?cursor&from&limit&wait", this::events);
+    routes.forTenants("GET /v1/events?cursor&from&limit&wait&resources", this::events);
   }
 
   private CompletableFuture<Response> events(Call call) {
@@ -64,7 +73,12 @@ record EventRoutes(
     Access reader = call.access();
     Predicate<Reach> wanted =
         reach -> reader.isOperator() || reach.tenants().contains(reader.key());
-    var feed = new EventFeed(history, wanted, waits::installed);
+    boolean resources = call.flag("resources");
+    var feed =
+        new EventFeed(
+            new EventFeed.Source(
+                history, wanted, waits::installed, waits.installs()::installedThrough),
+            configuration.levels().current() >= FeatureLevel.GUESTS);
     var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
     var watch = new AtomicReference<>(followers.watch(reader, poll::over));
     return configuration
@@ -94,7 +108,13 @@ record EventRoutes(
                 Workers.ifWanted(
                     call,
                     workers.bulk(call),
-                    () -> print(news, Api.authenticate(configuration, call.caller()))));
+                    () -> {
+                      Catalog now =
+                          resources && !news.changes().events().isEmpty()
+                              ? configuration.current()
+                              : null;
+                      return print(news, Api.authenticate(configuration, call.caller()), now);
+                    }));
   }
 
   private News start(Call call) {
@@ -117,38 +137,54 @@ record EventRoutes(
   }
 
   /** An older member could not read a cursor that has a place among the port events. */
-  private Response print(News news, Access reader) {
-    boolean ports = configuration.levels().current() >= FeatureLevel.IDENTITY;
+  private Response print(News news, Access reader, @Nullable Catalog now) {
+    boolean marked = configuration.levels().current() >= FeatureLevel.IDENTITY;
     String cursor =
-        news.changes().cursor() + (ports ? "" + PortFeed.MARK + news.ports().next() : "");
+        news.changes().cursor() + (marked ? "" + PortFeed.MARK + news.ports().next() : "");
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("events");
-          news.changes().events().forEach(event -> write(json, event, reader));
+          news.changes().events().forEach(event -> write(json, event, reader, now));
           news.ports().writeTo(json.writeEndArray());
           json.writeStringProperty("cursor", cursor);
         });
   }
 
-  private static void write(JsonGenerator json, Event event, Access reader) {
-    json.writeStartObject().writeNumberProperty("group", event.change().reach().group());
+  /** With a catalog, it adds each resource as that has it. */
+  private void write(JsonGenerator json, Event event, Access reader, @Nullable Catalog now) {
+    json.writeStartObject().writeNumberProperty("group", event.group());
     json.writeBooleanProperty("installed", event.installed());
-    Altered altered = event.change().altered();
-    if (altered.revision() != 0) {
-      json.writeNumberProperty("revision", altered.revision());
+    SavedChange change = event.change();
+    List<Altered.Step> steps = List.of();
+    if (change != null) {
+      Altered altered = change.altered();
+      if (altered.revision() != 0) {
+        json.writeNumberProperty("revision", altered.revision());
+      }
+      change.origin().writeTo(json, reader);
+      steps = altered.steps(change.change().ops());
     }
     json.writeArrayPropertyStart("ops");
-    for (Altered.Step op : altered.steps(event.change().change().ops())) {
-      ResourceName target = op.target();
+    for (Altered.Step step : steps) {
+      ResourceName target = step.target();
       if (reader.isOperator() || target.owner().equals(reader.tenant())) {
-        json.writeStartObject().writeStringProperty("op", op.verb().toString());
-        json.writeStringProperty("kind", target.kind().toString());
-        if (target.kind().inTenant()) {
-          json.writeStringProperty("tenant", target.tenant());
+        View.writeName(
+            json.writeStartObject().writeStringProperty("op", step.verb().toString()), target);
+        if (now != null && (reader.role() != Access.Role.COMPUTE || target.kind() == Kind.PORT)) {
+          writeResource(json, target, reader, now);
         }
-        json.writeStringProperty("name", target.name()).writeEndObject();
+        json.writeEndObject();
       }
     }
     json.writeEndArray().writeEndObject();
+  }
+
+  private void writeResource(JsonGenerator json, ResourceName name, Access reader, Catalog now) {
+    Resource resource = now.find(name);
+    if (resource == null) {
+      json.writeBooleanProperty("gone", true);
+    } else if (Responses.printed(json) < RESOURCE_BYTES) {
+      ports.show(now.view(reader, resource), false).writeTo(json.writeName("resource"));
+    }
   }
 }

@@ -38,7 +38,6 @@ final class GroupHistory {
   private long oldest = 1;
   private long bytes;
   private volatile long newest;
-  private volatile long lostElsewhere;
 
   GroupHistory(long maxBytes, LongSupplier nanoTime) {
     this.maxBytes = maxBytes;
@@ -53,8 +52,8 @@ final class GroupHistory {
     bytes = 0;
   }
 
-  void add(Group group) {
-    add(group.position().group(), Wire.toBytes(out -> write(out, group)));
+  void add(Group group, long timeMillis) {
+    add(group.position().group(), Wire.toBytes(out -> write(out, group, timeMillis)));
   }
 
   void add(long group, byte[] encoded) {
@@ -65,9 +64,9 @@ final class GroupHistory {
     return nanoTime.getAsLong();
   }
 
-  private static void write(ByteBuf out, Group group) {
+  private static void write(ByteBuf out, Group group, long timeMillis) {
     for (int i = 0; i < group.changes().size(); i++) {
-      SavedChange.write(out, group, i);
+      SavedChange.write(out, group, i, timeMillis);
     }
   }
 
@@ -90,16 +89,6 @@ final class GroupHistory {
       ring[(int) (oldest++ % ring.length)] = null;
       bytes -= OVERHEAD_BYTES + dropped.encoded.length;
     }
-  }
-
-  /** Another input controller is back, and if it has restarted it lacks the groups so far. */
-  void peerReturned() {
-    lostElsewhere = newest;
-  }
-
-  /** Whether a few more restarts could leave no input controller with the group. */
-  boolean endangered(long group) {
-    return group <= lostElsewhere;
   }
 
   long newest() {
@@ -131,6 +120,15 @@ final class GroupHistory {
       taken += entries.getLast().encoded.length;
     }
     return entries;
+  }
+
+  /** Adjoining groups, or none if the history has none from {@code first} on. */
+  record Run(long first, List<Entry> entries) {}
+
+  /** Some groups from one on, or from the oldest if that one has left. */
+  synchronized Run run(long wanted, long enoughBytes) {
+    long first = Math.max(wanted, oldest);
+    return new Run(first, from(first, Long.MAX_VALUE, enoughBytes));
   }
 
   /** All that it still has after the group. */

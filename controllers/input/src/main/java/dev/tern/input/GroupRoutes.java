@@ -2,6 +2,7 @@ package dev.tern.input;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.tern.config.Access;
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.node.http.Response;
 import java.time.Duration;
@@ -91,6 +92,12 @@ record GroupRoutes(
     json.writeNumberProperty("group", group);
     json.writeStringProperty("cluster", HexFormat.of().toHexDigits(configuration.cluster()));
     json.writeNumberProperty("feature_level", configuration.levels().at(group));
-    Responses.writeList(json, "changes", changes.stream().map(SavedChange::change).toList());
+    json.writeArrayPropertyStart("changes");
+    for (SavedChange saved : changes) {
+      saved.change().writeMembers(json.writeStartObject());
+      saved.origin().writeTo(json, Access.OPERATOR);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 }

@@ -100,12 +100,17 @@ public final class InputController implements AutoCloseable {
               System::nanoTime);
       var sizes = new Sizes(machine);
       var meter = new Meter(sizes, admission, this::logReady);
+      var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
       var recent = new RecentGroups(data.resolve("recent"), history);
-      state = new AppliedState(machine, publisher, this::leading, history, recent, sampler, meter);
+      state =
+          new AppliedState(
+              machine, publisher, this::leading, history, recent, trail, sampler, meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
       startedLog.complete(log);
+      trail.start();
+      closers.push(trail::close);
 
       configuration = new Configuration(machine, log);
       var settler = new Settler(installs, configuration);
@@ -157,9 +162,12 @@ public final class InputController implements AutoCloseable {
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
       var followers =
           new Followers(history, configuration::upPorts, log::ready, workers.housekeeping());
-      new EventRoutes(configuration, state, history, followers, waits, workers).addTo(routes);
+      new EventRoutes(configuration, state, history, followers, waits, ports, workers)
+          .addTo(routes);
+      new AuditRoutes(configuration, trail, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
       new TraceRoutes(configuration, waits, workers).addTo(routes);
+      new LagRoutes(configuration, history, installs, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);
       new StatusRoutes(

@@ -42,7 +42,6 @@ final class Monitor {
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
   private volatile long installed;
-  private int votersInTouch;
 
   Monitor(
       ReplicatedLog<Result> log,
@@ -110,11 +109,7 @@ final class Monitor {
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
     installed = installedThrough;
-    int voters = log.voters().size();
-    if (voters > votersInTouch) {
-      state.history().peerReturned();
-    }
-    votersInTouch = voters;
+
     var progress = new ChassisProgress(reporters);
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), progress.outOfDate()));

@@ -101,7 +101,7 @@ final class NodeProbes implements AutoCloseable {
     return status;
   }
 
-  private URI address(Member member) {
+  URI address(Member member) {
     Endpoint at = cluster.endpoint(member, Member.Service.HTTP);
     try {
       return new URI(

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecentGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
-  private static final long KEPT_NANOS = EventFeed.PATIENCE_NANOS + TimeUnit.SECONDS.toNanos(10);
+  private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
   private record Saved(Path file, long last, long appliedNanos) {}
 

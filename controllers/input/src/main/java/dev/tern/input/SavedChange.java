@@ -1,11 +1,14 @@
 package dev.tern.input;
 
+import dev.tern.config.Access;
 import dev.tern.config.Altered;
 import dev.tern.config.Change;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.time.Instant;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * One change in the history of groups. Its operations are decoded only on demand, since a tenant's
@@ -13,10 +16,28 @@ import io.netty.buffer.ByteBuf;
  *
  * @param index its place in its group
  * @param idle whether it left everything as it was
+ * @param encoded the {@link AuditTrail} stores these bytes, so their form cannot change
  */
 record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
   Change change() {
     return Change.decode(encoded.duplicate().skipBytes(Integer.BYTES));
+  }
+
+  /** When the leader saved it, and who sent it. */
+  record Origin(long timeMillis, Access.Role role, String who) {
+    void writeTo(JsonGenerator json, Access reader) {
+      json.writeStringProperty("time", Instant.ofEpochMilli(timeMillis).toString());
+      json.writeStringProperty(
+          "caller", reader.isOperator() || role == Access.Role.TENANT ? who : role.toString());
+    }
+  }
+
+  Origin origin() {
+    ByteBuf in = encoded.duplicate();
+    var _ = Altered.read(in.skipBytes(in.readInt()));
+    long timeMillis = Wire.readVarLong(in);
+    Access caller = Access.read(in);
+    return new Origin(timeMillis, caller.role(), caller.who());
   }
 
   Altered altered() {
@@ -24,7 +45,7 @@ record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
     return Altered.read(in.skipBytes(in.readInt()));
   }
 
-  static void write(ByteBuf out, Group group, int index) {
+  static void write(ByteBuf out, Group group, int index, long timeMillis) {
     Result.Accepted answer = group.answers().get(index);
     Altered altered = group.altered().get(index);
     byte[] change = group.encodedChanges().get(index);
@@ -33,6 +54,8 @@ record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
     out.writeBoolean(altered.isNothing(group.changes().get(index).ops().size())).writeInt(0);
     int start = out.writerIndex();
     altered.write(out.writeInt(change.length).writeBytes(change));
+    Wire.writeVarLong(out, timeMillis);
+    group.callers().get(index).write(out);
     out.setInt(start - Integer.BYTES, out.writerIndex() - start);
   }
 

@@ -8,6 +8,7 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -48,7 +49,8 @@ record StatusRoutes(
       long switchesChanged,
       List<Node> nodes,
       List<Lagging> laggingSwitches,
-      List<String> goneSwitches) {}
+      List<String> goneSwitches,
+      List<String> advice) {}
 
   /** One controller. Its group and its lag, in groups, are null unless they are known. */
   record Node(
@@ -58,15 +60,21 @@ record StatusRoutes(
       boolean healthy,
       @Nullable Long group,
       @Nullable Long lag,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      @Nullable String page) {}
 
-  /** A switch that is not known to be right. If it is {@code unknown}, its lag is a bound. */
+  /**
+   * A switch that is not known to be right. If it is {@code unknown}, its lag is a bound.
+   *
+   * @param since when the oldest change that it lacks was saved, if the history still has that
+   */
   record Lagging(
       String name,
       @Nullable Long lag,
       String reason,
       boolean unknown,
-      @Nullable String foreignCluster) {}
+      @Nullable String foreignCluster,
+      @Nullable String since) {}
 
   void addTo(Routes routes) {
     routes.forOperators("GET /v1/status", _ -> status());
@@ -140,7 +148,7 @@ record StatusRoutes(
     for (String voter : monitor.members()) {
       if (cluster.inputs().stream().noneMatch(listed -> listed.name().equals(voter))) {
         String detail = "it votes, but " + name + " was started from a cluster file without it";
-        nodes.add(new Node(voter, "input", "unlisted", false, null, null, detail));
+        nodes.add(new Node(voter, "input", "unlisted", false, null, null, detail, null));
       }
     }
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
@@ -156,7 +164,8 @@ record StatusRoutes(
         state.switchesChanged(),
         nodes,
         lagging(heard, committed, installed),
-        heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList());
+        heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
+        Advice.on(nodes, outage));
   }
 
   private static long highest(List<JsonNode> reports, String field) {
@@ -174,7 +183,8 @@ record StatusRoutes(
             node ->
                 byKey.put(
                     node.key(),
-                    new Lagging(node.name(), lag(committed, installed), unknown, true, null)));
+                    new Lagging(
+                        node.name(), lag(committed, installed), unknown, true, null, null)));
     long written =
         heard.reporters().stream()
             .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
@@ -186,8 +196,9 @@ record StatusRoutes(
   }
 
   private Node node(Member member, String role, @Nullable JsonNode report, @Nullable Long newest) {
+    String page = role.equals("input") ? probes.address(member).resolve("/").toString() : null;
     if (report == null) {
-      return new Node(member.name(), role, "unreachable", false, null, null, null);
+      return new Node(member.name(), role, "unreachable", false, null, null, null, page);
     }
     boolean ready = report.path("ready").asBoolean(false);
     long group = report.path("group").asLong(0);
@@ -199,7 +210,8 @@ record StatusRoutes(
         ready,
         loaded ? group : null,
         loaded ? lag(newest, group) : null,
-        report.path("detail").stringValue(null));
+        report.path("detail").stringValue(null),
+        page);
   }
 
   /**
@@ -215,7 +227,17 @@ record StatusRoutes(
         lag(committed, unknown ? installed : reached),
         entry.reason(),
         unknown,
-        entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()));
+        entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()),
+        savedAt(entry.firstLacking()));
+  }
+
+  private @Nullable String savedAt(long group) {
+    GroupHistory.Entry entry = state.history().find(group);
+    return Stream.ofNullable(entry)
+        .flatMap(found -> found.changes().stream())
+        .findFirst()
+        .map(change -> Instant.ofEpochMilli(change.origin().timeMillis()).toString())
+        .orElse(null);
   }
 
   /** Numbers of two histories say nothing of how many groups lie between. */

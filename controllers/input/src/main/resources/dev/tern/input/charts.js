@@ -5,6 +5,10 @@ const FAR_GROUPS = 1000;
 
 const colour = name => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
+const length = (seconds, index) =>
+  index ? Math.max(1, Math.round((seconds[index].time_ms - seconds[index - 1].time_ms) / 1000)) : 1;
+export const rate = (seconds, index) => Math.round(seconds[index].changes / length(seconds, index));
+
 function blank(canvas, height) {
   canvas.style.height = `${height}px`;
   canvas.width = canvas.clientWidth * devicePixelRatio;
@@ -20,7 +24,10 @@ export function drawChart(canvas, seconds) {
   const pen = blank(canvas, 250);
   const [left, right, top, bottom, strip, base] = [58, canvas.clientWidth - 4, 8, 170, 186, 230];
   const step = (right - left) / SECONDS;
-  const x = index => right - (seconds.length - index - 0.5) * step;
+  // A node that stalls records one long "second", so each is placed and sized by its own times.
+  const ago = index => (seconds.at(-1).time_ms - seconds[index].time_ms) / 1000;
+  const x = index => right - (ago(index) + 0.5) * step;
+  const shown = index => index >= 0 && ago(index) < SECONDS - 0.5;
   const y = ms => bottom - (bottom - top) * Math.min(1, Math.max(0, (Math.log10(ms) + 1) / 5));
   const label = (text, at, height, align) => {
     Object.assign(pen, {fillStyle: colour('quiet'), textAlign: align, textBaseline: 'middle'});
@@ -36,31 +43,34 @@ export function drawChart(canvas, seconds) {
     label(ago ? `${ago} s ago` : 'now', right - ago * step, base + 12, ago ? 'center' : 'right');
   }
 
-  const most = Math.max(1, ...seconds.map(second => second.changes));
+  const most = Math.max(1, ...seconds.map((_, index) => shown(index) ? rate(seconds, index) : 0));
   label(`${most.toLocaleString('en')}/s`, left - 8, strip + 5, 'right');
   pen.fillStyle = colour('rate');
-  seconds.forEach((second, index) => {
-    const height = (base - strip) * second.changes / most;
-    pen.fillRect(x(index) - step / 2, base - height, Math.max(1, step - 1), height);
+  seconds.forEach((_, index) => {
+    if (!shown(index)) return;
+    const height = (base - strip) * rate(seconds, index) / most;
+    const start = Math.max(left, x(index) - (length(seconds, index) - 0.5) * step);
+    pen.fillRect(start, base - height, Math.max(1, x(index) + step / 2 - 1 - start), height);
   });
 
   for (const [field, name] of [['install_p50_ms', 'p50'], ['save_p99_ms', 'save'], ['install_p99_ms', 'p99']]) {
     Object.assign(pen, {strokeStyle: colour(name), lineWidth: 2, lineJoin: 'round', lineCap: 'round'});
     pen.beginPath();
     seconds.forEach((second, index) => {
-      if (second[field] === undefined) return;
-      if (seconds[index - 1]?.[field] === undefined) pen.moveTo(x(index) - 0.5, y(second[field]));
+      if (second[field] === undefined || !shown(index)) return;
+      const joined = shown(index - 1) && seconds[index - 1][field] !== undefined && length(seconds, index) === 1;
+      if (!joined) pen.moveTo(x(index) - 0.5, y(second[field]));
       pen.lineTo(x(index), y(second[field]));
     });
     pen.stroke();
   }
 }
 
-/** One square for each switch. Returns a function that gives the name of the switch at a point. */
-export function drawMap(canvas, names, lagging) {
+/** One square for each switch. Returns the number of columns, and what gives the switch at a point. */
+export function drawMap(canvas, names, lagging, chosen) {
   const width = canvas.clientWidth;
   const side = Math.max(3, Math.min(28, Math.floor(Math.sqrt(width * 240 / (names.length || 1)))));
-  const columns = Math.floor(width / side);
+  const columns = Math.max(1, Math.floor(width / side));
   const pen = blank(canvas, Math.ceil(names.length / columns) * side);
   const [level, behind, far, unknown] = ['level', 'behind', 'far', 'quiet'].map(colour);
   const size = side - (side > 12 ? 2 : 1);
@@ -69,7 +79,11 @@ export function drawMap(canvas, names, lagging) {
     pen.fillStyle = !entry ? level : entry.unknown ? unknown : entry.lag < FAR_GROUPS ? behind : far;
     pen.fillRect(index % columns * side, Math.floor(index / columns) * side, size, size);
   });
-  return (x, y) => x < columns * side
-    ? names[Math.floor(y / side) * columns + Math.floor(x / side)]
-    : undefined;
+  const place = names.indexOf(chosen);
+  if (place >= 0) {
+    Object.assign(pen, {strokeStyle: colour('text'), lineWidth: 2});
+    pen.strokeRect(place % columns * side + 1, Math.floor(place / columns) * side + 1, size - 2, size - 2);
+  }
+  const at = (x, y) => x < columns * side ? names[Math.floor(y / side) * columns + Math.floor(x / side)] : undefined;
+  return {columns, at};
 }

@@ -1,9 +1,8 @@
 // Polls the API and fills in the page. What the server sends goes in as text, never as markup.
-import {drawChart, drawMap} from '/charts.js';
+import {drawChart, drawMap, rate} from '/charts.js';
 
 const POLL_MS = 1000;
-const LISTED_SWITCHES = 8;
-const LISTED_OPERATIONS = 3;
+const LISTED_OPERATIONS = 100;
 
 const $ = id => document.getElementById(id);
 const number = value => value.toLocaleString('en');
@@ -13,9 +12,25 @@ const millis = ms => ms === undefined ? '–' : `${ms < 100 ? ms.toFixed(1) : nu
 
 let fleet = {version: null, names: []};
 let lagging = new Map();
-let switchAt = () => undefined;
+let rows = new Map();
+let listed = 100;
+let map;
+let chosen;
+let others = [];
 let pickedGroup = '';
 let timer;
+
+const clock = time => new Date(time).toLocaleTimeString('en-GB');
+
+function since(time) {
+  const date = new Date(time);
+  return date.toDateString() === new Date().toDateString() ? clock(time) : date.toLocaleString('sv');
+}
+
+/** Leaves equal text alone, so that it can be selected and is not read out again. */
+function write(where, text) {
+  if (where.textContent !== text) where.textContent = text;
+}
 
 function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), {className});
@@ -59,7 +74,7 @@ function showVerdict(status) {
 
 function showFigures(status, seconds) {
   const last = (own(status).healthy && seconds.at(-1)) || {};
-  $('rate').textContent = last.changes === undefined ? '–' : number(last.changes);
+  $('rate').textContent = last.changes === undefined ? '–' : number(rate(seconds, seconds.length - 1));
   const time = ms => ms === undefined && last.overdue ? 'over 10 s' : millis(ms);
   $('p50').textContent = time(last.install_p50_ms);
   $('p99').textContent = time(last.install_p99_ms);
@@ -83,26 +98,69 @@ function showSwitches(status) {
   $('none-lagging').textContent = level ? 'None.' : 'Not known.';
   $('gone').textContent = status.gone_switches.length === 0 ? ''
     : `Deleted, and replaced at their address: ${status.gone_switches.join(', ')}. See tern forget.`;
-  switchAt = drawMap($('map'), fleet.names, lagging);
-  const worst = [...lagging.values()].sort((a, b) => b.lag - a.lag).slice(0, LISTED_SWITCHES);
-  $('lagging-count').textContent =
-    lagging.size > worst.length ? `the worst ${worst.length} of ${number(lagging.size)}` : '';
+  map = drawMap($('map'), fleet.names, lagging, chosen);
+  const worst = [...lagging.values()].sort((a, b) => (b.lag ?? 0) - (a.lag ?? 0)).slice(0, listed);
+  $('lagging-count').textContent = lagging.size ? number(lagging.size) : '';
+  $('show-all').hidden = lagging.size === worst.length;
+  $('show-all').textContent = `Show all ${number(lagging.size)}`;
   $('none-lagging').hidden = lagging.size > 0;
   $('lagging-table').hidden = lagging.size === 0;
-  $('lagging').replaceChildren(...worst.map(each => element('tr', '',
-    ...[each.name, each.unknown || each.lag === undefined ? '–' : each.prefix + number(each.lag), each.reason].map(text => element('td', '', text)))));
+  // A row is kept while its switch lags, so that its button keeps the focus.
+  rows = new Map(worst.map(each => [each.name, rows.get(each.name) ?? element('tr', '',
+    element('td', '', Object.assign(element('button', '', each.name), {onclick: () => choose(each.name)})),
+    element('td', ''), element('td', ''))]));
+  for (const each of worst) {
+    const [, when, why] = rows.get(each.name).children;
+    write(when, each.since ? since(each.since) : each.unknown || !each.lag ? '–' : `${each.prefix}${count(each.lag, 'group')} ago`);
+    write(why, each.reason);
+  }
+  const wanted = [...rows.values()];
+  if (wanted.length !== $('lagging').children.length || wanted.some((tr, i) => tr !== $('lagging').children[i])) {
+    const focused = document.activeElement;
+    $('lagging').replaceChildren(...wanted);
+    focused.focus({preventScroll: true});
+  }
+}
+
+/** What waits for the chosen switch, or else for the one that is furthest behind. */
+async function showChosen() {
+  const wanted = () => chosen ?? rows.keys().next().value;
+  const name = wanted();
+  const entry = lagging.get(name);
+  const waiting = entry && await get(`/v1/status/switches/${encodeURIComponent(name)}`).catch(() => undefined);
+  if (name !== wanted()) return;
+  $('chosen').hidden = name === undefined;
+  write($('chosen-title'), !entry ? `${name} is up to date`
+    : `${name}${entry.since ? ` lags since ${since(entry.since)}` : ''}: ${entry.reason}`);
+  write($('chosen-tenants'), !waiting?.tenants.length ? ''
+    : `It holds up ${count(waiting.tenants.length, 'tenant')}: ${waiting.tenants.join(', ')}`);
+  write($('chosen-count'), !waiting ? '' : waiting.count === 0 ? `No change ${waiting.at_least ? 'is known to wait' : 'waits'} for it.`
+    : `It lacks ${waiting.at_least ? 'at least ' : ''}${count(waiting.count, 'change')}, oldest first:`);
+  $('chosen-changes').replaceChildren(...(waiting?.changes ?? []).map(change => element('li', '',
+    `${clock(change.time)} · group ${number(change.group)} · ${change.first}` +
+    `${change.operations > 1 ? ` and ${number(change.operations - 1)} more` : ''} · by ${change.caller}`)));
+}
+
+function showAdvice(steps, links) {
+  $('advice').hidden = steps.length + links.length === 0;
+  if ($('steps').textContent !== steps.join('')) $('steps').replaceChildren(...steps.map(step => element('li', '', step)));
+  const line = links.length === 0 ? [] : ['The other input controllers serve the same page:',
+    ...links.map(node => Object.assign(element('a', '', node.name), {href: node.page}))];
+  if ($('others').children.length !== links.length) $('others').replaceChildren(...line);
 }
 
 async function showGroup(status) {
   const wanted = pickedGroup || Math.min(status.installed + 1, status.committed) || status.committed;
   let group;
   try {
+    if (/\D/.test(pickedGroup)) throw new Error(`“${pickedGroup}” is not a group number: use digits only.`);
     if (wanted === undefined) throw new Error('The newest group is not known.');
     if (wanted === 0) throw new Error('No change has been saved yet.');
     group = await get(`/v1/groups/${wanted}`);
   } catch (error) {
     $('group-title').textContent = error.message;
     $('stages').replaceChildren();
+    write($('pending'), '');
     $('operations').replaceChildren();
     return;
   }
@@ -123,8 +181,8 @@ async function showGroup(status) {
     row('good', 'Saved', '', 'on a majority'), stage('Computed', 'logical'), stage('Translated', 'chassis'),
     row(group.installed ? 'good' : 'warn', 'Installed', '',
       group.installed ? 'on every affected switch' : pending.length === 0 ? 'not known'
-        : `waiting for ${count(pending.length, 'switch', 'switches')}`,
-      pending.slice(0, LISTED_SWITCHES).join(', ')));
+        : `waiting for ${count(pending.length, 'switch', 'switches')}`));
+  write($('pending'), pending.join(', '));
   $('operations').replaceChildren(...operations.slice(0, LISTED_OPERATIONS).map(op =>
     element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)));
 }
@@ -146,12 +204,14 @@ async function refresh() {
   showFigures(status, seconds);
   showLayers(status);
   showSwitches(status);
-  await showGroup(status);
+  others = status.nodes.filter(node => node.page && node.name !== status.node);
+  showAdvice(status.advice ?? [], own(status).healthy ? [] : others);
+  await Promise.all([showGroup(status), showChosen()]);
 }
 
 function signOut(why) {
   delete sessionStorage.token;
-  $('board').hidden = $('sign-out').hidden = true;
+  $('board').hidden = $('sign-out').hidden = $('advice').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = why;
   $('source').textContent = $('token').value = '';
@@ -159,36 +219,63 @@ function signOut(why) {
   $('token').focus();
 }
 
+/** Until a token has worked, it may be a wrong one that nobody can check without a majority. */
+function fail(error) {
+  if (error.status === 401 || error.status === 403) return signOut(error.message);
+  if ($('board').hidden) {
+    return signOut(`This token could not be checked (${error.message}). Without a leader, only a token that this ` +
+      'controller already knows works, so look for a typing mistake.');
+  }
+  $('board').className = 'stale';
+  say('bad', error.status ? error.message : 'This input controller is not answering. Retrying.');
+  showAdvice([], others);
+}
+
 async function poll() {
   if (!sessionStorage.token) return;
-  try {
-    await refresh();
-  } catch (error) {
-    if (error.status === 401 || error.status === 403) return signOut(error.message);
-    $('board').className = 'stale';
-    say('bad', 'This input controller is not answering. Retrying; any other serves the same page.');
-  }
+  const token = sessionStorage.token;
+  await refresh().catch(error => token === sessionStorage.token && fail(error));
   clearTimeout(timer);
   timer = setTimeout(poll, POLL_MS);
+}
+
+function point(name) {
+  const entry = lagging.get(name);
+  const state = !entry ? 'up to date' : entry.since ? `lags since ${since(entry.since)}` : entry.reason;
+  $('pointed').textContent = name === undefined ? '' : `${name}: ${state}`;
+}
+
+function choose(name) {
+  chosen = name;
+  point(name);
+  map = drawMap($('map'), fleet.names, lagging, chosen);
+  showChosen();
 }
 
 $('sign-in').onsubmit = event => {
   event.preventDefault();
   sessionStorage.token = $('token').value.replace(/[^!-~]|"/g, '');
+  $('sign-in-error').textContent = '';
   poll();
 };
 $('sign-out').onclick = () => signOut('');
 $('pick').onsubmit = event => {
   event.preventDefault();
-  pickedGroup = $('group').value.replace(/\D/g, '');
+  pickedGroup = $('group').value.replace(/[\s,]/g, '');
   poll();
 };
-$('map').onpointermove = event => {
-  const name = switchAt(event.offsetX, event.offsetY);
-  const entry = lagging.get(name);
-  const state = !entry ? 'up to date' : entry.unknown || !entry.lag ? entry.reason : `${entry.prefix}${count(entry.lag, 'group')} behind`;
-  $('pointed').textContent = name === undefined ? '' : `${name}: ${state}`;
+$('show-all').onclick = () => {
+  listed = Infinity;
+  poll();
 };
-$('map').onpointerleave = () => { $('pointed').textContent = ''; };
+$('map').onpointermove = event => point(map.at(event.offsetX, event.offsetY));
+$('map').onpointerleave = () => point(chosen);
+$('map').onclick = event => choose(map.at(event.offsetX, event.offsetY));
+$('map').onkeydown = event => {
+  const step = {ArrowLeft: -1, ArrowRight: 1, ArrowUp: -map.columns, ArrowDown: map.columns, Home: -Infinity, End: Infinity}[event.key];
+  if (step === undefined) return;
+  event.preventDefault();
+  choose(fleet.names[Math.max(0, Math.min(fleet.names.length - 1, fleet.names.indexOf(chosen) + step))]);
+};
 
 if (sessionStorage.token) poll(); else signOut('');

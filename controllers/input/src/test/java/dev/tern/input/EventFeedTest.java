@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,11 +19,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EventFeedTest {
   private final Groups groups = new Groups(1 << 20);
   private final Set<Integer> held = new HashSet<>();
-  private final EventFeed feed =
-      new EventFeed(
+  private final EventFeed.Source source =
+      new EventFeed.Source(
           groups.history,
           _ -> true,
-          reach -> completedFuture(!held.contains(reach.tenants().getFirst())));
+          reach -> completedFuture(!held.contains(reach.tenants().getFirst())),
+          () -> held.isEmpty() ? groups.history.newest() : 0);
   private final long start = System.nanoTime();
   private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
   private int created;
@@ -32,10 +34,15 @@ class EventFeedTest {
   }
 
   private List<String> look(int limit, long nowNanos) {
-    EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
+    EventFeed.Page page =
+        new EventFeed(source, true).look(EventCursor.parse(cursor), limit, nowNanos).join();
     cursor = page.cursor().toString();
     return page.events().stream()
-        .map(event -> Groups.tenantOf(event.change()) + (event.installed() ? "" : " late"))
+        .map(
+            event ->
+                event.change() == null
+                    ? "group " + event.group()
+                    : Groups.tenantOf(event.change()) + (event.installed() ? "" : " late"))
         .toList();
   }
 
@@ -49,6 +56,9 @@ class EventFeedTest {
     held.remove(3);
     assertThat(look(10, start)).containsExactly("3");
     assertThat(look(10, System.nanoTime() + EventFeed.PATIENCE_NANOS)).containsExactly("2 late");
+    assertThat(look(10, start)).isEmpty();
+    held.clear();
+    assertThat(look(10, start)).containsExactly("2");
     assertThat(look(10, start)).isEmpty();
   }
 
@@ -65,24 +75,52 @@ class EventFeedTest {
   }
 
   @Test
-  void aFullCursorFirstWaitsAndThenDropsItsOldest() {
+  void aFullCursorWaitsUntilItsChangesAreOverdue() {
     IntStream.rangeClosed(1, EventCursor.MOST_AWAITED + 1).forEach(held::add);
     addGroup(EventCursor.MOST_AWAITED + 2);
     assertThat(look(1000, start)).isEmpty();
-    assertThat(look(1000, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS))
-        .containsExactly("1 late", "" + created);
+    assertThat(look(1000, later())).hasSize(created).startsWith("1 late").endsWith("" + created);
   }
 
   @Test
-  void aHeldChangeIsToldWhileARollingRestartStillLeavesItSomewhere() {
-    held.addAll(List.of(1, 2));
+  void aToldChangeThatLeavesTheHistoryStillGetsItsSecondEvent() {
+    held.add(1);
     addGroup(1);
-    assertThat(look(10, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS)).isEmpty();
-    groups.history.peerReturned();
-    addGroup(1);
-    assertThat(look(10, start)).isEmpty();
-    assertThat(look(10, System.nanoTime() + EventFeed.SHORT_PATIENCE_NANOS))
-        .containsExactly("1 late");
+    assertThat(look(10, later())).containsExactly("1 late");
+    groups.history.restart(1);
+    assertThat(look(10, later())).isEmpty();
+    held.clear();
+    assertThat(look(10, later())).containsExactly("group 1");
+    assertThat(look(10, later())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed) {
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      int first = created + 1;
+      addGroup(1 + random.nextInt(12));
+      IntStream.rangeClosed(first, created).filter(_ -> random.nextBoolean()).forEach(held::add);
+      held.removeIf(_ -> random.nextInt(300) == 0);
+      List<String> events = look(1 + random.nextInt(30), later());
+      assertThat(events)
+          .doesNotContainAnyElementsOf(
+              Stream.concat(Stream.of("none"), held.stream().map(String::valueOf)).toList());
+      told.addAll(events);
+    }
+    assertThat(EventCursor.parse(cursor).owed(EventCursor.Debt.FROM)).isNotEmpty();
+    held.clear();
+    IntStream.range(0, 100).forEach(_ -> told.addAll(look(50, later())));
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    assertThat(told).filteredOn(event -> event.endsWith("late")).doesNotHaveDuplicates();
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  private static long later() {
+    return System.nanoTime() + EventFeed.PATIENCE_NANOS;
   }
 
   @ParameterizedTest

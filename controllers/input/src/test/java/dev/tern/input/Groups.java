@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** Fills a history from a real state machine. */
 final class Groups {
   final GroupHistory history;
+  long timeMillis;
   private final ConfigMachine machine = new ConfigMachine();
 
   Groups(long historyBytes) {
@@ -28,7 +29,7 @@ final class Groups {
   /** Adds one group, with one change that puts each of the tenants. */
   void add(String... tenants) {
     List<byte[]> commands = Stream.of(tenants).map(Groups::command).toList();
-    history.add(machine.apply(0, commands).group());
+    history.add(machine.apply(timeMillis, commands).group(), timeMillis);
   }
 
   private static byte[] command(String tenant) {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -27,6 +28,7 @@ final class Browser implements AutoCloseable {
 
   Browser() throws IOException {
     var options = new ChromeOptions().setBinary(onPath("chromium").toFile());
+    options.setAcceptInsecureCerts(true);
     options.addArguments(
         "--headless",
         "--disable-gpu",
@@ -65,6 +67,11 @@ final class Browser implements AutoCloseable {
     var field = driver.findElement(By.cssSelector(selector));
     field.clear();
     field.sendKeys(text, Keys.ENTER);
+  }
+
+  /** Saves the window in the module's target folder, for a person to look at. */
+  void photograph(String name) throws IOException {
+    Files.write(Path.of("target", name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }
 
   /** The visible text of an element, on one line. */

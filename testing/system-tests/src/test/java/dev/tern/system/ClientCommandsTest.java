@@ -171,6 +171,13 @@ class ClientCommandsTest {
     String old = "--token=" + cluster.cli("token", "issue", "--operator", "ann").ok().out().strip();
     String now =
         "--token=" + cluster.cli("token", "rotate", "--operator", "ann", old).ok().out().strip();
+    cluster.cli("apply", "-f", SUBNET_MOVE, now).ok();
+    assertThat(
+            cluster
+                .cli("audit", "port", "shop/app-1", "--caller", "operator:ann", "--since", "1h")
+                .ok()
+                .out())
+        .contains("operator:ann", "cidr=10.8.2.0/24", "also patch");
     assertThat(cluster.cli("get", "switches", old).err()).contains("revoked");
     JsonNode held = cluster.cli("token", "list", now, "-o", "json").json().get("items");
     assertThat(held).hasSize(1);

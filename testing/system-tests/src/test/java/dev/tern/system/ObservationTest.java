@@ -247,14 +247,30 @@ class ObservationTest {
       assertThat(api.get("/v1/status/timing").ok().get("seconds"))
           .anyMatch(second -> second.has("install_p99_ms"));
 
+      browser.enter("#group", "1o");
+      browser.awaitText("#progress", "is not a group number");
+
       JsonNode saved = api.change("", absentSwitches(3997)).ok();
       browser.enter("#group", saved.get("group").asString());
       browser.awaitText("#progress", "3,997 operations", "waiting for 3,997 switches");
       browser.awaitText("#fleet-count", "4,000");
-      browser.awaitText("#laggards", "the worst 8 of 3,997", "unplugged-");
+      browser.awaitText("#laggards", "Show all 3,997", "unplugged-");
+      assertThat(
+              browser
+                  .driver
+                  .findElement(By.id("pending"))
+                  .getDomProperty("textContent")
+                  .split(", ", -1))
+          .hasSize(3997);
+      browser.driver.findElement(By.id("show-all")).click();
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(60),
+                  () -> browser.driver.findElements(By.cssSelector("#lagging tr")).size() == 3997))
+          .isTrue();
       var map = browser.driver.findElement(By.id("map"));
       new Actions(browser.driver).moveToElement(map).perform();
-      assertThat(browser.text("#pointed")).matches("unplugged-\\d+: .* behind");
+      assertThat(browser.text("#pointed")).matches("unplugged-\\d+: lags since .*");
 
       assertThat(
               (List<?>)
@@ -264,6 +280,7 @@ class ObservationTest {
           .allMatch(url -> url.toString().startsWith(api.base().toString()));
       cluster.chaos().inflict(Fault.KILL, cluster.select("input-0"));
       browser.awaitText("#verdict", "not answering");
+      browser.awaitText("#others", "input-1", "input-2");
     }
   }
 

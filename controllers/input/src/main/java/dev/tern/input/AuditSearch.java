@@ -1,0 +1,147 @@
+package dev.tern.input;
+
+import dev.tern.config.ResourceName;
+import dev.tern.input.EventCursor.Place;
+import dev.tern.model.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One page of the {@link AuditTrail}, oldest first. It ends when it is full or has read enough. */
+final class AuditSearch {
+  private static final long READ_BYTES = 64 << 20;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** What a block costs besides its bytes. */
+  private static final int SEEK_BYTES = 1024;
+
+  /**
+   * What is sought. An empty text matches everything.
+   *
+   * @param tenant the resources' owner
+   * @param caller as {@link Access#who} gives it, or its part before the colon or the slash
+   */
+  record Query(
+      String tenant,
+      @Nullable Kind kind,
+      String name,
+      String caller,
+      long since,
+      long until,
+      Place after,
+      int limit) {
+    boolean takes(ResourceName target) {
+      return (tenant.isEmpty() || tenant.equals(target.owner()))
+          && (kind == null || kind == target.kind())
+          && (name.isEmpty() || name.equals(target.name()));
+    }
+
+    private boolean takes(SavedChange change) {
+      SavedChange.Origin origin = change.origin();
+      String who = origin.who();
+      return origin.timeMillis() >= since
+          && origin.timeMillis() <= until
+          && Place.of(change).compareTo(after) > 0
+          && (caller.isEmpty()
+              || who.equals(caller)
+              || who.startsWith(caller + ":")
+              || who.startsWith(caller + "/"))
+          && change.altered().steps(change.change().ops()).stream()
+              .anyMatch(step -> takes(step.target()));
+    }
+
+    /** What a block's filter must hold, if anything. */
+    private String key() {
+      return kind == null || name.isEmpty() || (kind.inTenant() && tenant.isEmpty())
+          ? tenant
+          : new ResourceName(kind, kind.inTenant() ? tenant : "", name).toString();
+    }
+  }
+
+  /** Changes between these times may be missing. */
+  record Gap(long from, long until) {}
+
+  final List<SavedChange> found = new ArrayList<>();
+  final List<Gap> gaps = new ArrayList<>();
+
+  /** Where to go on, or null at the end. */
+  @Nullable Place next;
+
+  private final Query query;
+  private long read;
+  private long foundBytes;
+
+  AuditSearch(Query query, List<AuditFile> files) throws IOException {
+    this.query = query;
+    if (!files.isEmpty() && files.getFirst().firstGroup() > 1) {
+      gap(0, files.getFirst().firstMillis());
+    }
+    for (int i = 0; i < files.size() && next == null; i++) {
+      AuditFile following = i + 1 < files.size() ? files.get(i + 1) : null;
+      if (following == null
+          || (following.firstGroup() > query.after.group()
+              && following.firstMillis() >= query.since)) {
+        search(files.get(i), following);
+      }
+    }
+  }
+
+  private void search(AuditFile file, @Nullable AuditFile following) throws IOException {
+    long reached = file.firstMillis();
+    try (var reader = new AuditFile.Reader(file)) {
+      long size = Files.size(file.path());
+      for (AuditBlock block = reader.next(); block != null && next == null; block = reader.next()) {
+        // The last block of the last file may be half written.
+        if (block.last() >= query.after.group() && (following != null || reader.end() <= size)) {
+          search(block, reader);
+        }
+        reached = block.latest();
+      }
+      if (next == null && following != null && reader.end() != size) {
+        gap(reached, following.firstMillis());
+      }
+    } catch (NoSuchFileException _) {
+      gap(0, following == null ? reached : following.firstMillis());
+    }
+  }
+
+  private void search(AuditBlock block, AuditFile.Reader reader) throws IOException {
+    if (block.gapFrom() != AuditBlock.NO_GAP) {
+      gap(block.gapFrom(), block.earliest());
+    }
+    read += SEEK_BYTES;
+    if (block.latest() >= query.since && block.earliest() <= query.until) {
+      read += block.filterBytes() / 8;
+      if (query.key().isEmpty() || AuditBlock.mayHold(reader.filter(block), query.key())) {
+        read += 4L * block.bodyBytes();
+        take(block, reader.changes(block));
+      }
+    }
+    if (next == null && read >= READ_BYTES && block.last() > query.after.group()) {
+      next = new Place(block.last(), Place.LAST_INDEX);
+    }
+  }
+
+  private void take(AuditBlock block, @Nullable List<SavedChange> changes) {
+    if (changes == null) {
+      gap(block.earliest(), block.latest());
+      return;
+    }
+    for (SavedChange change : changes) {
+      if (next == null && query.takes(change)) {
+        found.add(change);
+        foundBytes += change.encoded().readableBytes();
+        next = found.size() == query.limit || foundBytes >= PAGE_BYTES ? Place.of(change) : null;
+      }
+    }
+  }
+
+  private void gap(long from, long until) {
+    if (until >= query.since && from <= query.until && !gaps.contains(new Gap(from, until))) {
+      gaps.add(new Gap(from, until));
+    }
+  }
+}
