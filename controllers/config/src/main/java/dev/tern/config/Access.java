@@ -83,8 +83,8 @@ public record Access(int key, String tenant, Role role, String name) {
     if (!isOperator() && !name.owner().equals(tenant)) {
       throw new Refusal(
           Code.FORBIDDEN,
-          name.kind() == Kind.SWITCH
-              ? "switches are for operators only"
+          name.kind().forOperators()
+              ? name.kind().collection().replace('-', ' ') + " are for operators only"
               : "this token is for tenant " + tenant + " only");
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
@@ -96,7 +97,12 @@ public final class Catalog implements Resources {
             .referrerIds(node)
             .longStream()
             .sorted()
-            .mapToObj(id -> get(Store.kindOf(id), (int) id));
+            .mapToObj(id -> get(Store.kindOf(id), (int) id))
+            .filter(
+                each ->
+                    each instanceof Port port
+                        && port.binding() != null
+                        && port.binding().switchKey() == switchKey);
   }
 
   /** The saved form, which holds placement: not for showing to a tenant. */

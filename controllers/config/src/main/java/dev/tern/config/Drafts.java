@@ -214,12 +214,32 @@ final class Drafts {
       if (draft.name.kind() == Kind.TENANT) {
         dependant.live = false;
         dependant.replaced = true;
-      } else if (draft.name.name().equals(dependant.fields().get(PortSchema.SWITCH))) {
-        dependant.set(
-            dependant.fields().with(PortSchema.SWITCH, null).with(PortSchema.OFPORT, null));
-        dependant.revised = true;
+      } else {
+        Fields left = without(draft.name.name(), dependant.fields());
+        dependant.revised |= !left.equals(dependant.fields());
+        dependant.set(left);
       }
     }
+  }
+
+  /** What is left of a port's or an external network's fields once a switch is gone. */
+  private static Fields without(String switchName, Fields fields) {
+    Fields left = fields;
+    if (switchName.equals(fields.get(PortSchema.SWITCH))) {
+      left =
+          left.with(PortSchema.SWITCH, null)
+              .with(PortSchema.OFPORT, null)
+              .with(PortSchema.MIGRATING_TO, null);
+    }
+    for (Field<String> field : List.of(PortSchema.MIGRATING_TO, PortSchema.MIGRATED_FROM)) {
+      left = switchName.equals(left.get(field)) ? left.with(field, null) : left;
+    }
+    List<String> uplinks = left.get(ExternalNetworkSchema.SWITCHES);
+    return uplinks == null
+        ? left
+        : left.with(
+            ExternalNetworkSchema.SWITCHES,
+            uplinks.stream().filter(name -> !name.equals(switchName)).toList());
   }
 
   private void write(Draft draft, Operation op) {
@@ -255,12 +275,36 @@ final class Drafts {
     port.shifted &= given.get(PortSchema.IP) == null;
     port.pinned |= given.get(PortSchema.IP) != null;
     String switchName = port.fields().get(PortSchema.SWITCH);
+    if (!old.sameIn(port.fields(), PortSchema.SWITCH)) {
+      endMigration(port, old, given);
+    }
+    String destination = port.fields().get(PortSchema.MIGRATING_TO);
+    if (destination != null) {
+      mention(ResourceName.ofSwitch(destination), port);
+    }
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
     } else if (given.get(PortSchema.OFPORT) == null) {
       port.set(port.fields().with(PortSchema.OFPORT, null));
     }
     mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
+  }
+
+  /**
+   * The port has gone to another switch. If that is not where it was migrating, it gives that up.
+   */
+  private static void endMigration(Draft port, Fields old, Fields given) {
+    String destination = old.get(PortSchema.MIGRATING_TO);
+    if (destination != null) {
+      if (given.get(PortSchema.MIGRATING_TO) == null
+          || given.sameIn(old, PortSchema.MIGRATING_TO)) {
+        port.set(port.fields().with(PortSchema.MIGRATING_TO, null));
+      }
+      if (destination.equals(port.fields().get(PortSchema.SWITCH))
+          && !given.clears(PortSchema.MIGRATED_FROM)) {
+        port.set(port.fields().with(PortSchema.MIGRATED_FROM, old.get(PortSchema.SWITCH)));
+      }
+    }
   }
 
   private static void keepAllocated(
@@ -371,7 +415,7 @@ final class Drafts {
           || (old.ovsdb() == null && draft.fields().get(SwitchSchema.OVSDB) != null);
     }
     if (before.kind() != Kind.SUBNET) {
-      return false;
+      return before.kind() == Kind.EXTERNAL_NETWORK;
     }
     Draft network =
         find(draft.name.referent(Kind.NETWORK, draft.fields().require(SubnetSchema.NETWORK)));

@@ -34,6 +34,7 @@ final class Field<T> {
   boolean operatorsOnly;
   boolean readOnly;
   boolean echoed;
+  boolean sparse;
   boolean patchOnly;
 
   /** The CLI sorts its columns by this, and leaves out those below 0. */
@@ -58,6 +59,18 @@ final class Field<T> {
 
   Field<T> required() {
     required = true;
+    return this;
+  }
+
+  /** Tern chooses it. A write may hold it, to no effect. */
+  Field<T> derived() {
+    readOnly = true;
+    return this;
+  }
+
+  /** An empty list is left out of what is shown, as it was before there was such a field. */
+  Field<T> sparse() {
+    sparse = true;
     return this;
   }
 

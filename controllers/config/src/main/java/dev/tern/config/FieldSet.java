@@ -29,7 +29,9 @@ final class FieldSet<R> {
 
   private record Shown<R, T>(Field<T> field, BiFunction<R, Resources, @Nullable T> value) {
     void addTo(Fields.Builder fields, R saved, Resources others) {
-      fields.add(field, value.apply(saved, others));
+      T shown = value.apply(saved, others);
+      fields.add(
+          field, field.sparse && shown instanceof List<?> list && list.isEmpty() ? null : shown);
     }
   }
 
@@ -169,8 +171,12 @@ final class FieldSet<R> {
             values.apply(saved).forEach(each -> inner.findReferences(each, references)));
     return show(
         field,
-        (saved, others) ->
-            values.apply(saved).stream().map(each -> inner.of(each, others)).toList());
+        (saved, others) -> {
+          List<E> all = values.apply(saved);
+          return all.isEmpty()
+              ? List.of()
+              : all.stream().map(each -> inner.of(each, others)).toList();
+        });
   }
 
   List<Field<?>> members() {

@@ -18,6 +18,10 @@ public final class Limits {
   public static final int GROUPS_PER_PORT = 16;
   public static final int RULES_PER_GROUP = 1_000;
   public static final int ROUTES_PER_ROUTER = 1_000;
+  public static final int PAIRS_PER_PORT = 10;
+  public static final int DNS_SERVERS = 5;
+  public static final int HOST_ROUTES = 20;
+  public static final int UPLINKS = 64;
   public static final int TOKENS_PER_TENANT = 32;
   public static final int NAMED_TOKENS = 1_000;
 

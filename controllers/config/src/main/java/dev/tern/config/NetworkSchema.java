@@ -1,11 +1,20 @@
 package dev.tern.config;
 
 import dev.tern.model.Network;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 
-/** A network in the API. It has a name and no fields. */
+/** A network in the API. */
 final class NetworkSchema extends Schema<Network> {
   private static final FieldSet<Network> FIELDS = new FieldSet<>();
+
+  static final Field<Integer> MTU =
+      FIELDS
+          .value(0, "mtu", ValueType.MTU, network -> network.mtu() == 0 ? null : network.mtu())
+          .since(FeatureLevel.GUESTS)
+          .byDefault(Network.DEFAULT_MTU)
+          .about(
+              "The largest IP packet. Guests learn it by DHCP. The underlay must carry 50 bytes more.");
 
   static final NetworkSchema INSTANCE = new NetworkSchema();
 
@@ -15,7 +24,8 @@ final class NetworkSchema extends Schema<Network> {
 
   @Override
   Network build(Written it) {
-    return new Network(it.tenant(), it.key(), it.name(), it.revision());
+    return new Network(
+        it.tenant(), it.key(), it.name(), it.revision(), it.hasGuests() ? it.get(MTU) : 0);
   }
 
   @Override

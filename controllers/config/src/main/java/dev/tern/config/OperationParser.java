@@ -148,7 +148,7 @@ public final class OperationParser {
               ? required(node, "if_revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
               : Operation.ANY_REVISION;
       boolean cascade = node.hasNonNull("cascade") && required(node, "cascade", ValueType::flag);
-      if (cascade && (verb != Verb.DELETE || target.kind().inTenant())) {
+      if (cascade && (verb != Verb.DELETE || !target.kind().cascades())) {
         throw invalid("applies only to the delete of a tenant or a switch").in("cascade");
       }
       long readAt =

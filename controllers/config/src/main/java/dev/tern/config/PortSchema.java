@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.model.AddressPair;
 import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -28,7 +29,10 @@ final class PortSchema extends Schema<Port> {
           .echoed()
           .about("Allocated if left out.");
   static final Field<String> SWITCH =
-      FIELDS.reference(3, "switch", Kind.SWITCH, PortSchema::switchKey).operatorsOnly().echoed();
+      FIELDS
+          .reference(3, "switch", Kind.SWITCH, port -> switchKey(port.binding()))
+          .operatorsOnly()
+          .echoed();
   static final Field<Integer> OFPORT =
       FIELDS
           .value(4, "ofport", ValueType.number(1, Binding.LAST_OFPORT), PortSchema::ofport)
@@ -67,6 +71,37 @@ final class PortSchema extends Schema<Port> {
           .column(4)
           .about(
               "Set by operators. The port's tenant can then neither enable nor delete it. Kept if left out.");
+  static final Field<List<Fields>> PAIRS =
+      FIELDS
+          .objects(
+              8,
+              "allowed_address_pairs",
+              AddressPairs.PAIR,
+              Limits.PAIRS_PER_PORT,
+              Port::pairs,
+              pair -> pair.require(AddressPairs.IP),
+              _ -> {})
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Further addresses that the port may use.");
+  static final Field<String> MIGRATING_TO =
+      FIELDS
+          .reference(9, "migrating_to", Kind.SWITCH, port -> switchKey(port.migratingTo()))
+          .since(FeatureLevel.GUESTS)
+          .operatorsOnly()
+          .echoed()
+          .noColumn()
+          .about(
+              "A second switch during a live migration. Patching switch to it ends the migration, and null abandons it.");
+  static final Field<String> MIGRATED_FROM =
+      FIELDS
+          .reference(10, "migrated_from", Kind.SWITCH, port -> switchKey(port.migratedFrom()))
+          .since(FeatureLevel.GUESTS)
+          .operatorsOnly()
+          .noColumn()
+          .about(
+              "The switch that a migration has just left, which passes traffic on until all others know. Tern sets and clears it; null clears it at once.");
   static final Field<Boolean> UP =
       FIELDS
           .readOnly(34, "up", ValueType.FLAG)
@@ -98,6 +133,9 @@ final class PortSchema extends Schema<Port> {
   /** Seats and zones, on a switch. */
   static final Unique SEATS = new Unique(SWITCH, Long::toString).onSwitch();
 
+  /** In a subnet: an address that ports share, with one of its slots. */
+  static final Unique SLOTS = new Unique(PAIRS, Long::toString);
+
   /** A hash stands for the id. */
   private static final Unique IFACE_IDS = new Unique(IFACE_ID, _ -> "this id");
 
@@ -121,6 +159,9 @@ final class PortSchema extends Schema<Port> {
         it.keysOf(SECURITY_GROUPS),
         it.get(FILTERED),
         it.get(ENABLED),
+        null,
+        AddressPairs.of(it),
+        null,
         null);
   }
 
@@ -136,9 +177,16 @@ final class PortSchema extends Schema<Port> {
     Binding at = port.binding();
     if (at != null) {
       claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));
-      claims.add(SEATS.claim(at.switchKey(), at.seat()));
-      if (at.zone() != at.seat()) {
-        claims.add(SEATS.claim(at.switchKey(), at.zone()));
+    }
+    for (Binding each : port.bindings()) {
+      claims.add(SEATS.claim(each.switchKey(), each.seat()));
+      if (each.zone() != each.seat()) {
+        claims.add(SEATS.claim(each.switchKey(), each.zone()));
+      }
+    }
+    for (AddressPair pair : port.pairs()) {
+      if (pair.slot() != AddressPair.NO_SLOT) {
+        claims.add(AddressPairs.claim(port.subnet(), pair.range(), pair.slot()));
       }
     }
     if (port.ifaceId() != null) {
@@ -157,8 +205,8 @@ final class PortSchema extends Schema<Port> {
     return new Binding(key, node.tunnelIp(), it.get(OFPORT));
   }
 
-  private static int switchKey(Port port) {
-    return port.binding() == null ? Resource.NO_KEY : port.binding().switchKey();
+  private static int switchKey(@Nullable Binding at) {
+    return at == null ? Resource.NO_KEY : at.switchKey();
   }
 
   private static @Nullable Integer ofport(Port port) {

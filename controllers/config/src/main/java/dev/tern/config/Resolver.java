@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Makes a draft into a resource, resolving its references against the change's end state. Every
  * live draft must have its key, and those of earlier kinds must be in the store.
  */
-record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
+record Resolver(
+    Store store, Drafts drafts, long group, long nextRevision, int level, Outlets outlets) {
   Resource resolve(Draft draft) {
     Resource continued = draft.continued();
     long revision = draft.revised || continued == null ? nextRevision : continued.revision();
@@ -45,7 +46,7 @@ record Resolver(Store store, Drafts drafts, long group, long nextRevision) {
             Code.IN_USE,
             referrer
                 + " still refers to it"
-                + (deleted == null || deleted.name.kind().inTenant()
+                + (deleted == null || !deleted.name.kind().cascades()
                     ? ""
                     : deleted.name.kind() == Kind.TENANT
                         ? "; \"cascade\": true deletes all that it owns"

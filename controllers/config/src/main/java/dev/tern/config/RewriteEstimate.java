@@ -17,7 +17,6 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -138,14 +137,14 @@ final class RewriteEstimate {
   private void count(@Nullable Resource resource, int sign, int kept) {
     if (resource instanceof SecurityGroup group) {
       spread(groups, group.key(), group).count(RuleEstimate.filters(group), sign, 0);
-    } else if (resource != null && sharedRules(resource) > 0) {
+    } else if (resource != null && sharedRules(resource) + localRules(resource) > 0) {
       Spread tenant = spread(tenants, resource.tenant(), resource);
       tenant.count(sharedRules(resource), sign, kept);
       work += (1L + DISTINCT_WEIGHT) * localRules(resource);
-      if (resource instanceof Port port && port.binding() != null) {
-        int at = port.binding().switchKey();
+      for (Port.Binding binding : resource.bindings()) {
+        int at = binding.switchKey();
         tenant.ports.mergeInt(at, sign, Integer::sum);
-        if (port.enabled() && port.filtered()) {
+        if (resource instanceof Port port && port.enabled() && port.filtered()) {
           for (int group : port.securityGroups()) {
             spread(groups, group, port).ports.mergeInt(at, sign, Integer::sum);
           }
@@ -218,7 +217,7 @@ final class RewriteEstimate {
    * and the pattern stops compiling when they get a field that must be judged too.
    */
   private boolean sameRules(Resource before, Resource after) {
-    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _)
+    return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
         : Arrays.equals(Wire.toBytes(before::writeFields), Wire.toBytes(after::writeFields));
   }
@@ -231,7 +230,7 @@ final class RewriteEstimate {
   }
 
   private boolean sameLocation(Port old, Port now) {
-    return Objects.equals(old.binding(), now.binding())
+    return old.bindings().equals(now.bindings())
         && old.filtered() == now.filtered()
         && sameInterface(old, now);
   }
@@ -242,6 +241,7 @@ final class RewriteEstimate {
     return (old.binding() == null) == (now.binding() == null)
         && old.enabled() == now.enabled()
         && old.mac() == now.mac()
+        && old.pairs().equals(now.pairs())
         && (networkBefore == null ? network(old) : networkBefore) == network(now);
   }
 

@@ -1,11 +1,16 @@
 package dev.tern.config;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.Kind;
+import dev.tern.model.Outlet;
+import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.Router.Route;
+import dev.tern.node.FeatureLevel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A router in the API. */
 final class RouterSchema extends Schema<Router> {
@@ -21,14 +26,28 @@ final class RouterSchema extends Schema<Router> {
       ROUTE.value(20, "nexthop", ValueType.IP, Route::nexthop).required();
 
   static final Field<List<Fields>> ROUTES =
-      FIELDS.objects(
-          21,
-          "routes",
-          ROUTE,
-          Limits.ROUTES_PER_ROUTER,
-          Router::routes,
-          _ -> {},
-          RouterSchema::checkRoutes);
+      routes(FIELDS, 21, "routes", Limits.ROUTES_PER_ROUTER, Router::routes);
+  static final Field<String> EXTERNAL_NETWORK =
+      FIELDS
+          .reference(
+              22,
+              "external_network",
+              Kind.EXTERNAL_NETWORK,
+              router -> router.outlet() == null ? Resource.NO_KEY : router.outlet().network())
+          .since(FeatureLevel.GUESTS)
+          .about("The router's subnets reach it through source NAT.");
+  static final Field<Integer> EXTERNAL_IP =
+      FIELDS
+          .value(
+              23,
+              "external_ip",
+              ValueType.IP,
+              router -> router.outlet() == null ? null : router.outlet().ip())
+          .since(FeatureLevel.GUESTS)
+          .kept()
+          .echoed()
+          .about("The address that the outside sees. Allocated if left out.");
+  static final Field<String> GATEWAY_SWITCH = Outlets.gatewaySwitch(FIELDS, 24);
 
   static final RouterSchema INSTANCE = new RouterSchema();
 
@@ -36,18 +55,32 @@ final class RouterSchema extends Schema<Router> {
     super(Router.class, FIELDS);
   }
 
+  static <R> Field<List<Fields>> routes(
+      FieldSet<R> in, int id, String name, int most, Function<R, List<Route>> routes) {
+    return in.objects(id, name, ROUTE, most, routes, _ -> {}, RouterSchema::checkRoutes);
+  }
+
+  static List<Route> routes(Written it, Field<List<Fields>> field) {
+    return it.fields().getOr(field, List.of()).stream()
+        .map(route -> new Route(route.require(DESTINATION), route.require(NEXTHOP)))
+        .toList();
+  }
+
   @Override
   Router build(Written it) {
-    List<Route> routes =
-        it.fields().getOr(ROUTES, List.of()).stream()
-            .map(route -> new Route(route.require(DESTINATION), route.require(NEXTHOP)))
-            .toList();
-    return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes);
+    Outlet outlet = null;
+    if (it.fields().get(EXTERNAL_NETWORK) != null) {
+      outlet = it.resolver().outlets().of(it, EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
+    } else if (it.fields().get(EXTERNAL_IP) != null
+        && !(it.draft().before instanceof Router old && old.outlet() != null)) {
+      throw Refusal.invalid("needs an external_network").in(EXTERNAL_IP);
+    }
+    return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outlet);
   }
 
   @Override
   List<Claim> claims(Router router, Resources others) {
-    return List.of();
+    return router.outlet() == null ? List.of() : Outlets.claims(router.outlet());
   }
 
   private static void checkRoutes(List<Fields> routes) {

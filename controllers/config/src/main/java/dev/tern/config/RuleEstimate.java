@@ -1,5 +1,7 @@
 package dev.tern.config;
 
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.FloatingIp;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -9,6 +11,7 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.IntConsumer;
 
 /**
@@ -20,6 +23,9 @@ public final class RuleEstimate {
   private static final int SHARED_PER_PORT = 2;
   private static final int LOCAL_PER_PORT = 4;
   private static final int SHARED_PER_SUBNET = 5;
+  private static final int SHARED_PER_OUTLET = 2;
+  private static final int LOCAL_PER_OUTLET = 8;
+  private static final int SHARED_PER_MTU = 2;
 
   /** These stand in for a group or a switch in {@link #counts}; no key is below 1. */
   static final int ANY_GROUP = 0;
@@ -132,43 +138,51 @@ public final class RuleEstimate {
   /** What a resource puts on every switch of its tenant. */
   static int sharedRules(Resource resource) {
     return switch (resource) {
-      case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT;
+      case Port port -> port.binding() == null ? 0 : SHARED_PER_PORT * (1 + port.pairs().size());
       case Subnet _ -> SHARED_PER_SUBNET;
-      case Router router -> router.routes().size();
-      case Switch _, Tenant _, Network _, SecurityGroup _ -> 0;
+      case Router router ->
+          router.routes().size() + (router.outlet() == null ? 0 : SHARED_PER_OUTLET);
+      case Network network -> network.mtuOrDefault() == Network.DEFAULT_MTU ? 0 : SHARED_PER_MTU;
+      case Switch _, Tenant _, ExternalNetwork _, SecurityGroup _, FloatingIp _ -> 0;
     };
   }
 
-  /** What a resource puts on its own switch alone. */
+  /** What a resource puts on its own switches alone, in all. */
   static int localRules(Resource resource) {
-    return resource instanceof Port port && port.binding() != null ? LOCAL_PER_PORT : 0;
+    return resource.bindings().size()
+        * (resource instanceof Port port ? localRules(port) : LOCAL_PER_OUTLET);
+  }
+
+  private static int localRules(Port port) {
+    boolean moving = port.migratingTo() != null || port.migratedFrom() != null;
+    return LOCAL_PER_PORT * (1 + port.pairs().size() + (moving ? 1 : 0));
+  }
+
+  /** The security groups whose rules a resource may bring to each of its switches. */
+  static List<Integer> groups(Resource resource) {
+    return resource instanceof Port port ? port.securityGroups() : List.of();
   }
 
   /** Adds a resource if {@code sign} is 1, and takes it away if it is -1. */
   void count(Resource resource, int sign) {
     shared += (long) sign * sharedRules(resource);
     local += (long) sign * localRules(resource);
-    switch (resource) {
-      case Port port -> count(port, sign);
-      case SecurityGroup group -> {
-        int rules = sign * filters(group);
-        add(group.key(), RULES, rules);
-        filters += rules;
-        placedFilters += (long) rules * switchesOf(group.key());
-      }
-      case Switch _, Tenant _, Network _, Subnet _, Router _ -> {}
+    if (resource instanceof SecurityGroup group) {
+      int rules = sign * filters(group);
+      add(group.key(), RULES, rules);
+      filters += rules;
+      placedFilters += (long) rules * switchesOf(group.key());
+    }
+    for (Port.Binding binding : resource.bindings()) {
+      count(binding, groups(resource), sign);
     }
   }
 
-  private void count(Port port, int sign) {
-    Port.Binding binding = port.binding();
-    if (binding == null) {
-      return;
-    }
+  private void count(Port.Binding binding, List<Integer> groups, int sign) {
     if (add(ANY_GROUP, binding.switchKey(), sign)) {
       switches += sign;
     }
-    for (int group : port.securityGroups()) {
+    for (int group : groups) {
       if (add(group, binding.switchKey(), sign)) {
         add(group, SWITCHES, sign);
         placedFilters += (long) sign * filtersOf(group);

@@ -38,6 +38,8 @@ public abstract class Schema<R extends Resource> {
     return switch (kind) {
       case SWITCH -> SwitchSchema.INSTANCE;
       case TENANT -> TenantSchema.INSTANCE;
+      case EXTERNAL_NETWORK -> ExternalNetworkSchema.INSTANCE;
+      case FLOATING_IP -> FloatingIpSchema.INSTANCE;
       case NETWORK -> NetworkSchema.INSTANCE;
       case ROUTER -> RouterSchema.INSTANCE;
       case SUBNET -> SubnetSchema.INSTANCE;

@@ -4,12 +4,14 @@ import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles the interface ids, seats and zones of one change's ports. Each switch's seats are given
@@ -19,11 +21,15 @@ import java.util.Objects;
 final class Seating {
   private final Store store;
   private final Seats seats;
+  private final ReleasedOfports departures;
   private final Identities identities;
   private final Courtesy courtesy;
 
   /** The numbers that the change's ports had before it, with their tenants. */
   private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(1);
+
+  /** Those of them whose release no ofport's stands for, as a sign that a tenant left a switch. */
+  private final LongOpenHashSet withoutOfport = new LongOpenHashSet(0);
 
   private final LongOpenHashSet kept = new LongOpenHashSet(1);
   private final Int2IntOpenHashMap last = new Int2IntOpenHashMap(0);
@@ -31,17 +37,23 @@ final class Seating {
   Seating(State state) {
     this.store = state.store;
     this.seats = state.numbers.seats;
+    this.departures = state.numbers.ofports;
     this.identities = state.identities();
     this.courtesy = new Courtesy(state.levels);
   }
 
-  /** Notes the ports' numbers, while the store is still as it was before the change. */
+  /** Notes the drafts' numbers, while the store is still as it was before the change. */
   void vacate(List<Draft> drafts) {
     for (Draft draft : drafts) {
-      if (draft.before instanceof Port old && old.binding() != null) {
-        Switch node = switchOf(old.binding());
-        vacated.put(slot(node, old.binding().seat()), old.tenant());
-        vacated.put(slot(node, old.binding().zone()), old.tenant());
+      if (draft.before != null) {
+        for (Binding old : draft.before.bindings()) {
+          Switch node = switchOf(old);
+          vacated.put(slot(node, old.seat()), draft.before.tenant());
+          vacated.put(slot(node, old.zone()), draft.before.tenant());
+          if (old.ofport() == 0) {
+            withoutOfport.add(slot(node, old.seat()));
+          }
+        }
       }
     }
   }
@@ -56,28 +68,76 @@ final class Seating {
     }
     Switch node = switchOf(wanted);
     Binding binding;
-    if (draft.continued() instanceof Port old
-        && old.binding() != null
-        && old.binding().switchKey() == node.key()) {
-      Binding had = old.binding();
+    Port old = draft.continued() instanceof Port was ? was : null;
+    Binding had =
+        old == null
+            ? null
+            : isOn(old.migratingTo(), node.key()) ? old.migratingTo() : old.binding();
+    if (old != null && had != null && had.switchKey() == node.key()) {
       boolean stays =
           had.byNumber()
               ? had.ofport() == wanted.ofport() && node.ovsdb() == null
               : had.seat() != wanted.ofport() && Objects.equals(old.ifaceId(), ifaceId);
-      binding = wanted.at(stays ? had.seat() : next(node, port, wanted), had.zone());
+      binding =
+          wanted.at(stays ? had.seat() : next(node, port.tenant(), wanted.ofport()), had.zone());
       kept.add(slot(node, binding.seat()));
       kept.add(slot(node, binding.zone()));
     } else {
-      int seat = next(node, port, wanted);
+      int seat = next(node, port.tenant(), wanted.ofport());
       binding = wanted.at(seat, seat);
     }
     return port.with(binding, ifaceId);
   }
 
+  /** Gives a seated port its bindings for a migration, if it has any. */
+  Port migrate(Draft draft, Port port, Resolver resolver) {
+    int to = resolver.key(draft, PortSchema.MIGRATING_TO);
+    Port old = draft.continued() instanceof Port was ? was : null;
+    Binding at = port.binding();
+    Binding second = null;
+    if (to != Resource.NO_KEY) {
+      if (at == null || at.switchKey() == to) {
+        throw Refusal.invalid(at == null ? "needs a switch" : "the port is on that switch already")
+            .in(PortSchema.MIGRATING_TO);
+      }
+      second = besides(to, port.tenant(), old == null ? null : old.migratingTo());
+    }
+    Binding left = null;
+    if (old != null && at != null && draft.fields().get(PortSchema.MIGRATED_FROM) != null) {
+      left =
+          isOn(old.migratingTo(), at.switchKey())
+              ? old.binding()
+              : isOn(old.binding(), at.switchKey()) ? old.migratedFrom() : null;
+      boolean stays =
+          left != null
+              && left.switchKey() != to
+              && left.switchKey() == resolver.key(draft, PortSchema.MIGRATED_FROM);
+      left = left != null && stays ? besides(left.switchKey(), port.tenant(), left) : null;
+    }
+    return second == null && left == null ? port : port.with(port.pairs(), second, left);
+  }
+
+  /** A binding with no ofport. It keeps the numbers of an earlier one on the same switch. */
+  Binding besides(int switchKey, int tenant, @Nullable Binding had) {
+    Switch node = (Switch) store.get(Kind.SWITCH, switchKey);
+    if (had == null || had.switchKey() != switchKey) {
+      int seat = next(node, tenant, 0);
+      return new Binding(switchKey, node.tunnelIp(), 0, seat, seat);
+    }
+    kept.add(slot(node, had.seat()));
+    kept.add(slot(node, had.zone()));
+    return new Binding(switchKey, node.tunnelIp(), 0, had.seat(), had.zone());
+  }
+
+  private static boolean isOn(@Nullable Binding binding, int switchKey) {
+    return binding != null && binding.switchKey() == switchKey;
+  }
+
   /** Moves a bound port to a new seat, in the same zone. */
   Port afresh(Port port) {
     Binding had = Objects.requireNonNull(port.binding());
-    return port.with(had.at(next(switchOf(had), port, had), had.zone()), port.ifaceId());
+    return port.with(
+        had.at(next(switchOf(had), port.tenant(), had.ofport()), had.zone()), port.ifaceId());
   }
 
   /** Releases the numbers that no port has now, and makes the next change carry on from here. */
@@ -85,6 +145,9 @@ final class Seating {
     for (var left : vacated.long2IntEntrySet()) {
       if (!kept.contains(left.getLongKey())) {
         seats.released.release(left.getLongKey(), left.getIntValue(), group, revision);
+        if (withoutOfport.contains(left.getLongKey())) {
+          departures.release(left.getLongKey(), left.getIntValue(), group, revision);
+        }
       }
     }
     seats.released.age(revision);
@@ -92,7 +155,7 @@ final class Seating {
   }
 
   /** A seat that equalled the ofport would look like that of a port plugged by number. */
-  private int next(Switch node, Port port, Binding wanted) {
+  private int next(Switch node, int tenant, int ofport) {
     int key = node.key();
     int place =
         last.getOrDefault(key, seats.last.getOrDefault(key, identities.draw(key, Seats.COUNT)));
@@ -100,11 +163,11 @@ final class Seating {
       place = place % Seats.COUNT + 1;
       int seat = Binding.FIRST_SEAT + place - 1;
       long slot = slot(node, seat);
-      if (seat != wanted.ofport()
+      if (seat != ofport
           && !vacated.containsKey(slot)
-          && !courtesy.passesOver(seats.released, slot, port.tenant())
+          && !courtesy.passesOver(seats.released, slot, tenant)
           && !store.isTaken(PortSchema.SEATS.claim(key, seat))) {
-        if (seats.released.unsettled(slot, port.tenant())) {
+        if (seats.released.unsettled(slot, tenant)) {
           throw new Refusal(
                   Code.UNSETTLED,
                   "an internal number is due to be reused, and the switch has not caught up; retry")

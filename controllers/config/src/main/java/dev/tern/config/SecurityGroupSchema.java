@@ -27,12 +27,7 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
           List.of(
               new Word<>(0, Direction.INGRESS, FeatureLevel.FIRST),
               new Word<>(1, Direction.EGRESS, FeatureLevel.FIRST)));
-  private static final ValueType<Protocol> PROTOCOLS =
-      ValueType.choice(
-          List.of(
-              new Word<>(0, Protocol.TCP, FeatureLevel.FIRST),
-              new Word<>(1, Protocol.UDP, FeatureLevel.FIRST),
-              new Word<>(2, Protocol.ICMP, FeatureLevel.FIRST)));
+  private static final ValueType<Integer> OCTET = ValueType.number(0, 255);
 
   static final Field<Direction> DIRECTION =
       RULE.value(8, "direction", DIRECTIONS, Rule::direction).required();
@@ -40,8 +35,8 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
       RULE.value(
           9,
           "protocol",
-          PROTOCOLS,
-          rule -> rule.protocol() == Protocol.ANY ? null : rule.protocol());
+          Protocols.TYPE,
+          rule -> rule.protocol().equals(Protocol.ANY) ? null : rule.protocol());
   static final Field<Integer> PORT_MIN =
       RULE.value(10, "port_min", PORT, rule -> rule.allPorts() ? null : rule.portMin());
   static final Field<Integer> PORT_MAX =
@@ -50,6 +45,14 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
       RULE.value(12, "remote_cidr", ValueType.range(Literals::cidr), Rule::remoteCidr);
   static final Field<String> REMOTE_GROUP =
       RULE.reference(13, "remote_group", Kind.SECURITY_GROUP, Rule::remoteGroup);
+  static final Field<Integer> ICMP_TYPE =
+      RULE.value(
+              15, "icmp_type", OCTET, rule -> rule.icmpType() == Rule.ALL ? null : rule.icmpType())
+          .since(FeatureLevel.GUESTS);
+  static final Field<Integer> ICMP_CODE =
+      RULE.value(
+              16, "icmp_code", OCTET, rule -> rule.icmpCode() == Rule.ALL ? null : rule.icmpCode())
+          .since(FeatureLevel.GUESTS);
 
   static final Field<List<Fields>> RULES =
       FIELDS.objects(
@@ -91,7 +94,9 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
                           it.draft(),
                           "rules[" + rules.size() + "].remote_group",
                           REMOTE_GROUP,
-                          remote)));
+                          remote),
+              rule.getOr(ICMP_TYPE, Rule.ALL),
+              rule.getOr(ICMP_CODE, Rule.ALL)));
     }
     return new SecurityGroup(it.tenant(), it.key(), it.name(), it.revision(), List.copyOf(rules));
   }
@@ -147,11 +152,17 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
 
   private static void checkRule(Fields rule) {
     rule.require(DIRECTION);
-    Protocol protocol = rule.get(PROTOCOL);
+    Protocol protocol = rule.getOr(PROTOCOL, Protocol.ANY);
     Integer min = rule.get(PORT_MIN);
     Integer max = rule.get(PORT_MAX);
-    if ((min != null || max != null) && protocol != Protocol.TCP && protocol != Protocol.UDP) {
+    if ((min != null || max != null) && !protocol.hasPorts()) {
       throw invalid("ports need a protocol of tcp or udp").in(min != null ? PORT_MIN : PORT_MAX);
+    }
+    if (rule.get(ICMP_TYPE) != null && !protocol.equals(Protocol.ICMP)) {
+      throw invalid("needs a protocol of icmp").in(ICMP_TYPE);
+    }
+    if (rule.get(ICMP_CODE) != null && rule.get(ICMP_TYPE) == null) {
+      throw invalid("needs an icmp_type").in(ICMP_CODE);
     }
     if (min != null && max != null && min > max) {
       throw invalid(min + " is above port_max, " + max).in(PORT_MIN);

@@ -88,7 +88,7 @@ public final class Sizes {
     for (Operation op : ops) {
       Kind kind = op.target().kind();
       Boolean byGroups = big.get(op.target().owner());
-      if (kind == Kind.SWITCH
+      if (kind.forOperators()
           || (byGroups != null
               && (byGroups || (kind != Kind.PORT && kind != Kind.SECURITY_GROUP)))) {
         return true;
@@ -106,8 +106,9 @@ public final class Sizes {
     int reached = 0;
     for (Operation op : ops) {
       ResourceName target = op.target();
-      if (target.kind() == Kind.SWITCH) {
-        if (store.find(target) instanceof Switch node) {
+      if (target.kind().forOperators()) {
+        Resource node = store.find(target);
+        if (node != null) {
           store.referrers(node).forEach(port -> tenants.add(port.tenant()));
           large |= !tenants.isEmpty();
         }

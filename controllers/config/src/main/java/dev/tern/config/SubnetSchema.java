@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 
 /** A subnet in the API. {@link Drafts} moves its ports with it. */
@@ -23,6 +24,38 @@ final class SubnetSchema extends Schema<Subnet> {
           .echoed()
           .about("By default the first host.");
   static final Field<String> ROUTER = FIELDS.reference(18, "router", Kind.ROUTER, Subnet::router);
+  static final Field<Boolean> DHCP =
+      FIELDS
+          .value(
+              19,
+              "dhcp",
+              ValueType.FLAG,
+              subnet -> subnet.dhcp() == null ? null : subnet.dhcp().on())
+          .since(FeatureLevel.GUESTS)
+          .byDefault(true)
+          .noColumn();
+  static final Field<List<Integer>> DNS_SERVERS =
+      FIELDS
+          .value(
+              20,
+              "dns_servers",
+              ValueType.list(ValueType.IP, Limits.DNS_SERVERS),
+              subnet -> subnet.dhcpOrDefault().dnsServers())
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Given out by DHCP.");
+  static final Field<List<Fields>> HOST_ROUTES =
+      RouterSchema.routes(
+              FIELDS,
+              21,
+              "host_routes",
+              Limits.HOST_ROUTES,
+              subnet -> subnet.dhcpOrDefault().hostRoutes())
+          .since(FeatureLevel.GUESTS)
+          .sparse()
+          .noColumn()
+          .about("Given out by DHCP.");
 
   static final SubnetSchema INSTANCE = new SubnetSchema();
 
@@ -49,7 +82,15 @@ final class SubnetSchema extends Schema<Subnet> {
         it.keyOf(NETWORK),
         cidr,
         gateway,
-        it.keyOf(ROUTER));
+        it.keyOf(ROUTER),
+        it.hasGuests() ? dhcp(it) : null);
+  }
+
+  private static Subnet.Dhcp dhcp(Written it) {
+    return new Subnet.Dhcp(
+        it.get(DHCP),
+        List.copyOf(it.fields().getOr(DNS_SERVERS, List.of())),
+        RouterSchema.routes(it, HOST_ROUTES));
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.tern.config;
 import dev.tern.config.Altered.Step;
 import dev.tern.config.Operation.Verb;
 import dev.tern.config.Problem.Code;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
@@ -84,7 +86,7 @@ final class Transaction {
       SizeCheck sizes = new SizeCheck(store, drafts.all());
       ports.vacate(drafts.of(Kind.PORT));
       if (seating != null) {
-        seating.vacate(drafts.of(Kind.PORT));
+        seating.vacate(drafts.all());
       }
       for (int kind = Operation.KINDS.size() - 1; kind >= 0; kind--) {
         takeOut(drafts.of(Operation.KINDS.get(kind)));
@@ -93,7 +95,14 @@ final class Transaction {
       if (carried != null) {
         carried.apply();
       }
-      Resolver resolver = new Resolver(store, drafts, group, revision);
+      Resolver resolver =
+          new Resolver(
+              store,
+              drafts,
+              group,
+              revision,
+              levels.current(),
+              new Outlets(store, drafts, seating));
       for (Kind kind : Operation.KINDS) {
         putIn(kind, resolver);
       }
@@ -231,7 +240,9 @@ final class Transaction {
     for (int i = 0; i < removed.size() + added.size(); i++) {
       Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
       int key = switches ? resource.key() : resource.tenant();
-      if (resource instanceof Switch == switches && key != last) {
+      if (resource instanceof Switch == switches
+          && key != last
+          && !(resource instanceof ExternalNetwork)) {
         if (last != Resource.NO_KEY) {
           keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
           keys.add(key);
@@ -289,7 +300,7 @@ final class Transaction {
     try {
       Resource resource = resolver.resolve(draft);
       if (seating != null && resource instanceof Port port) {
-        resource = seating.seat(draft, port, revision);
+        resource = seating.migrate(draft, seating.seat(draft, port, revision), resolver);
       }
       resource = unlessSame(draft, resource);
       List<Claim> claims = store.claimsOf(resource);
@@ -297,11 +308,21 @@ final class Transaction {
         Resource owner = store.owner(claim);
         if (owner != null) {
           String holder =
-              access.isOperator() || owner.tenant() == access.key()
-                  ? (owner instanceof Subnet ? "the gateway of " : "") + nameOf(owner)
+              access.isOperator()
+                      || owner.tenant() == access.key()
+                      || owner instanceof ExternalNetwork
+                  ? (owner instanceof Subnet || owner instanceof ExternalNetwork
+                          ? "the gateway of "
+                          : "")
+                      + nameOf(owner)
                   : "another tenant";
           throw new Refusal(Code.CONFLICT, claim + " is taken by " + holder)
-              .in(resource instanceof Subnet ? SubnetSchema.GATEWAY_IP : claim.unique().field);
+              .in(
+                  resource instanceof Subnet
+                      ? SubnetSchema.GATEWAY_IP
+                      : resource instanceof Router
+                          ? RouterSchema.EXTERNAL_IP
+                          : claim.unique().field);
         }
       }
       if (resource instanceof Subnet subnet) {

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,7 +104,7 @@ public final class UpPorts {
         if (up) {
           after.add(seat);
         }
-        if (up != before.contains(seat)) {
+        if (up != before.contains(seat) && isAt(port.binding(), switchKey, seat)) {
           changes.add(new Event(switchKey, port.tenant(), store.nameOf(port), up));
         }
       }
@@ -123,27 +122,48 @@ public final class UpPorts {
 
   private static @Nullable Port holder(Store store, int switchKey, int seat) {
     return store.owner(PortSchema.SEATS.claim(switchKey, seat)) instanceof Port port
-            && port.binding() != null
-            && port.binding().seat() == seat
+            && (isAt(port.binding(), switchKey, seat) || isAt(port.migratingTo(), switchKey, seat))
         ? port
         : null;
   }
 
-  /** A port that is deleted, is disabled or gets another seat is down at once. */
+  private static boolean isAt(@Nullable Binding binding, int switchKey, int seat) {
+    return binding != null && binding.switchKey() == switchKey && binding.seat() == seat;
+  }
+
+  /**
+   * A port that is deleted, is disabled or gets another seat is down at once. The seat that it is
+   * migrating to is recorded with no event, and counts from when the migration ends.
+   */
   void follow(List<Draft> ports) {
     for (int i = 0; !bySwitch.isEmpty() && i < ports.size(); i++) {
       Draft draft = ports.get(i);
       if (draft.before instanceof Port old && old.binding() != null) {
-        Binding was = old.binding();
-        Binding now = draft.after instanceof Port port && mayBeUp(port) ? port.binding() : null;
-        if ((now == null || now.switchKey() != was.switchKey() || now.seat() != was.seat())
-            && seatsOn(was.switchKey()).contains(was.seat())) {
-          IntSet rest = new IntOpenHashSet(seatsOn(was.switchKey()));
-          rest.remove(was.seat());
-          put(was.switchKey(), rest);
-          add(new Event(was.switchKey(), old.tenant(), draft.name, false));
+        Port now = draft.after instanceof Port port && mayBeUp(port) ? port : null;
+        boolean was = isTaken(old.binding());
+        leave(old.binding(), now);
+        leave(old.migratingTo(), now);
+        boolean is = now != null && isTaken(now.binding());
+        if (is != was) {
+          add(new Event(old.binding().switchKey(), old.tenant(), draft.name, is));
         }
       }
+    }
+  }
+
+  private boolean isTaken(@Nullable Binding at) {
+    return at != null && seatsOn(at.switchKey()).contains(at.seat());
+  }
+
+  private void leave(@Nullable Binding was, @Nullable Port now) {
+    if (was != null
+        && isTaken(was)
+        && (now == null
+            || !(isAt(now.binding(), was.switchKey(), was.seat())
+                || isAt(now.migratingTo(), was.switchKey(), was.seat())))) {
+      IntSet rest = new IntOpenHashSet(seatsOn(was.switchKey()));
+      rest.remove(was.seat());
+      put(was.switchKey(), rest);
     }
   }
 
@@ -216,7 +236,11 @@ public final class UpPorts {
             seats
                 .intStream()
                 .mapToObj(seat -> holder(store, switchKey, seat))
-                .filter(Objects::nonNull)
+                .filter(
+                    port ->
+                        port != null
+                            && port.binding() != null
+                            && port.binding().switchKey() == switchKey)
                 .forEach(port -> names.add(store.nameOf(port))));
   }
 

@@ -80,6 +80,19 @@ record ValueType<T>(
           _ -> keyword("type", "boolean"),
           _ -> FeatureLevel.FIRST);
 
+  static final ValueType<Integer> MTU = number(576, 9216);
+
+  /** One address is written without a prefix. */
+  static final ValueType<Cidr> IP_OR_RANGE =
+      text(
+          text ->
+              text.contains("/")
+                  ? Literals.cidr(text)
+                  : new Cidr(Literals.hostIp(text), Integer.SIZE),
+          range -> range.prefix() == Integer.SIZE ? Addresses.ip(range.base()) : range.toString(),
+          (out, range) -> range.writeTo(out),
+          Cidr::read);
+
   static ValueType<Cidr> range(Function<String, Cidr> parse) {
     return text(parse, Cidr::toString, (out, cidr) -> cidr.writeTo(out), Cidr::read)
         .described(

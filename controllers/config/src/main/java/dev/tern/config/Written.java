@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,11 @@ record Written(Resolver resolver, Draft draft, int tenant, long revision) {
 
   Fields fields() {
     return draft.fields();
+  }
+
+  /** Whether the saved form may have what {@link FeatureLevel#GUESTS} brought. */
+  boolean hasGuests() {
+    return resolver.level() >= FeatureLevel.GUESTS;
   }
 
   /** A field that is required, allocated, or has a default. */

@@ -34,7 +34,7 @@ class ConfigPropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void refusalsAndDryRunsLeaveNoTrace(long seed) {
-    RandomChanges changes = new RandomChanges(seed, Shape.SMALL);
+    RandomChanges changes = new RandomChanges(seed, seed % 2 == 0 ? Shape.SMALL : Shape.GUESTS);
     Driver all = new Driver();
     Driver acceptedOnly = new Driver();
     int refused = 0;
@@ -64,7 +64,7 @@ class ConfigPropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aLoadedSnapshotCarriesOnAsReplayDoes(long seed) {
-    RandomChanges changes = new RandomChanges(seed, Shape.SMALL);
+    RandomChanges changes = new RandomChanges(seed, seed % 2 == 0 ? Shape.SMALL : Shape.GUESTS);
     SplittableRandom random = new SplittableRandom(seed);
     Driver replayed = new Driver();
     Driver reloaded = new Driver();
@@ -88,7 +88,7 @@ class ConfigPropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void acceptedChangesAloneGiveTheResourcesHoweverTheyAreBatchedOrSettled(long seed) {
-    RandomChanges changes = new RandomChanges(seed, Shape.SMALL);
+    RandomChanges changes = new RandomChanges(seed, seed % 2 == 0 ? Shape.SMALL : Shape.GUESTS);
     SplittableRandom random = new SplittableRandom(seed);
     Driver live = new Driver();
     ConfigMachine oneByOne = new Driver().machine;
@@ -111,7 +111,7 @@ class ConfigPropertiesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void recordsRebuildAValidState(long seed) {
-    RandomChanges changes = new RandomChanges(seed, Shape.SMALL);
+    RandomChanges changes = new RandomChanges(seed, seed % 2 == 0 ? Shape.SMALL : Shape.GUESTS);
     Map<Long, Resource> mirror = new HashMap<>();
     for (int step = 0; step < STEPS; step++) {
       Group group = changes.nextGroup(4);
@@ -213,6 +213,14 @@ class ConfigPropertiesTest {
       holds.add(
           !resource.kind().inTenant()
               || state.containsKey(Store.id(Kind.TENANT, resource.tenant())));
+      for (Port.Binding at : resource.bindings()) {
+        Switch node = (Switch) state.get(Store.id(Kind.SWITCH, at.switchKey()));
+        holds.add(
+            !node.deleted()
+                && node.tunnelIp() == at.tunnelIp()
+                && unique.add(List.of("seat", node.key(), at.seat())));
+        holds.add(unique.add(List.of("site", Store.id(resource), node.key())));
+      }
       switch (resource) {
         case Switch node -> holds.add(unique.add(List.of("datapath", node.datapathId())));
         case Subnet subnet -> {
@@ -249,8 +257,7 @@ class ConfigPropertiesTest {
             holds.add(
                 !node.deleted()
                     && node.tunnelIp() == port.binding().tunnelIp()
-                    && unique.add(List.of("ofport", node.key(), port.binding().ofport()))
-                    && unique.add(List.of("seat", node.key(), port.binding().seat())));
+                    && unique.add(List.of("ofport", node.key(), port.binding().ofport())));
           }
         }
         default -> {}

@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
+import dev.tern.model.Port;
 import dev.tern.node.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +24,16 @@ public final class RandomChanges {
    *
    * @param switchChurn whether switches are also deleted, registered again and given other tunnel
    *     addresses
+   * @param guests whether there are migrations, address pairs, DHCP options and ways out
    */
-  public record Shape(int switches, int tenants, int portsPerTenant, boolean switchChurn) {
+  public record Shape(
+      int switches, int tenants, int portsPerTenant, boolean switchChurn, boolean guests) {
     public static final Shape SMALL = new Shape(5, 3, 12, true);
+    public static final Shape GUESTS = new Shape(5, 3, 12, true, true);
+
+    public Shape(int switches, int tenants, int portsPerTenant, boolean switchChurn) {
+      this(switches, tenants, portsPerTenant, switchChurn, false);
+    }
   }
 
   private static final int NAMES = 3;
@@ -87,6 +95,10 @@ public final class RandomChanges {
       putTenant(ops, tenant);
       return;
     }
+    if (shape.guests && chance(45)) {
+      serveGuests(ops, tenant);
+      return;
+    }
     int roll = random.nextInt(100);
     if (roll < 30) {
       putPort(ops, tenant);
@@ -118,6 +130,80 @@ public final class RandomChanges {
       churnSwitch(ops, random.nextInt(shape.switches));
     } else {
       putPort(ops, tenant);
+    }
+  }
+
+  private void serveGuests(ArrayNode ops, String tenant) {
+    String outside =
+        names(Kind.EXTERNAL_NETWORK, "").isEmpty() || chance(10)
+            ? "public-" + random.nextInt(2)
+            : "public-0";
+    String port = existing(Kind.PORT, tenant);
+    switch (names(Kind.EXTERNAL_NETWORK, "").isEmpty() ? 0 : random.nextInt(14)) {
+      case 0 -> {
+        ObjectNode network =
+            op(ops, "put", Kind.EXTERNAL_NETWORK, "", outside).put("cidr", "203.0.113.0/28");
+        network.putArray("switches").add(existing(Kind.SWITCH, "")).add(existing(Kind.SWITCH, ""));
+        network
+            .put("mtu", chance(80) ? 1500 : 1400)
+            .putArray("down_switches")
+            .add(existing(Kind.SWITCH, ""));
+      }
+      case 1, 2 ->
+          op(ops, "patch", Kind.ROUTER, tenant, existing(Kind.ROUTER, tenant))
+              .put("external_network", chance(90) ? outside : null);
+      case 3, 4 ->
+          op(ops, "put", Kind.FLOATING_IP, tenant, fresh(Kind.FLOATING_IP))
+              .put("external_network", outside)
+              .put("port", chance(85) ? port : null);
+      case 5 -> op(ops, "delete", Kind.FLOATING_IP, tenant, existing(Kind.FLOATING_IP, tenant));
+      case 6, 7 ->
+          op(ops, "patch", Kind.PORT, tenant, port)
+              .put("migrating_to", chance(85) ? existing(Kind.SWITCH, "") : null);
+      case 8 -> {
+        String to = existing(Kind.SWITCH, "");
+        if (machine.catalog().find(new ResourceName(Kind.PORT, tenant, port)) instanceof Port saved
+            && saved.migratingTo() != null) {
+          to = machine.find(Kind.SWITCH, saved.migratingTo().switchKey()).name();
+        }
+        op(ops, "patch", Kind.PORT, tenant, port).put("switch", to);
+      }
+      case 9, 10 -> {
+        ArrayNode pairs =
+            op(ops, "patch", Kind.PORT, tenant, port).putArray("allowed_address_pairs");
+        for (int count = random.nextInt(4); count > 0; count--) {
+          ObjectNode pair =
+              pairs
+                  .addObject()
+                  .put(
+                      "ip",
+                      chance(70) ? host(range()) : chance(50) ? "0.0.0.0/0" : range().toString());
+          pair.put("mac", chance(30) ? "fa:16:3e:00:00:0" + random.nextInt(4) : null);
+        }
+      }
+      case 11 ->
+          op(ops, "patch", Kind.NETWORK, tenant, existing(Kind.NETWORK, tenant))
+              .put("mtu", pick(List.of(1300, 1450, 8950)));
+      case 12 ->
+          op(ops, "patch", Kind.SUBNET, tenant, existing(Kind.SUBNET, tenant))
+              .put("dhcp", chance(70))
+              .putArray("dns_servers")
+              .add(host(range()));
+      default -> {
+        ArrayNode rules =
+            op(ops, "put", Kind.SECURITY_GROUP, tenant, fresh(Kind.SECURITY_GROUP))
+                .putArray("rules");
+        rules
+            .addObject()
+            .put("direction", "egress")
+            .put("protocol", pick(List.of(6, 47, 112, 253)));
+        rules
+            .addObject()
+            .put("direction", "ingress")
+            .put("protocol", "icmp")
+            .put("icmp_type", pick(List.of(0, 8)))
+            .put("icmp_code", chance(50) ? 0 : null);
+      }
     }
   }
 

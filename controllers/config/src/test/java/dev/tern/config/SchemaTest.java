@@ -9,7 +9,7 @@ import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Quota;
 import dev.tern.model.Resource;
-import dev.tern.model.SecurityGroup.Protocol;
+import dev.tern.model.SecurityGroup.Direction;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.Unpooled;
@@ -97,14 +97,16 @@ class SchemaTest {
 
   @Test
   void aWordInsideAListBringsItsFeatureLevel() {
-    var inner = new FieldSet<Protocol>();
+    var inner = new FieldSet<Direction>();
     var words =
-        List.of(new Word<>(5, Protocol.TCP, FeatureLevel.FIRST), new Word<>(2, Protocol.UDP, 9));
-    Field<Protocol> word = inner.value(0, "word", ValueType.choice(words), each -> each);
-    var outer = new FieldSet<List<Protocol>>();
+        List.of(
+            new Word<>(5, Direction.INGRESS, FeatureLevel.FIRST),
+            new Word<>(2, Direction.EGRESS, 9));
+    Field<Direction> word = inner.value(0, "word", ValueType.choice(words), each -> each);
+    var outer = new FieldSet<List<Direction>>();
     var list = outer.objects(0, "list", inner, 2, all -> all, _ -> {}, _ -> {});
-    Fields old = Fields.EMPTY.with(word, Protocol.TCP);
-    Fields later = Fields.EMPTY.with(word, Protocol.UDP);
+    Fields old = Fields.EMPTY.with(word, Direction.INGRESS);
+    Fields later = Fields.EMPTY.with(word, Direction.EGRESS);
     assertThat(Wire.toBytes(old::encode)).endsWith(5);
     assertThat(Fields.EMPTY.with(list, List.of(old)).levelOf(list)).isEqualTo(FeatureLevel.FIRST);
     assertThat(Fields.EMPTY.with(list, List.of(old, later)).levelOf(list)).isEqualTo(9);

@@ -123,7 +123,7 @@ final class ApiDocument {
           .putObject("revision")
           .put("type", "integer")
           .put("description", "Ignored, so that what was read can be written back.");
-      if (verb == Verb.DELETE && !kind.inTenant()) {
+      if (verb == Verb.DELETE && kind.cascades()) {
         properties.putObject("cascade").put("type", "boolean");
       }
       addChoice("Operation", camel(verb.toString()) + type + "Operation", operation);
@@ -159,7 +159,7 @@ final class ApiDocument {
 
   private void addCalls(Kind kind) {
     String type = camel(kind.toString());
-    String one = "a " + kind.toString().replace('_', ' ');
+    String one = (kind == Kind.EXTERNAL_NETWORK ? "an " : "a ") + kind.toString().replace('_', ' ');
     ObjectNode collection = paths.putObject(ResourceRoutes.collection(kind));
     ObjectNode item = paths.putObject(ResourceRoutes.item(kind));
     if (kind.inTenant()) {
@@ -178,13 +178,13 @@ final class ApiDocument {
         call(
             "list" + camel(kind.plural()),
             summary,
-            kind == Kind.SWITCH,
+            kind.forOperators(),
             ok(ref("schemas", type + "List")));
     collection.set(
         "get", takes(takes(list, List.of("limit", "after")), ListFilter.parameters(kind)));
 
     ObjectNode get =
-        call("get" + type, "Read " + one, kind == Kind.SWITCH, ok(ref("schemas", type)));
+        call("get" + type, "Read " + one, kind.forOperators(), ok(ref("schemas", type)));
     item.set("get", kind == Kind.PORT ? takes(get, List.of("portWait", "timeout")) : get);
 
     item.set(
@@ -196,11 +196,11 @@ final class ApiDocument {
         write(Verb.PATCH, kind, "Merge a patch into " + one)
             .set("requestBody", json(ref("schemas", type + "Patch"))));
     ObjectNode delete = write(Verb.DELETE, kind, "Delete " + one);
-    item.set("delete", kind.inTenant() ? delete : takes(delete, List.of("cascade")));
+    item.set("delete", kind.cascades() ? takes(delete, List.of("cascade")) : delete);
   }
 
   private static ObjectNode write(Verb verb, Kind kind, String summary) {
-    boolean forOperators = kind == Kind.SWITCH || (kind == Kind.TENANT && verb == Verb.DELETE);
+    boolean forOperators = kind.forOperators() || (kind == Kind.TENANT && verb == Verb.DELETE);
     String id = verb + camel(kind.toString());
     return takes(call(id, summary, forOperators, ref("responses", "Changed")), WRITE_PARAMETERS);
   }

@@ -9,7 +9,6 @@ import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
 import dev.tern.confirm.Pending;
 import dev.tern.model.Kind;
-import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -133,9 +132,7 @@ record InstallWaits(Installs installs, Configuration configuration) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
       for (Resource resource : catalog.resourcesOf(tenant)) {
-        if (resource instanceof Port port && port.binding() != null) {
-          keys.add(port.binding().switchKey());
-        }
+        resource.bindings().forEach(at -> keys.add(at.switchKey()));
       }
     }
     return keys.intStream()

@@ -38,7 +38,7 @@ record ResourceRoutes(
 
   void addTo(Routes routes) {
     for (Kind kind : Kind.values()) {
-      boolean forTenants = kind != Kind.SWITCH;
+      boolean forTenants = !kind.forOperators();
       String options = kind == Kind.PORT ? "?wait&timeout" : "";
       routes.add("GET " + item(kind) + options, forTenants, call -> get(call, kind));
       routes.add(

@@ -35,7 +35,9 @@ final class RuleImpact {
     changes.forEach(
         (tenant, records) -> {
           if (tenant == Resource.SYSTEM_TENANT) {
-            records.forEach(record -> impact.countSwitch(record, run.answer().group()));
+            records.stream()
+                .filter(record -> record.kind() == Kind.SWITCH)
+                .forEach(record -> impact.countSwitch(record, run.answer().group()));
           } else {
             impact.countTenant(run.before().resourcesOf(tenant), records);
           }

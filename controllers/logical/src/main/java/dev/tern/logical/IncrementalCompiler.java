@@ -1,6 +1,7 @@
 package dev.tern.logical;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.Placement;
 import dev.tern.node.Shard;
@@ -43,9 +44,9 @@ final class IncrementalCompiler {
 
   /** Stores a record without compiling anything. Its references need not resolve yet. */
   void load(ConfigRecord record) {
-    if (record.tenant() == Resource.SYSTEM_TENANT) {
+    if (record.kind() == Kind.SWITCH) {
       system.store(record);
-    } else {
+    } else if (record.tenant() != Resource.SYSTEM_TENANT) {
       TenantState state = tenant(record.tenant());
       state.store(record, TenantState.Flips.IGNORED);
       forgetIfEmpty(state);
@@ -57,9 +58,9 @@ final class IncrementalCompiler {
     var out = new ShardedOutput(chassis);
     SortedMap<Integer, List<ConfigRecord>> byTenant = new TreeMap<>();
     for (ConfigRecord record : records) {
-      if (record.tenant() == Resource.SYSTEM_TENANT) {
+      if (record.kind() == Kind.SWITCH) {
         out.toSwitch(record.key(), system.store(record));
-      } else {
+      } else if (record.tenant() != Resource.SYSTEM_TENANT) {
         byTenant.computeIfAbsent(record.tenant(), _ -> new ArrayList<>()).add(record);
       }
     }

@@ -214,7 +214,7 @@ class IncrementalCompilerTest {
 
   private static boolean ingressUdpPorts(SecurityGroup.Rule rule) {
     return rule.direction() == SecurityGroup.Direction.INGRESS
-        && rule.protocol() == SecurityGroup.Protocol.UDP
+        && rule.protocol().equals(SecurityGroup.Protocol.UDP)
         && !rule.allPorts();
   }
 

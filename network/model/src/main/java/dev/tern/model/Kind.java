@@ -13,11 +13,13 @@ import java.util.Objects;
 public enum Kind implements StoredId {
   SWITCH(0, "switches", FeatureLevel.FIRST, 1_000_000, Switch::read),
   TENANT(1, "tenants", FeatureLevel.FIRST, 1_000_000, Tenant::read),
+  EXTERNAL_NETWORK(7, "external-networks", FeatureLevel.GUESTS, 1_000, ExternalNetwork::read),
   NETWORK(2, "networks", FeatureLevel.FIRST, 10_000, Network::read),
   ROUTER(3, "routers", FeatureLevel.FIRST, 10_000, Router::read),
   SUBNET(4, "subnets", FeatureLevel.FIRST, 10_000, Subnet::read),
   SECURITY_GROUP(5, "security-groups", FeatureLevel.FIRST, 10_000, SecurityGroup::read),
-  PORT(6, "ports", FeatureLevel.FIRST, 20_000, Port::read);
+  PORT(6, "ports", FeatureLevel.FIRST, 20_000, Port::read),
+  FLOATING_IP(8, "floating-ips", FeatureLevel.GUESTS, 10_000, FloatingIp::read);
 
   /** Every stored id is below this. */
   public static final int IDS = 63;
@@ -84,7 +86,17 @@ public enum Kind implements StoredId {
 
   /** Whether resources of this kind live inside a tenant. */
   public boolean inTenant() {
-    return this != SWITCH && this != TENANT;
+    return this != TENANT && !forOperators();
+  }
+
+  /** Whether only operators see resources of this kind. */
+  public boolean forOperators() {
+    return this == SWITCH || this == EXTERNAL_NETWORK;
+  }
+
+  /** Whether a delete can take along, or let go, what refers to the resource. */
+  public boolean cascades() {
+    return this == SWITCH || this == TENANT;
   }
 
   /** The kind as the API spells it, such as {@code security_group}. */

@@ -1,18 +1,46 @@
 package dev.tern.model;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
-/** One Ethernet segment. Networks and routers share one space of keys, which fit a 24-bit VNI. */
-public record Network(int tenant, int key, String name, long revision) implements Resource {
+/**
+ * One Ethernet segment. Networks and routers share one space of keys, which fit a 24-bit VNI.
+ *
+ * @param mtu 0 if it was saved before networks had one
+ */
+public record Network(int tenant, int key, String name, long revision, int mtu)
+    implements Resource {
+  /** What an underlay of 1,500 bytes leaves after Geneve. */
+  public static final int DEFAULT_MTU = 1450;
+
+  private static final int MTU_TAG = 1;
+
+  public Network(int tenant, int key, String name, long revision) {
+    this(tenant, key, name, revision, 0);
+  }
+
+  public int mtuOrDefault() {
+    return mtu == 0 ? DEFAULT_MTU : mtu;
+  }
+
   @Override
   public Kind kind() {
     return Kind.NETWORK;
   }
 
   @Override
-  public void writeFields(ByteBuf out) {}
+  public void writeFields(ByteBuf out) {
+    if (mtu != 0) {
+      out.writeByte(MTU_TAG).writeShort(mtu);
+    }
+  }
 
   static Network read(int tenant, int key, String name, long revision, ByteBuf in) {
     return new Network(tenant, key, name, revision);
+  }
+
+  @Override
+  public @Nullable Network withAddition(int tag, ByteBuf in) {
+    return tag == MTU_TAG ? new Network(tenant, key, name, revision, in.readUnsignedShort()) : null;
   }
 }

@@ -3,6 +3,7 @@ package dev.tern.model;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param securityGroups keys, each once, in the order that the caller gave
  * @param ifaceId what the hypervisor writes in the interface's {@code external_ids:iface-id}. Null
  *     only until the feature level of an upgraded cluster has risen
+ * @param migratingTo a second binding, on the switch that the VM is moving to
+ * @param migratedFrom the binding that a migration has left. Its switch passes on what lagging
+ *     switches still send there
  */
 public record Port(
     int tenant,
@@ -26,16 +30,54 @@ public record Port(
     List<Integer> securityGroups,
     boolean filtered,
     boolean enabled,
-    @Nullable String ifaceId)
+    @Nullable String ifaceId,
+    List<AddressPair> pairs,
+    @Nullable Binding migratingTo,
+    @Nullable Binding migratedFrom)
     implements Resource {
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
+  private static final int PAIRS_TAG = 4;
+  private static final int MIGRATING_TAG = 5;
+  private static final int MIGRATED_TAG = 6;
+
+  public Port(
+      int tenant,
+      int key,
+      String name,
+      long revision,
+      int subnet,
+      int ip,
+      long mac,
+      @Nullable Binding binding,
+      List<Integer> securityGroups,
+      boolean filtered,
+      boolean enabled,
+      @Nullable String ifaceId) {
+    this(
+        tenant,
+        key,
+        name,
+        revision,
+        subnet,
+        ip,
+        mac,
+        binding,
+        securityGroups,
+        filtered,
+        enabled,
+        ifaceId,
+        List.of(),
+        null,
+        null);
+  }
 
   /**
    * Where a port is plugged in. The switch's tunnel address is repeated here, so that a logical
    * controller needs no table of switches.
    *
-   * @param ofport the port's slot on its switch, from 1 to {@link #LAST_OFPORT}
+   * @param ofport the port's slot on its switch, from 1 to {@link #LAST_OFPORT}. It is 0 in any
+   *     binding but the one that a port is on
    * @param seat the OpenFlow port number that the rules use, unique on the switch. It is from
    *     {@link #FIRST_SEAT} to {@link #LAST_OFPORT}, unless the port is plugged {@link #byNumber}
    * @param zone where the switch tracks the port's connections, unique there. It is the first seat
@@ -64,11 +106,69 @@ public record Port(
     public Binding at(int newSeat, int newZone) {
       return new Binding(switchKey, tunnelIp, ofport, newSeat, newZone);
     }
+
+    void writeTo(ByteBuf out) {
+      out.writeInt(switchKey)
+          .writeInt(tunnelIp)
+          .writeShort(ofport)
+          .writeShort(seat)
+          .writeShort(zone);
+    }
+
+    static Binding read(ByteBuf in) {
+      return new Binding(
+          in.readInt(),
+          in.readInt(),
+          in.readUnsignedShort(),
+          in.readUnsignedShort(),
+          in.readUnsignedShort());
+    }
   }
 
   public Port with(@Nullable Binding at, @Nullable String id) {
     return new Port(
-        tenant, key, name, revision, subnet, ip, mac, at, securityGroups, filtered, enabled, id);
+        tenant,
+        key,
+        name,
+        revision,
+        subnet,
+        ip,
+        mac,
+        at,
+        securityGroups,
+        filtered,
+        enabled,
+        id,
+        pairs,
+        migratingTo,
+        migratedFrom);
+  }
+
+  public Port with(List<AddressPair> allowed, @Nullable Binding to, @Nullable Binding from) {
+    return new Port(
+        tenant,
+        key,
+        name,
+        revision,
+        subnet,
+        ip,
+        mac,
+        binding,
+        securityGroups,
+        filtered,
+        enabled,
+        ifaceId,
+        allowed,
+        to,
+        from);
+  }
+
+  @Override
+  public List<Binding> bindings() {
+    if (migratingTo == null && migratedFrom == null) {
+      return binding == null ? List.of() : List.of(binding);
+    }
+    return Stream.of(binding, migratingTo, migratedFrom).flatMap(Stream::ofNullable).toList();
   }
 
   /** The port after a change that gave it this address. */
@@ -85,7 +185,10 @@ public record Port(
         securityGroups,
         filtered,
         enabled,
-        ifaceId);
+        ifaceId,
+        pairs,
+        migratingTo,
+        migratedFrom);
   }
 
   @Override
@@ -108,6 +211,15 @@ public record Port(
     }
     if (binding != null && !binding.byNumber()) {
       out.writeByte(SEAT_TAG).writeShort(binding.seat).writeShort(binding.zone);
+    }
+    if (!pairs.isEmpty()) {
+      Wire.writeList(out.writeByte(PAIRS_TAG), pairs, AddressPair::write);
+    }
+    if (migratingTo != null) {
+      migratingTo.writeTo(out.writeByte(MIGRATING_TAG));
+    }
+    if (migratedFrom != null) {
+      migratedFrom.writeTo(out.writeByte(MIGRATED_TAG));
     }
   }
 
@@ -137,6 +249,10 @@ public record Port(
           binding == null
               ? null
               : with(binding.at(in.readUnsignedShort(), in.readUnsignedShort()), ifaceId);
+      case PAIRS_TAG ->
+          with(List.copyOf(Wire.readList(in, AddressPair::read)), migratingTo, migratedFrom);
+      case MIGRATING_TAG -> with(pairs, Binding.read(in), migratedFrom);
+      case MIGRATED_TAG -> with(pairs, migratingTo, Binding.read(in));
       default -> null;
     };
   }

@@ -1,6 +1,7 @@
 package dev.tern.model;
 
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  * space has wrapped and every switch has moved past its deletion.
  */
 public sealed interface Resource
-    permits Switch, Tenant, Network, Router, Subnet, SecurityGroup, Port {
-  /** The tenant that owns the switches. */
+    permits Switch,
+        Tenant,
+        ExternalNetwork,
+        Network,
+        Router,
+        Subnet,
+        SecurityGroup,
+        Port,
+        FloatingIp {
+  /** The tenant that owns the switches and the external networks. */
   int SYSTEM_TENANT = 0;
 
   /** Stands for an optional reference that is not set. */
@@ -20,7 +29,7 @@ public sealed interface Resource
 
   Kind kind();
 
-  /** The owner's key: a tenant's own key, or {@link #SYSTEM_TENANT} for a switch. */
+  /** The owner's key: a tenant's own key, or {@link #SYSTEM_TENANT}. */
   int tenant();
 
   int key();
@@ -29,6 +38,11 @@ public sealed interface Resource
 
   /** Rises with every write to the resource, and never repeats for a name. */
   long revision();
+
+  /** Where it has a seat, each on another switch. These switches make up a tenant's span. */
+  default List<Port.Binding> bindings() {
+    return List.of();
+  }
 
   /** Writes what follows the revision, as {@link ResourceCodec} describes. */
   void writeFields(ByteBuf out);

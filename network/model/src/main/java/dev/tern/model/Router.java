@@ -3,16 +3,34 @@ package dev.tern.model;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A distributed router. Its key comes from the same 24-bit space as those of networks.
  *
  * @param routes no two have the same destination
+ * @param outlet the address behind which its subnets reach the outside, if they do
  */
-public record Router(int tenant, int key, String name, long revision, List<Route> routes)
+public record Router(
+    int tenant, int key, String name, long revision, List<Route> routes, @Nullable Outlet outlet)
     implements Resource {
+  private static final int OUTLET_TAG = 1;
+
   /** A static route. It drops its traffic if no port has the next hop's address. */
-  public record Route(Cidr destination, int nexthop) {}
+  public record Route(Cidr destination, int nexthop) {
+    static void writeAll(ByteBuf out, List<Route> routes) {
+      Wire.writeList(
+          out, routes, (to, route) -> route.destination.writeTo(to).writeInt(route.nexthop));
+    }
+
+    static List<Route> readAll(ByteBuf in) {
+      return List.copyOf(Wire.readList(in, from -> new Route(Cidr.read(from), from.readInt())));
+    }
+  }
+
+  public Router(int tenant, int key, String name, long revision, List<Route> routes) {
+    this(tenant, key, name, revision, routes, null);
+  }
 
   @Override
   public Kind kind() {
@@ -20,13 +38,26 @@ public record Router(int tenant, int key, String name, long revision, List<Route
   }
 
   @Override
+  public List<Port.Binding> bindings() {
+    return outlet == null ? List.of() : outlet.bindings();
+  }
+
+  @Override
   public void writeFields(ByteBuf out) {
-    Wire.writeList(
-        out, routes, (to, route) -> route.destination.writeTo(to).writeInt(route.nexthop));
+    Route.writeAll(out, routes);
+    if (outlet != null) {
+      outlet.writeTo(out.writeByte(OUTLET_TAG));
+    }
   }
 
   static Router read(int tenant, int key, String name, long revision, ByteBuf in) {
-    List<Route> routes = Wire.readList(in, from -> new Route(Cidr.read(from), from.readInt()));
-    return new Router(tenant, key, name, revision, List.copyOf(routes));
+    return new Router(tenant, key, name, revision, Route.readAll(in));
+  }
+
+  @Override
+  public @Nullable Router withAddition(int tag, ByteBuf in) {
+    return tag == OUTLET_TAG
+        ? new Router(tenant, key, name, revision, routes, Outlet.read(in))
+        : null;
   }
 }

@@ -2,7 +2,11 @@ package dev.tern.model;
 
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Stateful allow rules. They may overlap or repeat. */
@@ -27,24 +31,28 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
     }
   }
 
-  /** What a rule allows. */
-  public enum Protocol implements StoredId {
-    ANY(0),
-    TCP(1),
-    UDP(2),
-    ICMP(3);
+  /** An IP protocol. No packet of protocol 0 is let in, so that number stands for any. */
+  public record Protocol(int number) {
+    public static final Protocol ANY = new Protocol(0);
+    public static final Protocol ICMP = new Protocol(1);
+    public static final Protocol TCP = new Protocol(6);
+    public static final Protocol UDP = new Protocol(17);
 
-    static final StoredIds<Protocol> BY_ID = new StoredIds<>("protocol", List.of(values()));
+    /** The protocols that have names, by number. */
+    public static final SortedMap<Integer, String> NAMES =
+        Collections.unmodifiableSortedMap(
+            new TreeMap<>(
+                Map.of(
+                    1, "icmp", 2, "igmp", 4, "ipip", 6, "tcp", 17, "udp", 47, "gre", 50, "esp", 51,
+                    "ah", 112, "vrrp", 132, "sctp")));
 
-    private final int id;
-
-    Protocol(int id) {
-      this.id = id;
+    public boolean hasPorts() {
+      return equals(TCP) || equals(UDP);
     }
 
     @Override
-    public int id() {
-      return id;
+    public String toString() {
+      return number == 0 ? "any" : NAMES.getOrDefault(number, Integer.toString(number));
     }
   }
 
@@ -54,6 +62,7 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
    * @param portMin with {@code portMax}, the destination ports, inclusive. All ports, 0 to {@link
    *     #LAST_PORT}, unless the protocol is TCP or UDP
    * @param remoteGroup a security group's key, or {@link #NO_KEY}
+   * @param icmpType with {@code icmpCode}, what an ICMP rule is limited to, or {@link #ALL}
    */
   public record Rule(
       Direction direction,
@@ -61,30 +70,61 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
       int portMin,
       int portMax,
       @Nullable Cidr remoteCidr,
-      int remoteGroup) {
+      int remoteGroup,
+      int icmpType,
+      int icmpCode) {
     public static final int LAST_PORT = 65_535;
+    public static final int ALL = -1;
+
+    /** By stored id. The next id stands for any other, whose numbers then follow the rule. */
+    private static final List<Protocol> COMMON =
+        List.of(Protocol.ANY, Protocol.TCP, Protocol.UDP, Protocol.ICMP);
+
+    public Rule(
+        Direction direction,
+        Protocol protocol,
+        int portMin,
+        int portMax,
+        @Nullable Cidr remoteCidr,
+        int remoteGroup) {
+      this(direction, protocol, portMin, portMax, remoteCidr, remoteGroup, ALL, ALL);
+    }
 
     public boolean allPorts() {
       return portMin == 0 && portMax == LAST_PORT;
     }
 
     private static void write(ByteBuf out, Rule rule) {
-      out.writeByte(rule.direction.id()).writeByte(rule.protocol.id());
+      int id = rule.icmpType == ALL ? COMMON.indexOf(rule.protocol) : -1;
+      out.writeByte(rule.direction.id()).writeByte(id < 0 ? COMMON.size() : id);
       out.writeShort(rule.portMin).writeShort(rule.portMax).writeBoolean(rule.remoteCidr != null);
       if (rule.remoteCidr != null) {
         rule.remoteCidr.writeTo(out);
       }
       Wire.writeVarLong(out, rule.remoteGroup);
+      if (id < 0) {
+        out.writeByte(rule.protocol.number).writeShort(rule.icmpType).writeShort(rule.icmpCode);
+      }
     }
 
     private static Rule read(ByteBuf in) {
-      return new Rule(
-          Direction.BY_ID.read(in),
-          Protocol.BY_ID.read(in),
-          in.readUnsignedShort(),
-          in.readUnsignedShort(),
-          in.readBoolean() ? Cidr.read(in) : null,
-          Wire.readVarInt(in));
+      Direction direction = Direction.BY_ID.read(in);
+      int id = in.readByte();
+      int min = in.readUnsignedShort();
+      int max = in.readUnsignedShort();
+      Cidr cidr = in.readBoolean() ? Cidr.read(in) : null;
+      int group = Wire.readVarInt(in);
+      return id == COMMON.size()
+          ? new Rule(
+              direction,
+              new Protocol(in.readUnsignedByte()),
+              min,
+              max,
+              cidr,
+              group,
+              in.readShort(),
+              in.readShort())
+          : new Rule(direction, COMMON.get(id), min, max, cidr, group);
     }
   }
 

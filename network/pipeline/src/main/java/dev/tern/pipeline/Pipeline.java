@@ -1,5 +1,7 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.ExternalNetwork;
+import dev.tern.model.FloatingIp;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -58,7 +60,7 @@ public final class Pipeline {
       case Subnet subnet -> new SubnetRecipe(subnet);
       case Router router -> new RouterRecipe(router);
       case SecurityGroup group -> new GroupRecipe(group);
-      case Switch _, Tenant _, Network _ -> NO_RULES;
+      case Switch _, Tenant _, Network _, ExternalNetwork _, FloatingIp _ -> NO_RULES;
     };
   }
 

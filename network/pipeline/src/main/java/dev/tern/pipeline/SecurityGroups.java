@@ -76,13 +76,9 @@ final class SecurityGroups {
   static List<Rule> allow(SecurityGroup group, SecurityGroup.Rule rule) {
     boolean ingress = rule.direction() == SecurityGroup.Direction.INGRESS;
     Match match = Register.GROUP.is(group.key()).and(Register.INGRESS.is(ingress ? 1 : 0));
-    match =
-        switch (rule.protocol()) {
-          case ANY -> match;
-          case TCP -> match.and(Register.PROTOCOL.is(Packets.TCP));
-          case UDP -> match.and(Register.PROTOCOL.is(Packets.UDP));
-          case ICMP -> match.and(Register.PROTOCOL.is(Packets.ICMP));
-        };
+    if (!rule.protocol().equals(SecurityGroup.Protocol.ANY)) {
+      match = match.and(Register.PROTOCOL.is(rule.protocol().number()));
+    }
     Cidr remote = rule.remoteCidr();
     if (remote != null) {
       match = Packets.within(match, Register.ADDRESS.slice().field(), remote);
@@ -94,7 +90,7 @@ final class SecurityGroups {
     for (Match ports : PortRanges.cover(rule.portMin(), rule.portMax())) {
       rules.add(Table.ALLOW.rule(match.and(ports), Register.ALLOWED.set(1)));
     }
-    if (ingress && rule.protocol() == SecurityGroup.Protocol.UDP && !rule.allPorts()) {
+    if (ingress && rule.protocol().equals(SecurityGroup.Protocol.UDP) && !rule.allPorts()) {
       rules.add(loadingPort(group));
     }
     return rules;

@@ -76,14 +76,13 @@ final class TenantRun implements Runnable {
   private HashedRules compile() {
     var rules = new HashedRules();
     for (Resource resource : resources.values()) {
-      int on =
-          switch (resource) {
-            case Port port when port.binding() != null -> port.binding().switchKey();
-            case Switch live when !live.deleted() -> live.key();
-            default -> Resource.NO_KEY;
-          };
-      if (audits.containsKey(on)) {
-        rules.addToSpan(on);
+      if (resource instanceof Switch live && !live.deleted() && audits.containsKey(live.key())) {
+        rules.addToSpan(live.key());
+      }
+      for (Port.Binding at : resource.bindings()) {
+        if (audits.containsKey(at.switchKey())) {
+          rules.addToSpan(at.switchKey());
+        }
       }
     }
     if (tenant == Resource.SYSTEM_TENANT) {

@@ -14,6 +14,7 @@ import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -161,9 +162,14 @@ class StoredFormatTest {
   void theStoredFoldersHaveEveryKindAndField() {
     JsonNode stored = Json.MAPPER.createArrayNode().add(expected(3)).add(expected(4));
     assertThat(stored.findValuesAsString("kind"))
-        .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
+        .containsAll(
+            Stream.of(Kind.values())
+                .filter(kind -> kind.level() < FeatureLevel.GUESTS)
+                .map(Kind::toString)
+                .toList());
     List<String> fields =
         Stream.of(Kind.values())
+            .filter(kind -> kind.level() < FeatureLevel.GUESTS)
             .flatMap(
                 kind ->
                     Schema.of(kind)
@@ -171,7 +177,23 @@ class StoredFormatTest {
                         .path("properties")
                         .propertyNames()
                         .stream())
-            .filter(field -> !List.of("labels", "description", "locked").contains(field))
+            .filter(
+                field ->
+                    !List.of(
+                            "mtu",
+                            "dhcp",
+                            "dns_servers",
+                            "host_routes",
+                            "external_network",
+                            "external_ip",
+                            "gateway_switch",
+                            "allowed_address_pairs",
+                            "migrating_to",
+                            "migrated_from",
+                            "labels",
+                            "description",
+                            "locked")
+                        .contains(field))
             .toList();
     assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
   }
