@@ -133,7 +133,11 @@ final class Assembler {
     return next;
   }
 
-  long partialBytes() {
+  int partialGroups() {
+return partial.size();
+}
+
+long partialBytes() {
     return partialBytes;
   }
 

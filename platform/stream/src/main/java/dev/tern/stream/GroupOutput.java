@@ -16,6 +16,11 @@ public interface GroupOutput {
     return true;
   }
 
+  /** The keys by which its records are divided, for a {@link SnapshotSource#sparseFor} source. */
+  default int[] keys() {
+    return new int[0];
+  }
+
   /** About how much memory this holds, which bounds the history. */
   long bytes();
 }

@@ -45,6 +45,21 @@ public sealed interface Message {
   record Marker(boolean snapshot, Position position, long after, int count, long digest)
       implements Message {}
 
+  /**
+   * Sender to receiver: which shards of the middle layer had anything to do. It stands in for the
+   * markers of the others, so an idle shard holds up no group.
+   *
+   * @param shard the one that it was sent to, and that passes it on
+   * @param lastGroups for each shard, a group after which it has no record up to the position
+   */
+  record Activity(int shard, Position position, long[] lastGroups) implements Message {}
+
+  /**
+   * Receiver to a sender from which an {@link Activity} has come: whether another sender serves it
+   * well, so that this one may send several groups at a time.
+   */
+  record Relax(boolean relaxed) implements Message {}
+
   enum Verdict {
     ACCEPTED,
     /** The sender has not loaded yet. */
@@ -76,8 +91,9 @@ public sealed interface Message {
                 Wire.writeVarLong(out, m.firstSequence);
                 Wire.writeList(out, m.records, Wire::writeBytes);
               });
-      case Marker m ->
-          Wire.frame(
+      case Activity m -> Wire.frame(out, 7, _ -> writeActivity(out, m));
+      case Relax m -> Wire.frame(out, 8, _ -> out.writeBoolean(m.relaxed));
+      case Marker m -> Wire.frame(
               out,
               5,
               _ -> {
@@ -115,12 +131,31 @@ public sealed interface Message {
                   Wire.readVarInt(in),
                   in.readLong());
           case 6 -> new Subscribe(readRequest(in), Lane.BULK, readPosition(in));
-          default -> throw new ProtocolException("unknown stream frame " + type);
+          case 7 -> readActivity(in);
+case 8 -> new Relax(in.readBoolean());
+default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {
       throw new ProtocolException("bytes follow stream frame " + type);
     }
     return message;
+  }
+
+  private static void writeActivity(ByteBuf out, Activity activity) {
+    Wire.writeVarLong(out, activity.shard);
+    Wire.writeVarLong(writePosition(out, activity.position), activity.lastGroups.length);
+    for (long last : activity.lastGroups) {
+      Wire.writeVarLong(out, activity.position.group() - last);
+    }
+  }
+
+  private static Activity readActivity(ByteBuf in) {
+    var activity =
+        new Activity(Wire.readVarInt(in), readPosition(in), new long[Wire.readCount(in)]);
+    for (int shard = 0; shard < activity.lastGroups.length; shard++) {
+      activity.lastGroups[shard] = activity.position.group() - Wire.readVarLong(in);
+    }
+    return activity;
   }
 
   private static Verdict readVerdict(ByteBuf in) {

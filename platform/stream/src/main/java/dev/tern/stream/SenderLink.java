@@ -15,6 +15,9 @@ final class SenderLink implements LinkHandler {
   private final Subscription subscription;
   private @Nullable Link link;
   private @Nullable Answer answer;
+  private long sentThrough;
+  private boolean takesRelax;
+  private boolean relaxed;
   private boolean awaitsFirstFrame;
 
   /** The sender closed the last link in answer to a request, as one of another release does. */
@@ -29,7 +32,9 @@ final class SenderLink implements LinkHandler {
   @Override
   public void opened(Link link) {
     this.link = link;
-    awaitsFirstFrame = true;
+takesRelax = false;
+relaxed = false;
+awaitsFirstFrame = true;
     subscription.connected(this);
   }
 
@@ -40,6 +45,10 @@ final class SenderLink implements LinkHandler {
     Message message = Message.read(frame);
     if (message instanceof Answer latest) {
       answer = latest;
+    } else if (message instanceof Message.Marker marker) {
+      sentThrough = marker.position().group();
+    } else if (message instanceof Message.Activity) {
+      takesRelax = true;
     }
     subscription.received(this, message);
   }
@@ -49,9 +58,26 @@ final class SenderLink implements LinkHandler {
     turnedAway |= link != null && awaitsFirstFrame;
     link = null;
     answer = null;
+    subscription.pace();
+  }
+
+  /** The newest group that it has sent, or need not send. */
+  long sentThrough() {
+    return sentThrough;
+  }
+
+  /** Tells the sender, if that is news and it can take it. */
+  void relax(boolean wanted) {
+    if (wanted != relaxed && takesRelax && link != null) {
+      relaxed = wanted;
+      new Message.Relax(wanted).sendOn(link);
+    }
   }
 
   void send(Message request) {
+    if (request instanceof Message.Subscribe subscribe) {
+      sentThrough = subscribe.after().group();
+    }
     if (link != null && link.writable()) {
       request.sendOn(link);
     }

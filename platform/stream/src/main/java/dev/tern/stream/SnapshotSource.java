@@ -29,6 +29,17 @@ public interface SnapshotSource {
     return true;
   }
 
+  /**
+   * Whether a receiver of this version is told the {@link Message.Activity} of its layer. It then
+   * gets groups at once only if they have records for it, and it has not asked to be relaxed.
+   */
+  default boolean sparseFor(int consumedVersion) {
+    return false;
+  }
+
+  /** Is told whether every receiver has another sender that serves it well. */
+  default void relaxed(boolean relaxed) {}
+
   /** Senders of one version send the same records for the same groups. */
   default int producedVersion() {
     return 0;

@@ -64,7 +64,7 @@ public final class StreamReceiver {
     Function<Lane, List<Subscription>> subscribe =
         lane ->
             sendersByStream.stream()
-                .map(senders -> new Subscription(receiver, lane, senders, tuning, this::queueDrain))
+                .map(senders -> new Subscription(loop, receiver, lane, senders, tuning, this::queueDrain, this::heard))
                 .toList();
     this.streams = subscribe.apply(Lane.PROMPT);
     this.bulkLanes = consumer instanceof BulkConsumer ? subscribe.apply(Lane.BULK) : List.of();
@@ -74,8 +74,11 @@ public final class StreamReceiver {
   public void start() {
     loop.execute(
         () -> {
-          streams.forEach(stream -> stream.start(loop));
-          bulkLanes.forEach(lane -> lane.start(loop));
+          if (!(consumer instanceof Relay)) {
+            streams.forEach(Subscription::spareStandby);
+          }
+          streams.forEach(Subscription::start);
+          bulkLanes.forEach(Subscription::start);
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -83,6 +86,23 @@ public final class StreamReceiver {
   /** Any thread may call this. */
   public Status status() {
     return status;
+  }
+
+  /** For a {@link Relay}: whether the layer below can do with several groups at a time. */
+  public void relax(boolean relaxed) {
+    streams.forEach(stream -> stream.relax(relaxed));
+  }
+
+  private void heard(Message.Activity activity) {
+    if (consumer instanceof Relay relay) {
+      if (released != null && released.cluster() == activity.position().cluster()) {
+        relay.activity(activity);
+      }
+    } else if (activity.lastGroups().length == streams.size()) {
+      for (int stream = 0; stream < streams.size(); stream++) {
+        streams.get(stream).idleIn(activity, stream);
+      }
+    }
   }
 
   private void tick() {

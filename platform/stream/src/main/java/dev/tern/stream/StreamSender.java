@@ -1,5 +1,9 @@
 package dev.tern.stream;
 
+import dev.tern.node.Shard;
+import dev.tern.stream.Message.Activity;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
@@ -17,11 +21,19 @@ public final class StreamSender {
   /** No change waits for word that the bulk lane was empty, so it is sent only this often. */
   private static final long BULK_MARKER_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** How long a group can wait that its receiver does not need at once. */
+  private static final long RELAXED_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   final Refusals refusals;
 
   private final Loop loop;
   private final Tuning tuning;
-  private final Set<Subscriber> subscribers = new LinkedHashSet<>();
+  private final SnapshotSource snapshots;
+  private final List<Subscriber> subscribers = new CopyOnWriteArrayList<>();
+  private ActiveShards active = new ActiveShards();
+  private @Nullable Activity relayed;
+  private long allFlushedNanos;
+  private boolean allFlushDue;
   private @Nullable History prompt;
   private @Nullable History bulk;
   private volatile @Nullable String uselessBecause;
@@ -29,6 +41,8 @@ public final class StreamSender {
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
     this.loop = loop;
     this.tuning = tuning;
+this.snapshots = snapshots;
+allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
     this.refusals = new Refusals(loop);
     loop.execute(
         () -> {
@@ -51,6 +65,8 @@ public final class StreamSender {
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
+active = new ActiveShards();
+relayed = null;
     subscribers.forEach(Subscriber::historyReplaced);
   }
 
@@ -70,6 +86,7 @@ public final class StreamSender {
   public void publish(Position position, GroupOutput output, @Nullable GroupOutput bulkOutput) {
     long now = loop.nanoTime();
     started(Lane.PROMPT).add(position, output, now);
+active.add(position.group(), output.keys());
     if (bulkOutput == null) {
       started(Lane.BULK).advance(position);
     } else {
@@ -86,9 +103,67 @@ public final class StreamSender {
     }
   }
 
-  /** Sends what was published in the prompt lane, with one write for each receiver. */
+  /** Has the word go to the receivers with the next groups. */
+  public void relay(Activity activity) {
+    if (relayed == null || activity.position().group() > relayed.position().group()) {
+      relayed = activity;
+    }
+  }
+
+  /**
+   * Sends what was published in the prompt lane, with one write for each receiver that needs it.
+   * The others get it too after a quiet spell, and else a little later.
+   */
   public void flush() {
+    boolean left = false;
+    for (Subscriber subscriber : subscribers) {
+      if (subscriber.lane() == Lane.PROMPT && subscriber.pressing()) {
+        subscriber.pump();
+      } else {
+        left |= subscriber.lane() == Lane.PROMPT;
+      }
+    }
+    if (left && !allFlushDue) {
+      long waitNanos = allFlushedNanos + RELAXED_NANOS - loop.nanoTime();
+      if (waitNanos <= 0) {
+        flushAll();
+      } else {
+        allFlushDue = true;
+        loop.schedule(
+            waitNanos,
+            () -> {
+              allFlushDue = false;
+              flushAll();
+            });
+      }
+    }
+  }
+
+  /** Sends what was published in the prompt lane to every receiver. */
+  public void flushAll() {
+    allFlushedNanos = loop.nanoTime();
     flush(Lane.PROMPT);
+  }
+
+  /** What a receiver is told of its layer, if this is its source, or else of this one. */
+  @Nullable Activity activityFor(Shard destination, boolean sparse) {
+    if (!sparse || prompt == null) {
+      return relayed;
+    }
+    Position head = prompt.head();
+    return new Activity(
+        destination.index(), head, active.lastGroups(destination.count(), head.group()));
+  }
+
+  /** Whether there is a record for the shard after the group. */
+  boolean activeAfter(Shard shard, long group) {
+    return prompt != null
+        && active.lastGroups(shard.count(), prompt.head().group())[shard.index()] > group;
+  }
+
+  /** A receiver has come or gone, or has changed its mind. */
+  void demandChanged() {
+    snapshots.relaxed(subscribers.stream().allMatch(Subscriber::relaxed));
   }
 
   /** Sends what is ready in the bulk lane. */
@@ -122,5 +197,6 @@ public final class StreamSender {
 
   void left(Subscriber subscriber) {
     subscribers.remove(subscriber);
+demandChanged();
   }
 }

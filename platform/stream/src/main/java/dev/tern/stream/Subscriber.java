@@ -41,6 +41,9 @@ final class Subscriber implements LinkHandler {
 
   private boolean turnQueued;
   private boolean welcome;
+private boolean sparse;
+private boolean relaxed;
+private long activitySent;
 
   Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
     this.sender = sender;
@@ -65,7 +68,14 @@ final class Subscriber implements LinkHandler {
         destination = subscribe.receiver().shard();
         lane = subscribe.lane();
         cursor = subscribe.after();
+        sparse = snapshots.sparseFor(recordVersion);
         judge();
+        queueTurn();
+        sender.demandChanged();
+      }
+      case Message.Relax asked -> {
+        relaxed = asked.relaxed();
+        sender.demandChanged();
         queueTurn();
       }
       case Message.SnapshotRequest asked -> {
@@ -156,7 +166,18 @@ final class Subscriber implements LinkHandler {
     return lane;
   }
 
+  /** Whether it can do with several groups at a time. */
+  boolean relaxed() {
+    return relaxed || lane == Lane.BULK || cursor == null;
+  }
+
+  /** Whether it needs what has been published at once. */
+  boolean pressing() {
+    return !sparse || (!relaxed && cursor != null && sender.activeAfter(destination, cursor.group()));
+  }
+
   void historyReplaced() {
+activitySent = 0;
     judge();
     queueTurn();
   }
@@ -184,6 +205,13 @@ final class Subscriber implements LinkHandler {
         more = nextGroup();
       } else if (loop.nanoTime() - start > TURN_NANOS) {
         break;
+      }
+    }
+    if (!more && cursor != null && lane == Lane.PROMPT) {
+      Message.Activity activity = sender.activityFor(destination, sparse);
+      if (activity != null && activity.position().group() > activitySent) {
+        activitySent = activity.position().group();
+        activity.writeTo(out);
       }
     }
     StreamMetrics.BYTES_SENT.inc(out.readableBytes());

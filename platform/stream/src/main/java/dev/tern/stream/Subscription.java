@@ -1,5 +1,7 @@
 package dev.tern.stream;
 
+import java.util.function.Consumer;
+import dev.tern.stream.Message.Activity;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
@@ -36,11 +38,16 @@ final class Subscription {
   /** Ticks without progress before reloading, when no sender can continue the stream. */
   private static final int REFUSED_TICKS = 4;
 
+  /** A stream that is further behind sends its own markers as it catches up. */
+  private static final int MOST_BORROWED_MARKERS = 64;
+
   private static final long MAX_PARTIAL_BYTES = 1L << 30;
 
-  private final Receiver self;
+  private final Loop loop;
+private final Receiver self;
   private final Lane lane;
   private final Runnable onProgress;
+private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
@@ -50,9 +57,16 @@ final class Subscription {
   private int quietTicks;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
+  private @Nullable Standby standby;
+  private boolean relaxed;
+
+  /** Which shard of their layer the senders say that they are. */
+  private int shard = -1;
 
   Subscription(
-      Receiver self, Lane lane, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress) {
+      Loop loop, Receiver self, Lane lane, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress, Consumer<Activity> onActivity) {
+this.loop = loop;
+this.onActivity = onActivity;
     this.self = self;
     this.lane = lane;
     this.onProgress = onProgress;
@@ -61,7 +75,51 @@ final class Subscription {
     endpoints.forEach(endpoint -> senders.add(new SenderLink(this, senders.size(), endpoint)));
   }
 
-  void start(Loop loop) {
+  /** From now on a second sender is relaxed while the first keeps up. */
+  void spareStandby() {
+    if (senders.size() == 2) {
+      standby = new Standby(senders.getFirst(), senders.getLast(), loop.nanoTime());
+    }
+  }
+
+  /** Relaxes every sender, or none. */
+  void relax(boolean wanted) {
+    relaxed = wanted;
+    pace();
+  }
+
+  void pace() {
+    if (standby != null) {
+      standby.review(loop.nanoTime());
+    } else {
+      for (SenderLink sender : senders) {
+        sender.relax(relaxed);
+      }
+    }
+  }
+
+  /**
+   * Takes another stream's word for an empty marker of this one, which is that shard's. It counts
+   * only if the senders agree on which shard they are.
+   */
+  void idleIn(Activity activity, int asShard) {
+    Position position = activity.position();
+    long last = activity.lastGroups()[asShard];
+    if (shard != asShard
+        || assembler == null
+        || Math.max(last, assembler.complete().group()) >= position.group()
+        || assembler.partialGroups() > MOST_BORROWED_MARKERS) {
+      return;
+    }
+    try {
+      assembler.add(new Marker(false, position, last, 0, 0));
+      onProgress.run();
+    } catch (Mismatch e) {
+      mismatched(e, "another stream");
+    }
+  }
+
+  void start() {
     senders.forEach(sender -> Links.dial(loop, sender.endpoint, () -> sender));
   }
 
@@ -124,13 +182,20 @@ final class Subscription {
         case Records records when records.snapshot() -> snapshotPart(sender, records);
         case Marker marker when marker.snapshot() -> snapshotPart(sender, marker);
         case Records _, Marker _ -> groupPart(sender, message);
+        case Activity activity -> {
+          shard = activity.shard();
+          onActivity.accept(activity);
+          pace();
+        }
         default -> throw new ProtocolException("a sender sent a receiver's frame");
       }
     } catch (Mismatch e) {
-      StreamMetrics.MISMATCHES.inc();
-      LOG.error("{} (noticed on {}); fetching it again", e.getMessage(), sender.endpoint);
-      refetch("mismatch");
-    }
+      mismatched(e, sender.endpoint.toString()); } }
+
+  private void mismatched(Mismatch mismatch, String where) {
+    StreamMetrics.MISMATCHES.inc();
+    LOG.error("{} (noticed on {}); fetching it again", mismatch.getMessage(), where);
+    refetch("mismatch");
   }
 
   private void answered(SenderLink sender, Verdict verdict) {
@@ -196,7 +261,8 @@ final class Subscription {
 
   /** Asks again where needed. Returns false if the stream can only go on from a new snapshot. */
   boolean tick() {
-    quietTicks++;
+pace();
+quietTicks++;
     if (assembler == null) {
       if (fetch != null && quietTicks >= snapshotTicks) {
         snapshotTicks = Math.min(2 * snapshotTicks, LONGEST_SNAPSHOT_TICKS);
