@@ -8,11 +8,11 @@ import java.util.function.Consumer;
 
 /**
  * Times changes from saved to installed, whether or not a caller waits for them. At most one change
- * in each 10 ms is timed, so that the cost does not grow with the load. A whole group would be no
+ * in each 25 ms is timed, so that the cost does not grow with the load. A whole group would be no
  * fair sample, as it is done only when its slowest change is. Runs on the apply thread.
  */
 final class InstallSampler implements Consumer<Group> {
-  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   /** A change that takes longer counts as overdue, and in the metric's last bucket. */
   private static final long LONGEST_NANOS = TimeUnit.SECONDS.toNanos(10);

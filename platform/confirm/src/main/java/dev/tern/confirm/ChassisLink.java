@@ -30,6 +30,7 @@ final class ChassisLink implements LinkHandler {
 
   private final Loop loop;
   private final Tiers tiers;
+private final Demand demand;
   private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
@@ -49,8 +50,7 @@ final class ChassisLink implements LinkHandler {
 
   ChassisLink(
       Loop loop,
-      Tiers tiers,
-      SeatReports seatReports,
+      Tiers tiers, Demand demand, SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
       Supplier<List<Endpoint>> voters,
@@ -58,6 +58,7 @@ final class ChassisLink implements LinkHandler {
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
+this.demand = demand;
     this.seatReports = seatReports;
     this.adoptions = adoptions;
     this.commitPoints = commitPoints;
@@ -160,6 +161,13 @@ final class ChassisLink implements LinkHandler {
     add(reported);
     further.forEach(this::add);
     adoptions.links.add(this);
+    if (lastTypeRead >= Frames.AWAITED) {
+      demand.add(this);
+    }
+  }
+
+  void tellAwaited(long group) {
+    send(Frames.AWAITED, out -> out.writeLong(group));
   }
 
   private void add(Shard shard) {
@@ -236,5 +244,6 @@ final class ChassisLink implements LinkHandler {
       replica.seats.closed();
     }
     adoptions.links.remove(this);
+demand.remove(this);
   }
 }

@@ -58,5 +58,11 @@ final class Frames {
   /** Chassis: the index of the shard that reports are about from now on. */
   static final int SHARD = 15;
 
+  /**
+   * Input: somebody waits for this group or an earlier one. A chassis node that has been told so
+   * reports its progress beyond the group only now and then.
+   */
+  static final int AWAITED = 16;
+
   private Frames() {}
 }

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputLinks {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
+  /** How old the word of a replica's progress gets while nobody waits for it. */
+  private static final long UNAWAITED_NANOS = MILLISECONDS.toNanos(20);
+
   private static final int RULES_PER_FRAME = 16;
 
   /** What the links need from a replica. */
@@ -137,14 +140,19 @@ public final class InputLinks {
 
   /**
    * Sends a report on each link that can take one; the others get theirs when they drain. Returns
-   * false if there was nobody to speak for.
+   * false if nobody was spoken for, or no input controller needs a report yet.
    */
   public boolean report(boolean withStandbys) {
-    Map<Integer, Progress> progress = progress(withStandbys);
-    if (!progress.isEmpty()) {
-      open.forEach(input -> input.report(progress));
+    Map<Integer, Progress> progress = null;
+    for (ToInput input : open) {
+      if (withStandbys || input.due()) {
+        progress = progress == null ? progress(withStandbys) : progress;
+        if (!progress.isEmpty()) {
+          input.report(progress);
+        }
+      }
     }
-    return !progress.isEmpty();
+    return progress != null && !progress.isEmpty();
   }
 
   private Map<Integer, Progress> progress(boolean withStandbys) {
@@ -208,6 +216,11 @@ public final class InputLinks {
 
     private final Map<Integer, ReportWriter> writers = new HashMap<>();
     private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
+    /** An input controller of release 0.3.0 does not say what it waits for. */
+    private long awaited = Long.MAX_VALUE;
+
+    private long reportedAt;
+    private boolean putOff;
     private boolean answeringRules;
     private boolean asksAboutAdoptions;
     private List<Endpoint> voters = List.of();
@@ -225,7 +238,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shards.getFirst());
             Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.ECHO);
+            Wire.writeVarLong(out, Frames.AWAITED);
             Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
@@ -240,8 +253,42 @@ public final class InputLinks {
       return requireNonNull(writers.get(shard));
     }
 
+    /** Whether a report should go now. If not, one follows later. */
+    boolean due() {
+      long waitNanos = reportedAt + UNAWAITED_NANOS - loop.nanoTime();
+      if (waitNanos <= 0 || !seatsOwed.isEmpty() || matters()) {
+        return true;
+      }
+      if (!putOff) {
+        putOff = true;
+        loop.schedule(
+            waitNanos,
+            () -> {
+              putOff = false;
+              reportIfDue();
+            });
+      }
+      return false;
+    }
+
+    private boolean matters() {
+      for (var each : reporters.entrySet()) {
+        if (writer(each.getKey()).matters(awaited) && !each.getValue().standby()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private void reportIfDue() {
+      if (due()) {
+        report(progress(false));
+      }
+    }
+
     void report(Map<Integer, Progress> byShard) {
       if (link.writable()) {
+        reportedAt = loop.nanoTime();
         ByteBuf out = owedSeats();
         byShard.forEach(
             (shard, progress) -> {
@@ -274,6 +321,12 @@ public final class InputLinks {
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
+        case Frames.AWAITED -> {
+          long group = awaited = frame.readLong();
+          if (putOff && reporters.values().stream().anyMatch(each -> each.progress().head() >= group)) {
+            reportIfDue();
+          }
+        }
         case Frames.VOTERS -> {
           voters = Wire.readList(frame, Endpoint::read);
           dialAll();

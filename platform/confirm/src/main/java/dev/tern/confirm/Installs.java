@@ -36,7 +36,8 @@ public final class Installs {
   private final Supplier<AppliedLog> log;
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
-  private final SeatReports seats;
+  private final Demand demand = new Demand();
+private final SeatReports seats;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
   private boolean reviewDue;
@@ -65,7 +66,7 @@ public final class Installs {
               local,
               () ->
                   new ChassisLink(
-                      loop, tiers, seats, adoptions, commitPoints, () -> voters, this::heard));
+                      loop, tiers, demand, seats, adoptions, commitPoints, () -> voters, this::heard));
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -110,7 +111,8 @@ public final class Installs {
     loop.execute(
         () -> {
           tiers.follow(log.get());
-          waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
+          demand.await(change.group(), since);
+waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
         });
   }
 

@@ -33,7 +33,7 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
   }
 
   /** Writes a {@link Frames#PROGRESS_CHANGE} frame's body. */
-  void write(ByteBuf out, Progress before, List<Integer> recovered) {
+  void write(ByteBuf out, Progress before, List<Integer> recovered, long frontier) {
     var changed = new IntArrayList();
     for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
       if (before.inFlight.getOrDefault(entry.getIntKey(), -1) != entry.getLongValue()) {
@@ -51,7 +51,7 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
     Wire.writeList(out, recovered, (to, key) -> Wire.writeVarLong(to, key));
     Wire.writeVarLong(out, forgotAt);
     Wire.writeList(out, doneSince(before.inFlight), (to, tenant) -> Wire.writeVarLong(to, tenant));
-    Wire.writeVarLong(out, head - frontier());
+    Wire.writeVarLong(out, head - frontier);
   }
 
   /** The tenants that were in flight, and no longer are. */

@@ -16,6 +16,7 @@ public final class ReportWriter {
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private IntSet changed;
   private Progress sent = Progress.COLD;
+private long sentFrontier;
 
   /** The map is the replica's own, read at each {@link #write}. */
   public ReportWriter(Int2ObjectMap<LaggingSwitch> lagging) {
@@ -26,6 +27,11 @@ public final class ReportWriter {
   /** The map's entry for this switch was put or removed. */
   public void changed(int switchKey) {
     changed.add(switchKey);
+  }
+
+  /** Whether the next report can help somebody who waits for a group up to this one. */
+  boolean matters(long awaited) {
+    return sentFrontier < awaited || !changed.isEmpty();
   }
 
   /** Appends one report. The progress must cover every switch that the map does not. */
@@ -45,6 +51,7 @@ public final class ReportWriter {
     }
     Progress before = sent;
     sent = progress;
-    return Wire.frame(out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered));
+sentFrontier = progress.frontier();
+    return Wire.frame(out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered, sentFrontier));
   }
 }
