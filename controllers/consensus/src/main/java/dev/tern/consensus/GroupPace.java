@@ -22,7 +22,7 @@ final class GroupPace {
   private static final double IDLE_RATE = 400;
 
   private static final double BUSY_RATE = 1200;
-  private static final long BUSY_MICROS = 2000;
+  private static final long BUSY_MICROS = 800;
 
   private static final int FREE_SHARDS = 6;
   private static final long MICROS_PER_SHARD = 125;
@@ -64,6 +64,11 @@ final class GroupPace {
     long least = Math.max(shardMicros, loadMicros);
     double busy = Math.clamp((rate - IDLE_RATE) / (BUSY_RATE - IDLE_RATE), 0, 1);
     return new Rest(nanos(full ? 0 : least + (long) (busy * BUSY_MICROS)), nanos(full ? 0 : least));
+  }
+
+  /** Whether entries follow each other closely. */
+  boolean busy() {
+    return rate >= BUSY_RATE;
   }
 
   private long nanos(long byDefaultMicros) {

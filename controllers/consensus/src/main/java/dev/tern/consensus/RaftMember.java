@@ -10,6 +10,7 @@ import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
+import dev.tern.consensus.jraft.DirectAppends;
 import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
@@ -62,6 +63,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Executor applyThread;
   private final DataFolder folder;
   private final NodeImpl node;
+  private final DirectAppends appends;
   private final SnapshotSchedule schedule;
   private final Laggards laggards;
   private final Applier<R> applier;
@@ -82,7 +84,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   private volatile @Nullable Leader leader;
   private volatile boolean closed;
-  private @Nullable Sequencer sequencer;
+  private volatile @Nullable Sequencer sequencer;
 
   RaftMember(
       Host host,
@@ -114,6 +116,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       applier.start();
       laggards = new Laggards(loop::nanoTime, () -> applier.snapshotEnd().index());
       node = RaftNodes.create(self);
+      appends = new DirectAppends(node);
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
@@ -228,7 +231,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       LOG.info("{} leads term {}", next.name(), next.term());
       LEADERS.inc();
       if (next.name().equals(self)) {
-        sequencer = new Sequencer(loop, node, settings, pace, next.term());
+        sequencer =
+            new Sequencer(
+                loop,
+                appends::append,
+                index -> calls.announceCommit(next.term(), index),
+                settings,
+                pace,
+                next.term());
         sequencer.appendEmpty();
       }
     }
@@ -490,13 +500,10 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void committed(long term, long index) {
-      onLoop(
-          () -> {
-            calls.announceCommit(term, index);
-            if (sequencer != null && sequencer.term == term) {
-              sequencer.committed();
-            }
-          });
+      Sequencer leading = sequencer;
+      if (leading != null && leading.term == term) {
+        leading.committed(index);
+      }
     }
 
     @Override

@@ -4,14 +4,12 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
 import dev.tern.node.Loop;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimWorld;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,25 +20,17 @@ class SequencerTest {
   private final Loop loop = world.host("a").newLoop("raft");
   private final Tuning tuning = new Tuning(Map.of());
   private final List<Batch> log = new ArrayList<>();
+  private final List<Long> announced = new ArrayList<>();
   private RaftError answer = RaftError.SUCCESS;
   private final Sequencer sequencer =
-      new Sequencer(loop, raft(), Settings.of(tuning), new GroupPace(tuning, 2, 0), 1);
-
-  private Node raft() {
-    return (Node)
-        Proxy.newProxyInstance(
-            Node.class.getClassLoader(),
-            new Class<?>[] {Node.class},
-            (_, _, arguments) -> {
-              apply((Task) arguments[0]);
-              return null;
-            });
-  }
+      new Sequencer(
+          loop, this::apply, announced::add, Settings.of(tuning), new GroupPace(tuning, 2, 0), 1);
 
   private void apply(Task task) {
     if (answer == RaftError.SUCCESS) {
       log.add(Batch.decode(task.getData()));
-      loop.execute(sequencer::committed);
+      long index = log.size();
+      loop.execute(() -> sequencer.committed(index));
     } else {
       task.getDone().run(new Status(answer, "refused"));
     }
@@ -74,7 +64,7 @@ class SequencerTest {
     stream(1, 2000);
     log.clear();
     stream(3000, 80);
-    assertThat(sizes()).hasSizeBetween(7, 10);
+    assertThat(sizes()).hasSizeBetween(18, 26);
 
     log.clear();
     for (long number = 4000; number < 4004; number++) {
@@ -83,6 +73,18 @@ class SequencerTest {
       world.run(ofNanos(500_000));
     }
     assertThat(sizes()).hasSize(4);
+  }
+
+  @Test
+  void underLoadFewCommitsAreAnnouncedButAlwaysTheLast() {
+    run(RaftError.SUCCESS, () -> accept(1));
+    assertThat(announced).containsExactly(1L);
+    stream(2, 2000);
+    announced.clear();
+    stream(3000, 400);
+    assertThat(announced).hasSizeBetween(1, 3);
+    world.run(ofNanos(5_000_000));
+    assertThat(announced.getLast()).isEqualTo(log.size());
   }
 
   @Test

@@ -30,7 +30,7 @@ final class ChassisLink implements LinkHandler {
 
   private final Loop loop;
   private final Tiers tiers;
-private final Demand demand;
+  private final Demand demand;
   private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
@@ -50,7 +50,9 @@ private final Demand demand;
 
   ChassisLink(
       Loop loop,
-      Tiers tiers, Demand demand, SeatReports seatReports,
+      Tiers tiers,
+      Demand demand,
+      SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
       Supplier<List<Endpoint>> voters,
@@ -58,7 +60,7 @@ private final Demand demand;
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
-this.demand = demand;
+    this.demand = demand;
     this.seatReports = seatReports;
     this.adoptions = adoptions;
     this.commitPoints = commitPoints;
@@ -244,6 +246,6 @@ this.demand = demand;
       replica.seats.closed();
     }
     adoptions.links.remove(this);
-demand.remove(this);
+    demand.remove(this);
   }
 }

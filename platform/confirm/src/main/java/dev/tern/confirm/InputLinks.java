@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InputLinks {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(250);
+
   /** How old the word of a replica's progress gets while nobody waits for it. */
   private static final long UNAWAITED_NANOS = MILLISECONDS.toNanos(20);
 
@@ -216,6 +217,7 @@ public final class InputLinks {
 
     private final Map<Integer, ReportWriter> writers = new HashMap<>();
     private final SequencedSet<Integer> seatsOwed = new LinkedHashSet<>();
+
     /** An input controller of release 0.3.0 does not say what it waits for. */
     private long awaited = Long.MAX_VALUE;
 
@@ -323,7 +325,8 @@ public final class InputLinks {
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.AWAITED -> {
           long group = awaited = frame.readLong();
-          if (putOff && reporters.values().stream().anyMatch(each -> each.progress().head() >= group)) {
+          if (putOff
+              && reporters.values().stream().anyMatch(each -> each.progress().head() >= group)) {
             reportIfDue();
           }
         }

@@ -37,7 +37,7 @@ public final class Installs {
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
   private final Demand demand = new Demand();
-private final SeatReports seats;
+  private final SeatReports seats;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
   private boolean reviewDue;
@@ -66,7 +66,14 @@ private final SeatReports seats;
               local,
               () ->
                   new ChassisLink(
-                      loop, tiers, demand, seats, adoptions, commitPoints, () -> voters, this::heard));
+                      loop,
+                      tiers,
+                      demand,
+                      seats,
+                      adoptions,
+                      commitPoints,
+                      () -> voters,
+                      this::heard));
           loop.every(TICK_NANOS, this::tick);
         });
   }
@@ -112,7 +119,7 @@ private final SeatReports seats;
         () -> {
           tiers.follow(log.get());
           demand.await(change.group(), since);
-waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
+          waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
         });
   }
 

@@ -63,7 +63,8 @@ public final class ReplicaView {
    * @param switchChanged told of each switch whose entry has changed
    * @param sightChanged told of each switch for which {@link #sight} has changed
    */
-  public ReplicaView(IntConsumer mentionChanged, IntConsumer switchChanged, IntConsumer sightChanged) {
+  public ReplicaView(
+      IntConsumer mentionChanged, IntConsumer switchChanged, IntConsumer sightChanged) {
     this.sightChanged = sightChanged;
     this.mentionChanged = mentionChanged;
     this.switchChanged = switchChanged;

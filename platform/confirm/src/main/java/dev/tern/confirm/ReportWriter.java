@@ -16,7 +16,7 @@ public final class ReportWriter {
   private final Int2ObjectMap<LaggingSwitch> lagging;
   private IntSet changed;
   private Progress sent = Progress.COLD;
-private long sentFrontier;
+  private long sentFrontier;
 
   /** The map is the replica's own, read at each {@link #write}. */
   public ReportWriter(Int2ObjectMap<LaggingSwitch> lagging) {
@@ -51,7 +51,8 @@ private long sentFrontier;
     }
     Progress before = sent;
     sent = progress;
-sentFrontier = progress.frontier();
-    return Wire.frame(out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered, sentFrontier));
+    sentFrontier = progress.frontier();
+    return Wire.frame(
+        out, Frames.PROGRESS_CHANGE, body -> progress.write(body, before, recovered, sentFrontier));
   }
 }

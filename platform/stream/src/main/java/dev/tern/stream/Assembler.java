@@ -134,10 +134,10 @@ final class Assembler {
   }
 
   int partialGroups() {
-return partial.size();
-}
+    return partial.size();
+  }
 
-long partialBytes() {
+  long partialBytes() {
     return partialBytes;
   }
 

@@ -93,7 +93,8 @@ public sealed interface Message {
               });
       case Activity m -> Wire.frame(out, 7, _ -> writeActivity(out, m));
       case Relax m -> Wire.frame(out, 8, _ -> out.writeBoolean(m.relaxed));
-      case Marker m -> Wire.frame(
+      case Marker m ->
+          Wire.frame(
               out,
               5,
               _ -> {
@@ -132,8 +133,8 @@ public sealed interface Message {
                   in.readLong());
           case 6 -> new Subscribe(readRequest(in), Lane.BULK, readPosition(in));
           case 7 -> readActivity(in);
-case 8 -> new Relax(in.readBoolean());
-default -> throw new ProtocolException("unknown stream frame " + type);
+          case 8 -> new Relax(in.readBoolean());
+          default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {
       throw new ProtocolException("bytes follow stream frame " + type);

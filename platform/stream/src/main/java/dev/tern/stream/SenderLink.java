@@ -32,9 +32,9 @@ final class SenderLink implements LinkHandler {
   @Override
   public void opened(Link link) {
     this.link = link;
-takesRelax = false;
-relaxed = false;
-awaitsFirstFrame = true;
+    takesRelax = false;
+    relaxed = false;
+    awaitsFirstFrame = true;
     subscription.connected(this);
   }
 

@@ -64,7 +64,10 @@ public final class StreamReceiver {
     Function<Lane, List<Subscription>> subscribe =
         lane ->
             sendersByStream.stream()
-                .map(senders -> new Subscription(loop, receiver, lane, senders, tuning, this::queueDrain, this::heard))
+                .map(
+                    senders ->
+                        new Subscription(
+                            loop, receiver, lane, senders, tuning, this::queueDrain, this::heard))
                 .toList();
     this.streams = subscribe.apply(Lane.PROMPT);
     this.bulkLanes = consumer instanceof BulkConsumer ? subscribe.apply(Lane.BULK) : List.of();

@@ -1,15 +1,13 @@
 package dev.tern.stream;
 
-import dev.tern.node.Shard;
-import dev.tern.stream.Message.Activity;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
+import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import dev.tern.stream.Message.Activity;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +39,8 @@ public final class StreamSender {
   public StreamSender(Loop loop, Endpoint local, SnapshotSource snapshots, Tuning tuning) {
     this.loop = loop;
     this.tuning = tuning;
-this.snapshots = snapshots;
-allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
+    this.snapshots = snapshots;
+    allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
     this.refusals = new Refusals(loop);
     loop.execute(
         () -> {
@@ -65,8 +63,8 @@ allFlushedNanos = loop.nanoTime() - RELAXED_NANOS;
   public void start(Position position) {
     prompt = new History(position, tuning);
     bulk = new History(position, tuning);
-active = new ActiveShards();
-relayed = null;
+    active = new ActiveShards();
+    relayed = null;
     subscribers.forEach(Subscriber::historyReplaced);
   }
 
@@ -86,7 +84,7 @@ relayed = null;
   public void publish(Position position, GroupOutput output, @Nullable GroupOutput bulkOutput) {
     long now = loop.nanoTime();
     started(Lane.PROMPT).add(position, output, now);
-active.add(position.group(), output.keys());
+    active.add(position.group(), output.keys());
     if (bulkOutput == null) {
       started(Lane.BULK).advance(position);
     } else {
@@ -197,6 +195,6 @@ active.add(position.group(), output.keys());
 
   void left(Subscriber subscriber) {
     subscribers.remove(subscriber);
-demandChanged();
+    demandChanged();
   }
 }

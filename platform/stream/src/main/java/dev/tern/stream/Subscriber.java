@@ -41,9 +41,9 @@ final class Subscriber implements LinkHandler {
 
   private boolean turnQueued;
   private boolean welcome;
-private boolean sparse;
-private boolean relaxed;
-private long activitySent;
+  private boolean sparse;
+  private boolean relaxed;
+  private long activitySent;
 
   Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
     this.sender = sender;
@@ -173,11 +173,12 @@ private long activitySent;
 
   /** Whether it needs what has been published at once. */
   boolean pressing() {
-    return !sparse || (!relaxed && cursor != null && sender.activeAfter(destination, cursor.group()));
+    return !sparse
+        || (!relaxed && cursor != null && sender.activeAfter(destination, cursor.group()));
   }
 
   void historyReplaced() {
-activitySent = 0;
+    activitySent = 0;
     judge();
     queueTurn();
   }

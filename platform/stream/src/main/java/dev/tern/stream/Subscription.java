@@ -1,7 +1,5 @@
 package dev.tern.stream;
 
-import java.util.function.Consumer;
-import dev.tern.stream.Message.Activity;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Links;
 import dev.tern.node.Loop;
@@ -9,12 +7,14 @@ import dev.tern.node.ProtocolException;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Assembler.WholeGroup;
+import dev.tern.stream.Message.Activity;
 import dev.tern.stream.Message.Marker;
 import dev.tern.stream.Message.Receiver;
 import dev.tern.stream.Message.Records;
 import dev.tern.stream.Message.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,10 +44,10 @@ final class Subscription {
   private static final long MAX_PARTIAL_BYTES = 1L << 30;
 
   private final Loop loop;
-private final Receiver self;
+  private final Receiver self;
   private final Lane lane;
   private final Runnable onProgress;
-private final Consumer<Activity> onActivity;
+  private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
@@ -64,9 +64,15 @@ private final Consumer<Activity> onActivity;
   private int shard = -1;
 
   Subscription(
-      Loop loop, Receiver self, Lane lane, List<Endpoint> endpoints, Tuning tuning, Runnable onProgress, Consumer<Activity> onActivity) {
-this.loop = loop;
-this.onActivity = onActivity;
+      Loop loop,
+      Receiver self,
+      Lane lane,
+      List<Endpoint> endpoints,
+      Tuning tuning,
+      Runnable onProgress,
+      Consumer<Activity> onActivity) {
+    this.loop = loop;
+    this.onActivity = onActivity;
     this.self = self;
     this.lane = lane;
     this.onProgress = onProgress;
@@ -190,7 +196,9 @@ this.onActivity = onActivity;
         default -> throw new ProtocolException("a sender sent a receiver's frame");
       }
     } catch (Mismatch e) {
-      mismatched(e, sender.endpoint.toString()); } }
+      mismatched(e, sender.endpoint.toString());
+    }
+  }
 
   private void mismatched(Mismatch mismatch, String where) {
     StreamMetrics.MISMATCHES.inc();
@@ -261,8 +269,8 @@ this.onActivity = onActivity;
 
   /** Asks again where needed. Returns false if the stream can only go on from a new snapshot. */
   boolean tick() {
-pace();
-quietTicks++;
+    pace();
+    quietTicks++;
     if (assembler == null) {
       if (fetch != null && quietTicks >= snapshotTicks) {
         snapshotTicks = Math.min(2 * snapshotTicks, LONGEST_SNAPSHOT_TICKS);

@@ -14,6 +14,8 @@ public final class RaftNodes {
   /** A tick is the period of heartbeats, and of every check for lateness. */
   public static final int TICKS_PER_ELECTION_TIMEOUT = 4;
 
+  static final String GROUP = "tern";
+
   private static final int SNAPSHOT_PIECE_BYTES = 128 << 10;
 
   /** JRaft reads these once, so call this before anything uses it, the data folder included. */
@@ -40,7 +42,7 @@ public final class RaftNodes {
 
   public static synchronized NodeImpl create(String name) {
     Internals.loadKeepingSignal();
-    return new NodeImpl("tern", PeerNames.id(name));
+    return new NodeImpl(GROUP, PeerNames.id(name));
   }
 
   /**
