@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -83,7 +84,7 @@ class SequencerTest {
     announced.clear();
     stream(3000, 400);
     assertThat(announced).hasSizeBetween(1, 3);
-    world.run(ofNanos(5_000_000));
+    world.run(ofMillis(5));
     assertThat(announced.getLast()).isEqualTo(log.size());
   }
 

@@ -324,9 +324,8 @@ public final class InputLinks {
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
         case Frames.AWAITED -> {
-          long group = awaited = frame.readLong();
-          if (putOff
-              && reporters.values().stream().anyMatch(each -> each.progress().head() >= group)) {
+          awaited = frame.readLong();
+          if (putOff) {
             reportIfDue();
           }
         }
