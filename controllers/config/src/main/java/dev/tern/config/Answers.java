@@ -7,7 +7,6 @@ import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
@@ -42,6 +41,13 @@ final class Answers {
   private static final long MOST_BYTES_PER_TENANT = 16L << 20;
   private static final int PAGE_BYTES = 64 << 10;
   private static final int TABLE_BITS = 10;
+  private static final int PLACE_BITS = 38;
+
+  private static final int PAGE_NUMBERS = (1 << (PLACE_BITS - Short.SIZE)) - 1;
+
+  /** From feature level 5 on, so much of each entry is not counted: see {@link #isFull}. */
+  private static final int ORDINARY_BYTES = 96;
+
   private static final int HASH_BYTES = 24;
 
   /** Entries that no longer change, with the time of the last. */
@@ -58,9 +64,11 @@ final class Answers {
   /** All that a snapshot needs. The last page is the open one, and may be empty. */
   record Captured(long clock, long logTime, long openedAt, List<Page> pages) {}
 
-  /** From the first eight bytes of an entry to its page's number and its offset there. */
-  private final List<Long2LongOpenHashMap> tables =
-      Stream.generate(() -> new Long2LongOpenHashMap(0)).limit(1 << TABLE_BITS).toList();
+  /** From the first bytes of an entry to its {@link #place}. */
+  private final TaggedIndex[] tables =
+      Stream.generate(() -> new TaggedIndex(PLACE_BITS))
+          .limit(1 << TABLE_BITS)
+          .toArray(TaggedIndex[]::new);
 
   private final ArrayDeque<Page> closed = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<byte[]> closedByNumber = new Long2ObjectOpenHashMap<>();
@@ -73,12 +81,22 @@ final class Answers {
   private long clock;
   private long logTime;
   private long bytes;
+  private int level;
+
+  /** What is beyond {@link #ORDINARY_BYTES}, in all entries and in those of tenants. */
+  private long excess;
+
+  private long tenantsExcess;
+
+  /** Keeps the compiler from dropping the reads that fetch memory. */
+  long touched;
 
   /**
    * Moves the clock to a log entry's time, and forgets a little of what has expired. It steps back
    * as far as forward, so leaders whose clocks disagree cannot hurry it by taking turns.
    */
   void tick(long timeMillis, int level) {
+    this.level = level;
     long back = level >= FeatureLevel.GUESTS ? -LONGEST_STEP_MILLIS : 0;
     clock += Math.clamp(timeMillis - logTime, back, LONGEST_STEP_MILLIS);
     logTime = timeMillis;
@@ -89,8 +107,15 @@ final class Answers {
         i < 2 && !closed.isEmpty() && clock - closed.getFirst().writtenAt > KEPT_MILLIS;
         i++) {
       long number = openNumber - closed.size();
-      closedByNumber.remove(number);
-      count(closed.removeFirst(), number, -1, (high, place) -> table(high).remove(high, place));
+      closedByNumber.remove(number % PAGE_NUMBERS);
+      var entries = new LongArrayList();
+      count(closed.removeFirst(), number, -1, (high, place) -> addPair(entries, high, place));
+      for (int at = 0; at < entries.size(); at += 2) {
+        touched += touch(entries.getLong(at));
+      }
+      for (int at = 0; at < entries.size(); at += 2) {
+        table(entries.getLong(at)).remove(tag(entries.getLong(at)), entries.getLong(at + 1));
+      }
     }
   }
 
@@ -104,10 +129,11 @@ final class Answers {
     long high = key.high;
     long low = key.low;
     long body = key.ops;
-    long place = table(high).get(high);
-    if (place != 0) {
-      ByteBuf entry = page(place >>> Integer.SIZE).readerIndex((int) place + Long.BYTES);
-      if (entry.readLong() == low) {
+    TaggedIndex table = table(high);
+    long tag = tag(high);
+    for (int slot = table.first(tag); slot != TaggedIndex.END; slot = table.next(tag, slot)) {
+      ByteBuf entry = entry(table.value(slot));
+      if (entry.readLong() == high && entry.readLong() == low) {
         if (entry.readLong() != body) {
           throw new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another change");
         }
@@ -125,6 +151,11 @@ final class Answers {
     return result;
   }
 
+  /** For a {@link LookAhead}. It takes the first bytes of a key. */
+  long touch(long high) {
+    return table(high).touch(tag(high));
+  }
+
   long bytes() {
     return bytes;
   }
@@ -140,18 +171,10 @@ final class Answers {
    * table is sized once and filled while it is in the processor's cache.
    */
   void restore(Captured captured) {
-    List<LongArrayList> byTable = Stream.generate(LongArrayList::new).limit(tables.size()).toList();
+    List<LongArrayList> byTable = Stream.generate(LongArrayList::new).limit(tables.length).toList();
     for (int i = 0; i < captured.pages.size(); i++) {
       Page page = captured.pages.get(i);
-      count(
-          page,
-          openNumber,
-          1,
-          (high, place) -> {
-            LongArrayList pairs = byTable.get(tableNumber(high));
-            pairs.add(high);
-            pairs.add(place);
-          });
+      count(page, openNumber, 1, (high, at) -> addPair(byTable.get(tableNumber(high)), high, at));
       if (i < captured.pages.size() - 1) {
         addClosed(page);
       } else {
@@ -159,25 +182,36 @@ final class Answers {
         writtenAt = page.writtenAt;
       }
     }
-    IntStream.range(0, tables.size()).parallel().forEach(i -> fill(tables.get(i), byTable.get(i)));
+    IntStream.range(0, tables.length).parallel().forEach(i -> fill(tables[i], byTable.get(i)));
     clock = captured.clock;
     logTime = captured.logTime;
     openedAt = captured.openedAt;
   }
 
-  private static void fill(Long2LongOpenHashMap table, LongArrayList pairs) {
-    table.ensureCapacity(pairs.size() / 2);
+  private static void addPair(LongArrayList pairs, long high, long place) {
+    pairs.add(high);
+    pairs.add(place);
+  }
+
+  private static void fill(TaggedIndex table, LongArrayList pairs) {
+    table.resize(pairs.size() / 2 + pairs.size() / 16);
     for (int i = 0; i < pairs.size(); i += 2) {
-      table.put(pairs.getLong(i), pairs.getLong(i + 1));
+      table.add(tag(pairs.getLong(i)), pairs.getLong(i + 1));
     }
   }
 
-  /** Tenants get half of the room at most, so they cannot lock operators out. */
+  /**
+   * Tenants get half of the room at most, so they cannot lock operators out. The room bounds long
+   * answers. Ordinary ones are bounded by how fast changes are applied, and must not cap that rate.
+   */
   private boolean isFull(Access caller) {
-    return caller.isOperator()
-        ? bytes >= MOST_BYTES
-        : bytes - bytesByTenant.get(Access.OPERATOR.key()) >= MOST_BYTES / 2
-            || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
+    boolean all = level < FeatureLevel.GUESTS;
+    if (caller.isOperator()) {
+      return (all ? bytes : excess) >= MOST_BYTES;
+    }
+    return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess)
+            >= MOST_BYTES / 2
+        || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
   }
 
   static Refusal full() {
@@ -195,8 +229,8 @@ final class Answers {
     Wire.writeVarLong(open.writeLong(high).writeLong(low).writeLong(body), tenant);
     Wire.writeVarLong(open, answer.readableBytes());
     open.writeBytes(answer);
-    charge(tenant, open.writerIndex() - start);
-    table(high).put(high, openNumber << Integer.SIZE | start);
+    charge(tenant, open.writerIndex() - start, 1);
+    table(high).add(tag(high), place(openNumber, start));
     if (open.writerIndex() >= PAGE_BYTES) {
       closePage();
     }
@@ -209,7 +243,7 @@ final class Answers {
 
   private void addClosed(Page page) {
     closed.addLast(page);
-    closedByNumber.put(openNumber++, page.entries);
+    closedByNumber.put(openNumber++ % PAGE_NUMBERS, page.entries);
   }
 
   private Page openPage() {
@@ -223,26 +257,42 @@ final class Answers {
       int start = in.readerIndex();
       long high = in.getLong(start);
       int tenant = Wire.readVarInt(in.skipBytes(HASH_BYTES));
-      charge(tenant, (long) sign * (in.skipBytes(Wire.readCount(in)).readerIndex() - start));
-      each.accept(high, number << Integer.SIZE | start);
+      charge(tenant, in.skipBytes(Wire.readCount(in)).readerIndex() - start, sign);
+      each.accept(high, place(number, start));
     }
   }
 
-  private void charge(int tenant, long size) {
+  private void charge(int tenant, long length, int sign) {
+    long size = sign * length;
+    long beyond = sign * Math.max(0, length - ORDINARY_BYTES);
     bytes += size;
+    excess += beyond;
+    tenantsExcess += tenant == Access.OPERATOR.key() ? 0 : beyond;
     if (bytesByTenant.addTo(tenant, size) + size == 0) {
       bytesByTenant.remove(tenant);
     }
   }
 
-  private ByteBuf page(long number) {
-    return number == openNumber
-        ? open.duplicate()
-        : Unpooled.wrappedBuffer(closedByNumber.get(number));
+  /** An entry starts within its page's first {@link #PAGE_BYTES}. No place is 0. */
+  private static long place(long page, int start) {
+    return (1 + page % PAGE_NUMBERS) << Short.SIZE | start;
   }
 
-  private Long2LongOpenHashMap table(long high) {
-    return tables.get(tableNumber(high));
+  private ByteBuf entry(long place) {
+    long number = (place >>> Short.SIZE) - 1;
+    ByteBuf page =
+        number == openNumber % PAGE_NUMBERS
+            ? open.duplicate()
+            : Unpooled.wrappedBuffer(closedByNumber.get(number));
+    return page.readerIndex((char) place);
+  }
+
+  private TaggedIndex table(long high) {
+    return tables[tableNumber(high)];
+  }
+
+  private static long tag(long high) {
+    return high << TABLE_BITS;
   }
 
   private static int tableNumber(long high) {

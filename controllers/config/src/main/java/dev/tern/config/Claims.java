@@ -15,6 +15,11 @@ final class Claims {
     return in(scope).number(value);
   }
 
+  /** For a {@link LookAhead}. */
+  long touch(long scope, long value) {
+    return in(scope).touch(value);
+  }
+
   /** Passes on the scope's owners, in no order. */
   void forEachOwner(long scope, LongConsumer action) {
     in(scope).forEachNumber((_, owner) -> action.accept(owner));

@@ -68,8 +68,8 @@ public final class ConfigMachine {
 
   /**
    * Skips every number that a lost continuation of this state may have given out. Groups and
-   * revisions go on from the clock, at ten for each millisecond, which no cluster keeps up with. It
-   * also revokes every token, since any of them may have been revoked in what is lost.
+   * revisions go on from the clock, at a thousand for each millisecond, which no cluster keeps up
+   * with. It also revokes every token, since any of them may have been revoked in what is lost.
    *
    * @param begun whether {@link #begin} has just skipped the keys and seats
    * @return false if it did nothing, since an older member would not
@@ -78,7 +78,8 @@ public final class ConfigMachine {
     if (state.levels.current() < FeatureLevel.HISTORY) {
       return false;
     }
-    long first = Math.max(10 * timeMillis, Math.max(position().group(), state.revision) + 1);
+    int perMilli = state.levels.current() < FeatureLevel.GUESTS ? 10 : 1_000;
+    long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
     state.historyBegan = first;
@@ -188,9 +189,9 @@ public final class ConfigMachine {
       }
     }
     List<Result> results = new ArrayList<>(commands.size());
-    for (byte[] command : commands) {
+    for (Logged logged : new LookAhead(state).through(commands)) {
       try {
-        results.add(apply(new Logged(command), group, timeMillis));
+        results.add(apply(logged, group, timeMillis));
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
       }

@@ -18,6 +18,11 @@ final class Cursors {
     return stored == 0 ? otherwise : (int) (stored - 1);
   }
 
+  /** For a {@link LookAhead}. */
+  long touch(int scope) {
+    return places.touch(scope);
+  }
+
   void put(int scope, int place) {
     places = places.withNumber(edition, scope, place + 1L);
   }

@@ -56,13 +56,30 @@ final class Directory<H extends Holder> {
     if (isCalled(holder, name)) {
       return holder;
     }
-    holder = guess(name);
+    holder = guess(hash(name));
     return isCalled(holder, name) ? remember(holder) : null;
   }
 
   /** The holder whose name has the same hash. It reads nothing of the holder. */
-  @Nullable H guess(String name) {
-    return byName.get(HASHER.hashCharsToLong(name));
+  @Nullable H guess(long hashOfName) {
+    return byName.get(hashOfName);
+  }
+
+  static long hash(String name) {
+    return HASHER.hashCharsToLong(name);
+  }
+
+  /** For a {@link LookAhead}, as are the next two. */
+  long touch(long hashOfName) {
+    return byName.touch(hashOfName);
+  }
+
+  long touchKey(int key) {
+    return byKey.touch(key);
+  }
+
+  @Nullable H guessKey(int key) {
+    return byKey.get(key);
   }
 
   /** The owners by name. It never changes. */
@@ -87,7 +104,7 @@ final class Directory<H extends Holder> {
     H copy = maker.make(key, holder, edition);
     byKey = byKey.with(edition, key, copy);
     if (copy.owner != null) {
-      byName = byName.with(edition, HASHER.hashCharsToLong(copy.owner.name()), copy);
+      byName = byName.with(edition, hash(copy.owner.name()), copy);
     }
     earlier = last == holder ? earlier : last;
     last = copy;
@@ -99,7 +116,7 @@ final class Directory<H extends Holder> {
     H holder = toWrite(owner.key(), edition);
     holder.owner = owner;
     int before = byName.size();
-    byName = byName.with(edition, HASHER.hashCharsToLong(owner.name()), holder);
+    byName = byName.with(edition, hash(owner.name()), holder);
     if (byName.size() == before) {
       // The odds are below one in 10^13, and the next start draws another seed.
       throw new IllegalStateException("another name has the hash of " + owner.name());
@@ -110,7 +127,7 @@ final class Directory<H extends Holder> {
   void remove(Resource owner, long edition) {
     H holder = toWrite(owner.key(), edition);
     holder.owner = null;
-    byName = byName.with(edition, HASHER.hashCharsToLong(owner.name()), null);
+    byName = byName.with(edition, hash(owner.name()), null);
     inOrder = inOrder.minus(owner.name());
     dropIfUnused(holder, edition);
   }

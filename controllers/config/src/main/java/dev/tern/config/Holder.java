@@ -19,6 +19,18 @@ abstract class Holder {
     this.writer = writer;
   }
 
+  /** Steps of a {@link LookAhead}, each of which needs what the one before has fetched. */
+  abstract long touch(int step);
+
+  final long touchOwner(int step) {
+    Resource resource = owner;
+    return resource == null
+        ? 0
+        : step == 0
+            ? resource.key()
+            : step == 1 ? resource.name().length() : resource.name().charAt(0);
+  }
+
   /** Whether it holds nothing but its owner. */
   abstract boolean isEmpty();
 }

@@ -27,6 +27,7 @@ import org.pcollections.TreePMap;
  */
 final class Holdings extends Holder {
   private static final int LONG_LIST = 200;
+  private static final int ROW_BITS = 24;
   private static final int NAMES = 1;
   private static final int KEYS = 2;
   private static final int CLAIMS = 3;
@@ -39,7 +40,9 @@ final class Holdings extends Holder {
   /** By kind, its resources; and then by kind, the references to them from within the tenant. */
   private final int[] counts;
 
-  private RowIndex index;
+  /** Rows by name, by key and by claim. The row that a tag leads to must be checked. */
+  private TaggedIndex index;
+
   private RuleEstimate estimate;
 
   /** Who refers to each of its resources. Most tenants never ask, so it is made on first use. */
@@ -56,7 +59,7 @@ final class Holdings extends Holder {
     if (other == null) {
       records = new Records();
       counts = new int[2 * KINDS];
-      index = new RowIndex(0);
+      index = new TaggedIndex(ROW_BITS);
       estimate = new RuleEstimate();
     } else {
       records = other.records.copy();
@@ -71,7 +74,7 @@ final class Holdings extends Holder {
   /** Call before writing. */
   Holdings prepare(long edition) {
     if (index.edition != edition) {
-      index = new RowIndex(index, edition);
+      index = new TaggedIndex(index, edition);
       estimate = new RuleEstimate(estimate, edition);
       references = references == null ? null : references.copy();
     }
@@ -88,8 +91,8 @@ final class Holdings extends Holder {
   int row(Kind kind, String name) {
     byte[] bytes = name.getBytes(UTF_8);
     long tag = tag(kind, bytes);
-    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
-      int row = index.row(slot);
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      int row = (int) index.value(slot);
       if (records.isOf(row, kind) && records.isCalled(row, bytes)) {
         return row;
       }
@@ -99,9 +102,9 @@ final class Holdings extends Holder {
 
   int row(Kind kind, int key) {
     long tag = tag(kind, key);
-    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
-      if (records.isOf(index.row(slot), kind)) {
-        return index.row(slot);
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      if (records.isOf((int) index.value(slot), kind)) {
+        return (int) index.value(slot);
       }
     }
     return Records.NONE;
@@ -109,8 +112,8 @@ final class Holdings extends Holder {
 
   @Nullable Resource owner(Claim claim) {
     long tag = tag(claim);
-    for (int slot = index.first(tag); slot != RowIndex.END; slot = index.next(tag, slot)) {
-      Resource resource = records.resource(index.row(slot));
+    for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
+      Resource resource = records.resource((int) index.value(slot));
       if (requireNonNull(claim.unique().valueInTenant).applyAsLong(resource) == claim.value()) {
         return resource;
       }
@@ -199,9 +202,19 @@ final class Holdings extends Holder {
     return records.size() == 0;
   }
 
+  @Override
+  long touch(int step) {
+    return switch (step) {
+      case 0 -> key;
+      case 1 -> counts[0] + index.size() + records.size() + estimate.switches() + touchOwner(0);
+      case 2 -> index.length() + records.touch(false) + estimate.touch(false) + touchOwner(1);
+      default -> index.touch() + records.touch(true) + estimate.touch(true) + touchOwner(2);
+    };
+  }
+
   /** Makes room in the index for the records that were loaded. */
   void reserve() {
-    index.reserve(4 * records.size());
+    index.resize(4 * records.size());
   }
 
   /** Enters a row in the indexes or takes it out, but for its claims and references. */
@@ -253,17 +266,21 @@ final class Holdings extends Holder {
   }
 
   private static long tag(Kind kind, byte[] name) {
-    return RowIndex.tag(NAMES, (int) Directory.HASHER.hashBytesToLong(name) + kind.id());
+    return tag(NAMES, (int) Directory.HASHER.hashBytesToLong(name) + kind.id());
   }
 
   /** No two keys of a kind have the same tag. */
   private static long tag(Kind kind, int key) {
-    return RowIndex.tag(KEYS, spread(key, kind.id()));
+    return tag(KEYS, spread(key, kind.id()));
   }
 
   /** No two scopes have the same tag for one value, so a record need only show the value. */
   private static long tag(Claim claim) {
-    return RowIndex.tag(CLAIMS + claim.unique().index, spread(claim.scope(), claim.value()));
+    return tag(CLAIMS + claim.unique().index, spread(claim.scope(), claim.value()));
+  }
+
+  private static long tag(int sort, int hash) {
+    return (long) hash << Integer.SIZE | (long) sort << ROW_BITS;
   }
 
   /** For each salt it is one to one. */

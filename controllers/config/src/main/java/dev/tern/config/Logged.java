@@ -24,6 +24,8 @@ final class Logged {
   /** Its caller has no room for another answer, so the change may only take permissions away. */
   boolean roomIsFull;
 
+  private Answers.@Nullable Key key;
+  private @Nullable Access keyed;
   private final long preconditionHash;
   private final byte[] bytes;
   private final int changeFrom;
@@ -61,7 +63,11 @@ final class Logged {
     if (text == null) {
       return null;
     }
-    long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
-    return Answers.Key.of(caller, text, ops ^ preconditionHash);
+    if (!caller.equals(keyed)) {
+      long ops = Digests.HASH.hashBytesToLong(bytes, changeFrom, opsUntil - changeFrom);
+      key = Answers.Key.of(caller, text, ops ^ preconditionHash);
+      keyed = caller;
+    }
+    return key;
   }
 }

@@ -31,6 +31,7 @@ final class PortAllocator {
   private final Store store;
   private final Numbers numbers;
   private final Courtesy courtesy;
+  private final int rest;
   private final Set<Claim> claimed = new HashSet<>(4);
 
   /** The ofports that the change's ports had before it, with their tenants. */
@@ -43,6 +44,7 @@ final class PortAllocator {
     this.store = state.store;
     this.numbers = state.numbers;
     this.courtesy = new Courtesy(state.levels);
+    this.rest = ReleasedOfports.rest(state.levels.current());
   }
 
   /** Notes the ports' ofports, while the store is still as it was before the change. */
@@ -88,7 +90,7 @@ final class PortAllocator {
         .forEach(
             left ->
                 numbers.ofports.release(left.getLongKey(), left.getIntValue(), group, revision));
-    numbers.ofports.age(revision);
+    numbers.ofports.age(revision, rest);
     numbers.lastOffsets.putAll(lastOffsets);
     numbers.lastOfports.putAll(lastOfports);
   }

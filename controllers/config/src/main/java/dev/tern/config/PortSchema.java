@@ -190,10 +190,13 @@ final class PortSchema extends Schema<Port> {
       }
     }
     if (port.ifaceId() != null) {
-      long hash = Digests.HASH.hashCharsToLong(port.ifaceId());
-      claims.add(IFACE_IDS.claim(Unique.CLUSTER, hash));
+      claims.add(claimOf(port.ifaceId()));
     }
     return claims;
+  }
+
+  static Claim claimOf(String ifaceId) {
+    return IFACE_IDS.claim(Unique.CLUSTER, Digests.HASH.hashCharsToLong(ifaceId));
   }
 
   private static @Nullable Binding binding(Written it) {

@@ -91,6 +91,13 @@ final class Records {
     size--;
   }
 
+  /** For a {@link LookAhead}. */
+  long touch(boolean content) {
+    return content
+        ? LookAhead.touch(bytes, used) + LookAhead.touch(rows)
+        : bytes.length + rows.length;
+  }
+
   /** Gives back most of the spare room. */
   void trim() {
     repack(0, 8);

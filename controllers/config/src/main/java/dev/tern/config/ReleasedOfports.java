@@ -1,12 +1,14 @@
 package dev.tern.config;
 
 import dev.tern.config.Problem.Code;
-import dev.tern.config.Releases.Entry;
 import dev.tern.node.Digests;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an ofport from passing to another tenant while its switch may still hold the old tenant's
@@ -25,46 +28,107 @@ import java.util.stream.LongStream;
  * also <em>unsettled</em>, which never alters a choice but refuses the change.
  */
 final class ReleasedOfports {
-  static final int RESTING_CHANGES = 20_000;
+  /** For seats, which are only given out in a ring; and for ofports below feature level 5. */
+  static final int SHORT_REST = 20_000;
+
+  /** A port takes its ofport along. At 100,000 changes a second this is eight settling periods. */
+  static final int LONG_REST = 200_000;
+
   private static final long OFPORT_BITS = 0xffff;
 
-  record Release(int tenant, long group, long revision) {}
+  record Release(long slot, int tenant, long group, long revision) {}
 
-  private final RestingNumbers resting;
-  private final Releases unsettled;
+  /** A release that settling has passed over, or whose group was raised. */
+  private record Held(Release release, long place) {}
+
+  private final Releases releases;
+
+  /** Those up to this revision have rested. */
+  private long rested;
+
+  /** Those before this place are settled, unless they are {@link #held}. */
+  private long settledUntil = 1;
+
+  /** By slot. It is empty while all switches keep up. */
+  private SharedTable<Held> held = SharedTable.ofObjects();
+
+  private long edition = SharedTable.newEdition();
 
   ReleasedOfports() {
-    this(new RestingNumbers(), new Releases());
+    releases = new Releases();
   }
 
-  private ReleasedOfports(RestingNumbers resting, Releases unsettled) {
-    this.resting = resting;
-    this.unsettled = unsettled;
+  private ReleasedOfports(ReleasedOfports other) {
+    releases = other.releases.copy();
+    rested = other.rested;
+    settledUntil = other.settledUntil;
+    held = other.held;
+  }
+
+  /** For how many changes an ofport rests at this level. */
+  static int rest(int level) {
+    return level < FeatureLevel.GUESTS ? SHORT_REST : LONG_REST;
   }
 
   void release(long slot, int tenant, long group, long revision) {
-    Release release = new Release(tenant, group, revision);
-    resting.add(slot, release);
-    unsettled.add(slot, release);
+    releases.add(slot, tenant, group, revision);
+    if (held(slot) != null) {
+      held = held.with(edition, slot, null);
+    }
   }
 
   /** Called after every accepted change. */
-  void age(long revision) {
-    resting.age(revision);
+  void age(long revision, int rest) {
+    rested = Math.max(rested, revision - rest);
+    releases.expire(settledUntil, rested);
+  }
+
+  /** For a {@link LookAhead}. */
+  long touch(long slot) {
+    return releases.touch(slot);
   }
 
   boolean resting(long slot, int taker) {
-    Release release = resting.get(slot);
-    return release != null && release.tenant != taker;
+    long place = releases.last(slot);
+    Release release = place == Releases.NONE ? null : releases.release(place);
+    return release != null && release.revision > rested && release.tenant != taker;
   }
 
   boolean unsettled(long slot, int taker) {
-    Release release = unsettled.get(slot);
+    Release release = unsettled(slot);
     return release != null && release.tenant != taker;
   }
 
+  private @Nullable Release unsettled(long slot) {
+    Held found = held(slot);
+    if (found != null) {
+      return found.release;
+    }
+    long place = releases.last(slot);
+    return place < settledUntil ? null : releases.release(place);
+  }
+
+  private @Nullable Held held(long slot) {
+    return held.size() == 0 ? null : held.get(slot);
+  }
+
+  /** Oldest first. */
+  private List<Held> unsettled() {
+    List<Held> all = new ArrayList<>();
+    held.forEach(all::add);
+    releases.forEach(
+        settledUntil,
+        (release, place) -> {
+          if (held(release.slot) == null) {
+            all.add(new Held(release, place));
+          }
+        });
+    all.sort(Comparator.comparingLong(Held::place));
+    return all;
+  }
+
   void checkSettled(long slot, int taker) {
-    Release release = unsettled.get(slot);
+    Release release = unsettled(slot);
     if (release != null && release.tenant != taker) {
       throw new Refusal(
               Code.UNSETTLED,
@@ -79,11 +143,25 @@ final class ReleasedOfports {
 
   void settle(long group, LongStream laggingDatapaths) {
     LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths.map(datapath -> slot(datapath, 0)));
-    for (Entry entry : unsettled.all()) {
-      if (entry.release().group <= group && !lagging.contains(entry.slot() & ~OFPORT_BITS)) {
-        unsettled.remove(entry.slot());
+    for (; settledUntil < releases.end() && releases.group(settledUntil) <= group; settledUntil++) {
+      long slot = releases.slot(settledUntil);
+      if (lagging.contains(slot & ~OFPORT_BITS)
+          && releases.last(slot) == settledUntil
+          && held(slot) == null) {
+        hold(releases.release(settledUntil), settledUntil);
       }
     }
+    List<Held> all = new ArrayList<>();
+    held.forEach(all::add);
+    for (Held each : all) {
+      if (each.release.group <= group && !lagging.contains(each.release.slot & ~OFPORT_BITS)) {
+        held = held.with(edition, each.release.slot, null);
+      }
+    }
+  }
+
+  private void hold(Release release, long place) {
+    held = held.with(edition, release.slot, new Held(release, place));
   }
 
   /**
@@ -95,11 +173,11 @@ final class ReleasedOfports {
   IntStream registeredAgain(long datapathId, long group) {
     IntStream.Builder tenants = IntStream.builder();
     long datapath = slot(datapathId, 0);
-    for (Entry entry : unsettled.all()) {
-      if ((entry.slot() & ~OFPORT_BITS) == datapath) {
-        var again = new Release(entry.release().tenant, group, entry.release().revision);
-        unsettled.replace(new Entry(entry.slot(), again, entry.order()));
-        tenants.add(entry.release().tenant);
+    for (Held each : unsettled()) {
+      Release release = each.release;
+      if ((release.slot & ~OFPORT_BITS) == datapath) {
+        hold(new Release(release.slot, release.tenant, group, release.revision), each.place);
+        tenants.add(release.tenant);
       }
     }
     return tenants.build();
@@ -108,9 +186,9 @@ final class ReleasedOfports {
   /** The tenants that have left each datapath unconfirmed, by the datapath's slot 0. */
   Map<Long, Set<Integer>> departures() {
     Map<Long, Set<Integer>> left = new HashMap<>();
-    for (Entry entry : unsettled.all()) {
-      left.computeIfAbsent(entry.slot() & ~OFPORT_BITS, _ -> new HashSet<>())
-          .add(entry.release().tenant);
+    for (Held each : unsettled()) {
+      left.computeIfAbsent(each.release.slot & ~OFPORT_BITS, _ -> new HashSet<>())
+          .add(each.release.tenant);
     }
     return left;
   }
@@ -120,44 +198,44 @@ final class ReleasedOfports {
    */
   LongSet leftBy(Set<Integer> tenants, long group) {
     return LongOpenHashSet.toSet(
-        unsettled.all().stream()
-            .filter(
-                entry -> entry.release().group >= group && tenants.contains(entry.release().tenant))
-            .mapToLong(entry -> entry.slot() & ~OFPORT_BITS));
+        unsettled().stream()
+            .map(Held::release)
+            .filter(release -> release.group >= group && tenants.contains(release.tenant))
+            .mapToLong(release -> release.slot & ~OFPORT_BITS));
   }
 
   boolean awaitsSettling() {
-    return !unsettled.isEmpty();
+    return settledUntil < releases.end() || held.size() > 0;
   }
 
+  /** For reading only. */
   ReleasedOfports copy() {
-    return new ReleasedOfports(resting.copy(), unsettled.copy());
+    edition = SharedTable.newEdition();
+    return new ReleasedOfports(this);
   }
 
+  /** Writes those that rest, and then those that are unsettled. */
   void write(ByteBuf out) {
-    for (var releases : List.of(resting.inOrder(), unsettled.inOrder())) {
+    List<Release> resting = new ArrayList<>();
+    releases.forEach(releases.start(), (release, _) -> resting.add(release));
+    resting.removeIf(release -> release.revision <= rested);
+    for (var list : List.of(resting, unsettled().stream().map(Held::release).toList())) {
       Wire.writeList(
           out,
-          releases,
-          (to, entry) ->
-              to.writeLong(entry.slot())
-                  .writeInt(entry.release().tenant)
-                  .writeLong(entry.release().group)
-                  .writeLong(entry.release().revision));
+          list,
+          (to, it) ->
+              to.writeLong(it.slot).writeInt(it.tenant).writeLong(it.group).writeLong(it.revision));
     }
   }
 
   void read(ByteBuf in) {
     for (int count = Wire.readCount(in); count > 0; count--) {
-      resting.add(in.readLong(), readRelease(in));
+      releases.add(in.readLong(), in.readInt(), in.readLong(), in.readLong());
     }
+    settledUntil = releases.end();
     for (int count = Wire.readCount(in); count > 0; count--) {
-      unsettled.add(in.readLong(), readRelease(in));
+      hold(new Release(in.readLong(), in.readInt(), in.readLong(), in.readLong()), -count);
     }
-  }
-
-  private static Release readRelease(ByteBuf in) {
-    return new Release(in.readInt(), in.readLong(), in.readLong());
   }
 
   /**

@@ -104,6 +104,11 @@ public final class RuleEstimate {
     return switches;
   }
 
+  /** For a {@link LookAhead}. */
+  long touch(boolean content) {
+    return content ? counts.touch() : counts.size();
+  }
+
   int portsOn(int switchKey) {
     return (int) counts.number(place(ANY_GROUP, switchKey));
   }

@@ -150,7 +150,7 @@ final class Seating {
         }
       }
     }
-    seats.released.age(revision);
+    seats.released.age(revision, ReleasedOfports.SHORT_REST);
     seats.last.putAll(last);
   }
 

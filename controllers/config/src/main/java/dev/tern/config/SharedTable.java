@@ -1,5 +1,7 @@
 package dev.tern.config;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -14,54 +16,55 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from numbers to objects, or to numbers, that copies of the state share. It is a tree of
- * small hash tables, in no order. A write names an <em>edition</em> and returns the table to go on
- * with. It changes in place the parts that this edition made, and copies any other first. So a
- * table never changes once its writer has taken a new edition, and any thread may then read it.
+ * A map from numbers to objects, or to numbers, that copies of the state share. A write names an
+ * <em>edition</em> and returns the table to go on with. It changes in place the pages that this
+ * edition made, and copies any other first. So a table never changes once its writer has taken a
+ * new edition, and any thread may then read it.
  *
- * <p>A change visits about twenty tables, and few are in the processor's cache. A library's
- * persistent map waits for memory at each of its many levels, and copies them at every write.
+ * <p>It is an extendible hash table: the first bits of a hash choose a page, and a full page splits
+ * by itself. So a look-up waits for memory once at any size, where a library's persistent map waits
+ * at each of its many levels.
  */
 final class SharedTable<V> {
   /** Odd, so keys stay distinct; and random, so no tenant can choose keys that collide. */
   static final long SCATTER = ThreadLocalRandom.current().nextLong() | 1;
 
-  private static final int PART_BITS = 4;
-  private static final int PARTS = 1 << PART_BITS;
+  /** Those of each page. An only page may have fewer. */
+  private static final int SLOTS = 256;
 
-  /** A table with more entries is split into parts. This bounds what a write may have to copy. */
-  private static final int MOST_UNSPLIT = 384;
+  /** A page's words begin with its edition, its size, and how many bits its hashes share. */
+  private static final int EDITION = 0;
+
+  private static final int SIZE = 1;
+  private static final int DEPTH = 2;
+  private static final int HEAD = 3;
 
   private static final AtomicLong EDITIONS = new AtomicLong();
-  private static final SharedTable<Void> NUMBERS = new SharedTable<>(0, new long[2], null, null);
-  private static final SharedTable<?> OBJECTS =
-      new SharedTable<>(0, new long[1], new Object[1], null);
+  private static final SharedTable<Void> NUMBERS = new SharedTable<>(0, false, 1);
+  private static final SharedTable<?> OBJECTS = new SharedTable<>(0, true, 1);
 
   private final long edition;
 
-  /** Probed linearly: keys beside {@link #objects}, or else pairs of a key and its number. */
-  private final long[] words;
+  /** Each is probed linearly: keys beside {@link #objects}, or pairs of a key and its number. */
+  private long[][] pages;
 
-  private final @Nullable Object @Nullable [] objects;
-
-  /** If it is split. Its own arrays are then those of an empty table. */
-  private final SharedTable<V> @Nullable [] parts;
-
-  /** Kept here, so that a search need not wait for the array's length before it fetches a slot. */
-  private final int slots;
-
+  private @Nullable Object @Nullable [][] objects;
+  private int mask;
   private int size;
 
-  private SharedTable(
-      long edition,
-      long[] words,
-      @Nullable Object @Nullable [] objects,
-      SharedTable<V> @Nullable [] parts) {
+  private SharedTable(long edition, boolean ofObjects, int slots) {
     this.edition = edition;
-    this.words = words;
-    this.objects = objects;
-    this.parts = parts;
-    this.slots = objects == null ? words.length >> 1 : words.length;
+    mask = slots - 1;
+    objects = ofObjects ? new Object[][] {new Object[slots]} : null;
+    pages = new long[][] {newPage(0)};
+  }
+
+  private SharedTable(SharedTable<V> other, long edition) {
+    this.edition = edition;
+    pages = other.pages.clone();
+    objects = other.objects == null ? null : other.objects.clone();
+    mask = other.mask;
+    size = other.size;
   }
 
   static SharedTable<Void> ofNumbers() {
@@ -81,44 +84,58 @@ final class SharedTable<V> {
     return size;
   }
 
+  @SuppressWarnings("unchecked")
   @Nullable V get(long key) {
     long hash = hash(key);
-    SharedTable<V> leaf = leaf(hash);
-    return leaf.objectAt(leaf.find(key, hash));
+    int page = page(hash);
+    @Nullable Object[] values = requireNonNull(objects)[page];
+    return (V) values[find(pages[page], values, key, hash)];
   }
 
   /** The key's number, or 0. */
   long number(long key) {
     long hash = hash(key);
-    SharedTable<V> leaf = leaf(hash);
-    return leaf.numberAt(leaf.find(key, hash));
+    long[] words = pages[page(hash)];
+    return words[find(words, key, hash) + 1];
+  }
+
+  /** Starts to fetch the memory that the key needs. See {@link LookAhead}. */
+  long touch(long key) {
+    long hash = hash(key);
+    int page = page(hash);
+    int slot = (int) hash & mask;
+    return objects == null
+        ? pages[page][HEAD + 2 * slot]
+        : pages[page][HEAD + slot] + (objects[page][slot] == null ? 0 : 1);
+  }
+
+  /** The same for all of a table of numbers, if it has one page. */
+  long touch() {
+    return pages.length == 1 ? LookAhead.touch(pages[0]) : 0;
   }
 
   /** Null removes the key. */
   SharedTable<V> with(long writer, long key, @Nullable V object) {
-    return put(writer, 0, key, 0, object);
+    SharedTable<V> table = edition == writer ? this : new SharedTable<>(this, writer);
+    return table.put(key, 0, object);
   }
 
   /** 0 removes the key. */
   SharedTable<V> withNumber(long writer, long key, long number) {
-    return put(writer, 0, key, number, null);
+    SharedTable<V> table = edition == writer ? this : new SharedTable<>(this, writer);
+    return table.put(key, number, null);
   }
 
+  @SuppressWarnings("unchecked")
   void forEach(Consumer<? super V> action) {
-    visit(
-        (leaf, slot) -> {
-          V object = leaf.objectAt(slot);
-          if (object != null) {
-            action.accept(object);
-          }
-        });
+    visit((_, _, object) -> action.accept((V) requireNonNull(object)));
   }
 
   /** The objects in the order of their keys. It reads none of them, which would miss the cache. */
   List<V> inOrder() {
     var keys = new LongArrayList(size);
     List<V> found = new ArrayList<>(size);
-    visit((leaf, slot) -> keys.add(leaf.keyAt(slot)));
+    visit((key, _, _) -> keys.add(key));
     forEach(found::add);
     int[] places = IntStream.range(0, size).toArray();
     LongArrays.radixSortIndirect(places, keys.toLongArray(), false);
@@ -127,165 +144,180 @@ final class SharedTable<V> {
 
   /** Passes on each key and its number. */
   void forEachNumber(LongLongBiConsumer action) {
-    visit((leaf, slot) -> action.accept(leaf.keyAt(slot), leaf.numberAt(slot)));
+    visit((key, number, _) -> action.accept(key, number));
   }
 
-  private interface Visitor<V> {
-    void accept(SharedTable<V> leaf, int slot);
+  private interface Visitor {
+    void accept(long key, long number, @Nullable Object object);
   }
 
-  private void visit(Visitor<V> visitor) {
-    for (int i = 0; parts != null && i < PARTS; i++) {
-      parts[i].visit(visitor);
+  private void visit(Visitor visitor) {
+    for (int page = 0; page < pages.length; page += span(pages[page])) {
+      visit(pages[page], objects == null ? null : objects[page], visitor);
     }
-    for (int slot = 0; slot < slots; slot++) {
-      if (isUsed(slot)) {
-        visitor.accept(this, slot);
+  }
+
+  private static void visit(long[] words, @Nullable Object @Nullable [] values, Visitor visitor) {
+    for (int at = HEAD; at < words.length; at += values == null ? 2 : 1) {
+      if (values == null ? words[at + 1] != 0 : values[at - HEAD] != null) {
+        visitor.accept(
+            words[at],
+            values == null ? words[at + 1] : 0,
+            values == null ? null : values[at - HEAD]);
       }
     }
   }
 
-  private SharedTable<V> leaf(long hash) {
-    SharedTable<V> table = this;
-    for (int depth = 0; table.parts != null; depth++) {
-      table = table.parts[part(hash, depth)];
-    }
-    return table;
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private SharedTable<V> put(long writer, int depth, long key, long number, @Nullable V object) {
+  private SharedTable<V> put(long key, long number, @Nullable Object object) {
     long hash = hash(key);
-    SharedTable<V> table = edition == writer ? this : copy(writer);
-    SharedTable<V>[] split = table.parts;
-    if (split != null) {
-      SharedTable<V> part = split[part(hash, depth)];
-      table.size -= part.size;
-      SharedTable<V> written = part.put(writer, depth + 1, key, number, object);
-      table.size += written.size;
-      if (written != part) {
-        split[part(hash, depth)] = written;
+    int page = page(hash);
+    if (pages[page][EDITION] != edition) {
+      place(page, pages[page].clone(), objects == null ? null : objects[page].clone());
+    }
+    long[] words = pages[page];
+    if (number == 0 && object == null) {
+      remove(page, key, hash);
+      return pages.length > 1 && size < pages.length * (SLOTS / 32) ? rebuilt() : this;
+    }
+    if (words[SIZE] >= mask - mask / 8) {
+      grow(page);
+      return put(key, number, object);
+    }
+    boolean isNew;
+    if (objects == null) {
+      int at = find(words, key, hash);
+      isNew = words[at + 1] == 0;
+      words[at] = key;
+      words[at + 1] = number;
+    } else {
+      int slot = find(words, objects[page], key, hash);
+      isNew = objects[page][slot] == null;
+      words[HEAD + slot] = key;
+      objects[page][slot] = object;
+    }
+    words[SIZE] += isNew ? 1 : 0;
+    size += isNew ? 1 : 0;
+    return this;
+  }
+
+  /** Moves later entries up, so that no search ends early at the gap. */
+  private void remove(int page, long key, long hash) {
+    long[] words = pages[page];
+    @Nullable Object[] values = objects == null ? null : objects[page];
+    int width = values == null ? 2 : 1;
+    int gap = values == null ? (find(words, key, hash) - HEAD) / 2 : find(words, values, key, hash);
+    if (!isUsed(words, values, gap)) {
+      return;
+    }
+    for (int slot = (gap + 1) & mask; isUsed(words, values, slot); slot = (slot + 1) & mask) {
+      long moved = words[HEAD + width * slot];
+      if (((slot - (int) hash(moved)) & mask) >= ((slot - gap) & mask)) {
+        words[HEAD + width * gap] = moved;
+        if (values == null) {
+          words[HEAD + 2 * gap + 1] = words[HEAD + 2 * slot + 1];
+        } else {
+          values[gap] = values[slot];
+        }
+        gap = slot;
       }
-      return table.size < MOST_UNSPLIT / 4 ? table.rebuilt(depth) : table;
     }
-    int slot = table.find(key, hash);
-    if (number != 0 || object != null) {
-      table.size += table.isUsed(slot) ? 0 : 1;
-      table.set(slot, key, number, object);
-      return table.size * 4 > table.slots * 3 ? table.rebuilt(depth) : table;
+    words[HEAD + width * gap] = 0;
+    if (values == null) {
+      words[HEAD + 2 * gap + 1] = 0;
+    } else {
+      values[gap] = null;
     }
-    if (table.isUsed(slot)) {
-      table.free(slot);
-    }
-    return table.size < table.slots / 8 ? table.rebuilt(depth) : table;
+    words[SIZE]--;
+    size--;
   }
 
-  private SharedTable<V> copy(long writer) {
-    SharedTable<V> copy =
-        parts != null
-            ? new SharedTable<>(writer, words, objects, parts.clone())
-            : size == 0
-                ? unsplit(writer, 4)
-                : new SharedTable<>(
-                    writer,
-                    words.clone(),
-                    objects == null ? null : Arrays.copyOf(objects, objects.length),
-                    null);
-    copy.size = size;
-    return copy;
-  }
-
-  private SharedTable<V> unsplit(long writer, int room) {
-    return objects == null
-        ? new SharedTable<>(writer, new long[2 * room], null, null)
-        : new SharedTable<>(writer, new long[room], new Object[room], null);
-  }
-
-  /** The same entries, in the shape that suits their count. */
-  @SuppressWarnings({"unchecked", "rawtypes"})
-  private SharedTable<V> rebuilt(int depth) {
-    if (size <= MOST_UNSPLIT) {
-      SharedTable<V> table = unsplit(edition, HashCommon.arraySize(size + 1, 0.75f));
-      visit(
-          (from, slot) -> {
-            long key = from.keyAt(slot);
-            table.set(table.find(key, hash(key)), key, from.numberAt(slot), from.objectAt(slot));
-          });
-      table.size = size;
-      return table;
+  /** Doubles an only page that is small, and splits any other in two. */
+  private void grow(int page) {
+    long[] words = pages[page];
+    @Nullable Object[] values = objects == null ? null : objects[page];
+    if (mask + 1 < SLOTS) {
+      mask = Math.max(7, 2 * mask + 1);
+      place(0, newPage(0), values == null ? null : new Object[mask + 1]);
+    } else {
+      int first = page & -span(words);
+      if (span(words) == 1) {
+        pages = doubled(pages);
+        objects = objects == null ? null : doubled(objects);
+        first *= 2;
+      }
+      for (int half : new int[] {first, first + span(words) / 2}) {
+        place(half, newPage(words[DEPTH] + 1), values == null ? null : new Object[SLOTS]);
+      }
     }
-    SharedTable<V> empty = (SharedTable<V>) (objects == null ? NUMBERS : OBJECTS);
-    SharedTable<V>[] split = new SharedTable[PARTS];
-    Arrays.fill(split, empty);
-    visit(
-        (from, slot) -> {
-          long key = from.keyAt(slot);
-          int i = part(hash(key), depth);
-          split[i] =
-              split[i].put(edition, depth + 1, key, from.numberAt(slot), from.objectAt(slot));
-        });
-    SharedTable<V> table = new SharedTable<>(edition, empty.words, empty.objects, split);
-    table.size = size;
+    size -= (int) words[SIZE];
+    visit(words, values, (key, number, object) -> put(key, number, object));
+  }
+
+  private static <T> T[] doubled(T[] items) {
+    T[] twice = Arrays.copyOf(items, 2 * items.length);
+    Arrays.setAll(twice, i -> items[i / 2]);
+    return twice;
+  }
+
+  private SharedTable<V> rebuilt() {
+    var table = new SharedTable<V>(edition, objects != null, 8);
+    visit((key, number, object) -> table.put(key, number, object));
     return table;
+  }
+
+  private long[] newPage(long depth) {
+    long[] words = new long[HEAD + (objects == null ? 2 : 1) * (mask + 1)];
+    words[EDITION] = edition;
+    words[DEPTH] = depth;
+    return words;
+  }
+
+  /** Takes a page for this edition's own, and lets all its places lead to it. */
+  private void place(int page, long[] words, @Nullable Object @Nullable [] values) {
+    words[EDITION] = edition;
+    int first = page & -span(words);
+    Arrays.fill(pages, first, first + span(words), words);
+    if (objects != null) {
+      Arrays.fill(objects, first, first + span(words), values);
+    }
+  }
+
+  /** How many places lead to the page. */
+  private int span(long[] words) {
+    return pages.length >> words[DEPTH];
+  }
+
+  /** The place among the words of the key, or else of the free slot where it belongs. */
+  private int find(long[] words, long key, long hash) {
+    for (int slot = (int) hash & mask; ; slot = (slot + 1) & mask) {
+      int at = HEAD + 2 * slot;
+      if (words[at] == key || words[at + 1] == 0) {
+        return at;
+      }
+    }
   }
 
   /** The key's slot, or else the free one where it belongs. */
-  private int find(long key, long hash) {
-    int mask = slots - 1;
+  private int find(long[] words, @Nullable Object[] values, long key, long hash) {
     int slot = (int) hash & mask;
-    while (isUsed(slot) && keyAt(slot) != key) {
+    while (words[HEAD + slot] != key && isUsed(words, values, slot)) {
       slot = (slot + 1) & mask;
     }
     return slot;
   }
 
-  /** Moves later entries up, so that no search ends early at the gap. */
-  private void free(int used) {
-    int mask = slots - 1;
-    int gap = used;
-    for (int slot = (gap + 1) & mask; isUsed(slot); slot = (slot + 1) & mask) {
-      if (((slot - (int) hash(keyAt(slot))) & mask) >= ((slot - gap) & mask)) {
-        set(gap, keyAt(slot), numberAt(slot), objectAt(slot));
-        gap = slot;
-      }
-    }
-    set(gap, 0, 0, null);
-    size--;
-  }
-
-  private void set(int slot, long key, long number, @Nullable V object) {
-    if (objects == null) {
-      words[2 * slot] = key;
-      words[2 * slot + 1] = number;
-    } else {
-      words[slot] = key;
-      objects[slot] = object;
-    }
-  }
-
   /** A free slot has key 0. Loading another key's object would make the collector visit it. */
-  private boolean isUsed(int slot) {
-    return objects == null ? words[2 * slot + 1] != 0 : words[slot] != 0 || objects[slot] != null;
-  }
-
-  private long keyAt(int slot) {
-    return words[objects == null ? 2 * slot : slot];
-  }
-
-  private long numberAt(int slot) {
-    return objects == null ? words[2 * slot + 1] : 0;
-  }
-
-  @SuppressWarnings("unchecked")
-  private @Nullable V objectAt(int slot) {
-    return objects == null ? null : (V) objects[slot];
+  private static boolean isUsed(long[] words, @Nullable Object @Nullable [] values, int slot) {
+    return values == null
+        ? words[HEAD + 2 * slot + 1] != 0
+        : words[HEAD + slot] != 0 || values[slot] != null;
   }
 
   private static long hash(long key) {
     return HashCommon.mix(key * SCATTER);
   }
 
-  private static int part(long hash, int depth) {
-    return (int) (hash << (depth * PART_BITS) >>> (Long.SIZE - PART_BITS));
+  private int page(long hash) {
+    return (int) (((hash >>> Integer.SIZE) * pages.length) >>> Integer.SIZE);
   }
 }

@@ -179,6 +179,15 @@ final class Store implements Resources {
         : tenantByKey.get(index(kind)).number(key) != 0;
   }
 
+  /** For a {@link LookAhead}, as is the next. */
+  long touch(Kind kind, int key) {
+    return tenantByKey.get(index(kind)).touch(key);
+  }
+
+  long touch(Claim claim) {
+    return claims[claim.unique().index].touch(claim.scope(), claim.value());
+  }
+
   private Holdings holdingsWith(Kind kind, int key) {
     Holdings holdings = holdings(current);
     if (holdings.row(kind, key) != Records.NONE) {

@@ -53,7 +53,7 @@ final class Unique {
     return this;
   }
 
-  /** Its values are small numbers, and are kept with their switch. */
+  /** Its values have 16 bits, and are kept with their switch. */
   Unique onSwitch() {
     onSwitch = true;
     return this;

@@ -83,7 +83,7 @@ class AllocationTest {
     driver.accept("patch port bolt/a {switch: 'hv-1'}");
     assertThat(driver.field("port bolt/a", "ofport")).isEqualTo("1");
     Change filler = new Change(OperationParser.change(Driver.body("put tenant bolt")), null);
-    for (int i = 0; i < ReleasedOfports.RESTING_CHANGES; i++) {
+    for (int i = 0; i < ReleasedOfports.LONG_REST; i++) {
       driver.submit(Caller.OPERATOR, filler);
     }
     assertThat(driver.refuse("patch port bolt/b {switch: 'hv-1'}")).startsWith("503");
