@@ -64,7 +64,8 @@ final class AnswerCodec {
 
   private static void writeAccepted(ByteBuf out, List<Operation> ops, Result.Accepted accepted) {
     // What no later operation wrote was written by the first; most changes have only that one.
-    Map<ResourceName, Integer> lastWrite = HashMap.newHashMap(ops.size());
+    Map<ResourceName, Integer> lastWrite =
+        ops.size() == 1 ? Map.of() : HashMap.newHashMap(ops.size());
     for (int i = 1; i < ops.size(); i++) {
       lastWrite.put(ops.get(i).target(), i);
     }

@@ -2,7 +2,6 @@ package dev.tern.config;
 
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -27,9 +26,9 @@ final class Cursors {
     places = places.withNumber(edition, scope, place + 1L);
   }
 
-  void putAll(Int2IntMap moved) {
-    if (!moved.isEmpty()) {
-      moved.int2IntEntrySet().forEach(entry -> put(entry.getIntKey(), entry.getIntValue()));
+  void putAll(SmallMap moved) {
+    for (int i = 0; i < moved.size(); i++) {
+      put((int) moved.key(i), moved.value(i));
     }
   }
 

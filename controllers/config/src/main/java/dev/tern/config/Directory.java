@@ -111,7 +111,7 @@ final class Directory<H extends Holder> {
     return copy;
   }
 
-  /** The name must be free. */
+  /** The name must be free. {@link #sort} must follow. */
   void add(Resource owner, long edition) {
     H holder = toWrite(owner.key(), edition);
     holder.owner = owner;
@@ -121,6 +121,10 @@ final class Directory<H extends Holder> {
       // The odds are below one in 10^13, and the next start draws another seed.
       throw new IllegalStateException("another name has the hash of " + owner.name());
     }
+  }
+
+  /** It touches nothing else, so a load can leave it to another thread. */
+  void sort(Resource owner) {
     inOrder = inOrder.plus(owner.name(), owner);
   }
 

@@ -114,8 +114,9 @@ final class FieldSet<R> {
     lists.add(new Listed<>(field, ValueType.NAME));
     referring.add(
         (saved, references) -> {
-          for (int key : keysOf.apply(saved)) {
-            references.add(target, key);
+          List<Integer> keys = keysOf.apply(saved);
+          for (int i = 0; i < keys.size(); i++) {
+            references.add(target, keys.get(i));
           }
         });
     return show(
@@ -167,15 +168,21 @@ final class FieldSet<R> {
     field.inner = inner;
     lists.add(new Listed<>(field, item));
     referring.add(
-        (saved, references) ->
-            values.apply(saved).forEach(each -> inner.findReferences(each, references)));
+        (saved, references) -> {
+          List<E> all = inner.referring.isEmpty() ? List.of() : values.apply(saved);
+          for (int i = 0; i < all.size(); i++) {
+            inner.findReferences(all.get(i), references);
+          }
+        });
     return show(
         field,
         (saved, others) -> {
           List<E> all = values.apply(saved);
-          return all.isEmpty()
-              ? List.of()
-              : all.stream().map(each -> inner.of(each, others)).toList();
+          Fields[] shown = new Fields[all.size()];
+          for (int i = 0; i < shown.length; i++) {
+            shown[i] = inner.of(all.get(i), others);
+          }
+          return List.of(shown);
         });
   }
 

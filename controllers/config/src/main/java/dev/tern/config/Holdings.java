@@ -90,7 +90,7 @@ final class Holdings extends Holder {
   /** Or {@link Records#NONE}, as are those below. */
   int row(Kind kind, String name) {
     byte[] bytes = name.getBytes(UTF_8);
-    long tag = tag(kind, bytes);
+    long tag = nameTag(kind, Directory.HASHER.hashBytesToLong(bytes));
     for (int slot = index.first(tag); slot != TaggedIndex.END; slot = index.next(tag, slot)) {
       int row = (int) index.value(slot);
       if (records.isOf(row, kind) && records.isCalled(row, bytes)) {
@@ -164,7 +164,8 @@ final class Holdings extends Holder {
       records.forEach(
           row -> {
             Resource from = records.resource(row);
-            Schema.of(from.kind()).findReferences(from, (kind, key) -> note(from, kind, key, true));
+            Schema.of(from.kind())
+                .findReferences(from, (kind, key) -> note(Store.id(from), kind, key, true));
           });
     }
     references.forEachOwner(Store.id(to), action);
@@ -219,9 +220,9 @@ final class Holdings extends Holder {
 
   /** Enters a row in the indexes or takes it out, but for its claims and references. */
   void index(int row, Resource resource, boolean present) {
-    Kind kind = resource.kind();
-    set(tag(kind, resource.name().getBytes(UTF_8)), row, present);
-    set(tag(kind, resource.key()), row, present);
+    Kind kind = records.kind(row);
+    set(nameTag(kind, records.hashOfName(row)), row, present);
+    set(tag(kind, records.key(row)), row, present);
     counts[Store.index(kind)] += present ? 1 : -1;
     estimate.count(resource, present ? 1 : -1);
     if (resource instanceof Subnet subnet) {
@@ -236,15 +237,14 @@ final class Holdings extends Holder {
     set(tag(claim), row, held);
   }
 
-  void refer(Resource from, Kind kind, int key, boolean present) {
+  void refer(long from, Kind kind, int key, boolean present) {
     counts[KINDS + Store.index(kind)] += present ? 1 : -1;
     note(from, kind, key, present);
   }
 
-  private void note(Resource from, Kind kind, int key, boolean present) {
+  private void note(long from, Kind kind, int key, boolean present) {
     if (references != null && kind.inTenant()) {
-      long id = Store.id(from);
-      references.set(index.edition, Store.id(kind, key), id, present ? id : Resource.NO_KEY);
+      references.set(index.edition, Store.id(kind, key), from, present ? from : Resource.NO_KEY);
     }
   }
 
@@ -265,8 +265,8 @@ final class Holdings extends Holder {
     }
   }
 
-  private static long tag(Kind kind, byte[] name) {
-    return tag(NAMES, (int) Directory.HASHER.hashBytesToLong(name) + kind.id());
+  private static long nameTag(Kind kind, long hash) {
+    return tag(NAMES, (int) hash + kind.id());
   }
 
   /** No two keys of a kind have the same tag. */

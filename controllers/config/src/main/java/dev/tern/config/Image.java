@@ -321,8 +321,10 @@ public final class Image {
     }
 
     var loader = new Loader(state.store);
+    ByteBuf block = Unpooled.buffer();
     for (int left = in.readInt(); left > 0; left--) {
-      ByteBuf block = Unpooled.wrappedBuffer(readBlock(in));
+      int size = in.readInt();
+      in.readFully(block.clear().ensureWritable(size).writerIndex(size).array(), 0, size);
       for (int count = Wire.readCount(block); count > 0; count--) {
         if (version >= 3) {
           int length = block.readInt();

@@ -138,10 +138,8 @@ final class LookAhead {
       Guess guess = guesses[i];
       Holdings holdings = guess.holdings;
       if (holdings != null && guess.op.target().kind() == Kind.PORT) {
-        int row = holdings.row(Kind.PORT, guess.op.target().name());
         String subnet = guess.op.fields().get(PortSchema.SUBNET);
-        if (row != Records.NONE) {
-          Port old = (Port) holdings.records.resource(row);
+        if (store.find(holdings, Kind.PORT, guess.op.target().name()) instanceof Port old) {
           guess.old = old;
           guess.ifaceId = old.ifaceId() == null ? null : PortSchema.claimOf(old.ifaceId());
         } else if (subnet != null) {
@@ -164,12 +162,11 @@ final class LookAhead {
           old == null ? numbers.lastOffsets.touch(guess.subnet) : store.touch(Kind.PORT, old.key());
       if (old != null && old.binding() != null) {
         sum += store.switches.touchKey(old.binding().switchKey());
+        sum += state.upPorts.touch(old.binding().switchKey());
       }
       if (guess.to != null) {
-        sum += store.switches.touchKey(guess.to.key);
         sum += numbers.lastOfports.touch(guess.to.key) + numbers.seats.last.touch(guess.to.key);
       }
-      sum += guess.holdings == null ? 0 : store.tenants.touchKey(guess.holdings.key);
     }
     touched += sum;
   }

@@ -2,35 +2,58 @@ package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Folds changes into one record for each resource. One that came and went leaves none. */
 final class NetEffect implements Transaction.Effects {
-  private final Long2ObjectLinkedOpenHashMap<ConfigRecord> records =
-      new Long2ObjectLinkedOpenHashMap<>(2);
-  private final LongOpenHashSet created = new LongOpenHashSet(2);
+  private static final int NONE = -1;
+
+  private final List<@Nullable ConfigRecord> records = new ArrayList<>();
+  private final SmallMap places = new SmallMap();
+  private final BitSet created = new BitSet();
 
   @Override
   public void saved(Resource resource, boolean isNew) {
-    records.put(Store.id(resource), new ConfigRecord.Put(resource));
+    int place = placeOf(resource);
+    records.set(place, new ConfigRecord.Put(resource));
     if (isNew) {
-      created.add(Store.id(resource));
+      created.set(place);
     }
   }
 
   @Override
   public void deleted(Resource resource) {
-    long id = Store.id(resource);
-    if (created.remove(id)) {
-      records.remove(id);
+    int place = placeOf(resource);
+    if (created.get(place)) {
+      records.set(place, null);
+      places.put(Store.id(resource), NONE);
     } else {
-      records.put(id, new ConfigRecord.Delete(resource.kind(), resource.tenant(), resource.key()));
+      records.set(
+          place, new ConfigRecord.Delete(resource.kind(), resource.tenant(), resource.key()));
     }
   }
 
+  private int placeOf(Resource resource) {
+    long id = Store.id(resource);
+    int place = places.getOrDefault(id, NONE);
+    if (place != NONE) {
+      return place;
+    }
+    places.put(id, records.size());
+    records.add(null);
+    return records.size() - 1;
+  }
+
   List<ConfigRecord> records() {
-    return List.copyOf(records.values());
+    List<ConfigRecord> left = new ArrayList<>(records.size());
+    for (ConfigRecord record : records) {
+      if (record != null) {
+        left.add(record);
+      }
+    }
+    return left;
   }
 }

@@ -7,8 +7,6 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +14,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Settles the address, MAC and ofport of a change's ports, in three passes so that the order of the
@@ -26,19 +25,23 @@ final class PortAllocator {
   /** Locally administered; the port's key fills the last four bytes. */
   private static final long MAC_PREFIX = 0x0674_0000_0000L;
 
+  private static final int IN_USE = -1;
+
   private record Placed(Draft draft, int tenant, Subnet subnet, int switchKey) {}
 
   private final Store store;
   private final Numbers numbers;
   private final Courtesy courtesy;
   private final int rest;
-  private final Set<Claim> claimed = new HashSet<>(4);
+
+  /** What the ports have so far. A lone port cannot clash with itself, and needs none. */
+  private @Nullable Set<Claim> claimed;
 
   /** The ofports that the change's ports had before it, with their tenants. */
-  private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(1);
+  private final SmallMap vacated = new SmallMap();
 
-  private final Int2IntOpenHashMap lastOffsets = new Int2IntOpenHashMap(0);
-  private final Int2IntOpenHashMap lastOfports = new Int2IntOpenHashMap(0);
+  private final SmallMap lastOffsets = new SmallMap();
+  private final SmallMap lastOfports = new SmallMap();
 
   PortAllocator(State state) {
     this.store = state.store;
@@ -73,6 +76,7 @@ final class PortAllocator {
         throw draft.blame(refusal);
       }
     }
+    claimed = ports.size() > 1 ? new HashSet<>() : null;
     pass(ports, this::claimFirm);
     pass(ports, this::claimLoose);
     pass(ports, this::claimNew);
@@ -80,16 +84,16 @@ final class PortAllocator {
 
   /** Releases the ofports that no port has now, and makes the next change carry on from here. */
   void commit(List<Draft> drafts, long group, long revision) {
-    for (Draft draft : drafts) {
-      if (draft.after instanceof Port port && port.binding() != null) {
-        vacated.remove(slot(port.binding().switchKey(), port.binding().ofport()));
+    for (int i = 0; vacated.size() > 0 && i < drafts.size(); i++) {
+      if (drafts.get(i).after instanceof Port port && port.binding() != null) {
+        vacated.put(slot(port.binding().switchKey(), port.binding().ofport()), IN_USE);
       }
     }
-    vacated
-        .long2IntEntrySet()
-        .forEach(
-            left ->
-                numbers.ofports.release(left.getLongKey(), left.getIntValue(), group, revision));
+    for (int i = 0; i < vacated.size(); i++) {
+      if (vacated.value(i) != IN_USE) {
+        numbers.ofports.release(vacated.key(i), vacated.value(i), group, revision);
+      }
+    }
     numbers.ofports.age(revision, rest);
     numbers.lastOffsets.putAll(lastOffsets);
     numbers.lastOfports.putAll(lastOfports);
@@ -116,11 +120,11 @@ final class PortAllocator {
       if (!port.subnet.cidr().hasHost(ip)) {
         throw Resolver.outside(draft, PortSchema.IP, port.subnet.cidr());
       }
-      claimed.add(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip));
+      var _ = claim(PortSchema.IPS.claim(port.tenant, port.subnet.key(), ip));
     }
     Long mac = draft.fields().get(PortSchema.MAC);
     if (mac != null && !draft.isLoose(PortSchema.MAC)) {
-      claimed.add(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac));
+      var _ = claim(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac));
     }
     Integer ofport = draft.fields().get(PortSchema.OFPORT);
     if (ofport != null && port.switchKey == Resource.NO_KEY) {
@@ -138,7 +142,7 @@ final class PortAllocator {
       if (!store.isTaken(claim)) {
         numbers.ofports.checkSettled(slot, port.tenant);
       }
-      claimed.add(claim);
+      var _ = claim(claim);
     }
   }
 
@@ -211,8 +215,7 @@ final class PortAllocator {
    * Takes the first number from 1 to {@code most} after the scope's last, wrapping once; or gives
    * 0.
    */
-  private static int next(
-      Int2IntOpenHashMap drafted, Cursors saved, int scope, int most, IntPredicate take) {
+  private static int next(SmallMap drafted, Cursors saved, int scope, int most, IntPredicate take) {
     int number = drafted.getOrDefault(scope, saved.getOrDefault(scope, 0));
     for (int tried = 0; tried < most; tried++) {
       number = number >= most ? 1 : number + 1;
@@ -230,7 +233,11 @@ final class PortAllocator {
   }
 
   private boolean take(Claim claim) {
-    return !store.isTaken(claim) && claimed.add(claim);
+    return !store.isTaken(claim) && claim(claim);
+  }
+
+  private boolean claim(Claim claim) {
+    return claimed == null || claimed.add(claim);
   }
 
   private boolean takeOfport(Placed port, int ofport) {

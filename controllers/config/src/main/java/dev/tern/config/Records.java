@@ -75,7 +75,7 @@ final class Records {
       rows[at + LENGTH] = 0;
       int room = room(length);
       if (used + room > bytes.length) {
-        repack(room, 4);
+        repack(room, 6);
       }
       rows[at] = used;
       rows[at + ROOM] = room;
@@ -98,9 +98,15 @@ final class Records {
         : bytes.length + rows.length;
   }
 
-  /** Gives back most of the spare room. */
-  void trim() {
-    repack(0, 8);
+  /** Makes room for so many more records, of so many bytes in all. */
+  void reserve(int count, int length) {
+    int room = length + count * (2 * ALIGNMENT - 1);
+    if (used + room > bytes.length) {
+      repack(room, used == 0 ? Integer.MAX_VALUE : 2);
+    }
+    if (WIDTH * (rowCount + count) > rows.length) {
+      rows = Arrays.copyOf(rows, WIDTH * (rowCount + rowCount / 4 + count + 2));
+    }
   }
 
   /** Drops the holes, and leaves room for some bytes and for a part of the rest again. */
@@ -109,7 +115,7 @@ final class Records {
     for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
       live += rows[at + LENGTH] > 0 ? room(rows[at + LENGTH]) : 0;
     }
-    byte[] packed = new byte[live + Math.max(live / part, 256)];
+    byte[] packed = new byte[live + Math.max(live / part, 192)];
     used = 0;
     for (int at = 0; at < WIDTH * rowCount; at += WIDTH) {
       int length = rows[at + LENGTH];
@@ -161,6 +167,11 @@ final class Records {
   String name(int row) {
     int at = nameAt(row);
     return new String(bytes, after(at), numberAt(bytes, at), UTF_8);
+  }
+
+  long hashOfName(int row) {
+    int at = nameAt(row);
+    return Directory.HASHER.hashBytesToLong(bytes, after(at), numberAt(bytes, at));
   }
 
   boolean isCalled(int row, byte[] name) {

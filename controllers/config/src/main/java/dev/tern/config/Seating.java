@@ -6,9 +6,6 @@ import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +23,13 @@ final class Seating {
   private final Courtesy courtesy;
 
   /** The numbers that the change's ports had before it, with their tenants. */
-  private final Long2IntLinkedOpenHashMap vacated = new Long2IntLinkedOpenHashMap(1);
+  private final SmallMap vacated = new SmallMap();
 
   /** Those of them whose release no ofport's stands for, as a sign that a tenant left a switch. */
-  private final LongOpenHashSet withoutOfport = new LongOpenHashSet(0);
+  private final SmallMap withoutOfport = new SmallMap();
 
-  private final LongOpenHashSet kept = new LongOpenHashSet(1);
-  private final Int2IntOpenHashMap last = new Int2IntOpenHashMap(0);
+  private final SmallMap kept = new SmallMap();
+  private final SmallMap last = new SmallMap();
 
   Seating(State state) {
     this.store = state.store;
@@ -51,7 +48,7 @@ final class Seating {
           vacated.put(slot(node, old.seat()), draft.before.tenant());
           vacated.put(slot(node, old.zone()), draft.before.tenant());
           if (old.ofport() == 0) {
-            withoutOfport.add(slot(node, old.seat()));
+            withoutOfport.put(slot(node, old.seat()), 0);
           }
         }
       }
@@ -80,8 +77,8 @@ final class Seating {
               : had.seat() != wanted.ofport() && Objects.equals(old.ifaceId(), ifaceId);
       binding =
           wanted.at(stays ? had.seat() : next(node, port.tenant(), wanted.ofport()), had.zone());
-      kept.add(slot(node, binding.seat()));
-      kept.add(slot(node, binding.zone()));
+      kept.put(slot(node, binding.seat()), 0);
+      kept.put(slot(node, binding.zone()), 0);
     } else {
       int seat = next(node, port.tenant(), wanted.ofport());
       binding = wanted.at(seat, seat);
@@ -124,8 +121,8 @@ final class Seating {
       int seat = next(node, tenant, 0);
       return new Binding(switchKey, node.tunnelIp(), 0, seat, seat);
     }
-    kept.add(slot(node, had.seat()));
-    kept.add(slot(node, had.zone()));
+    kept.put(slot(node, had.seat()), 0);
+    kept.put(slot(node, had.zone()), 0);
     return new Binding(switchKey, node.tunnelIp(), 0, had.seat(), had.zone());
   }
 
@@ -142,11 +139,11 @@ final class Seating {
 
   /** Releases the numbers that no port has now, and makes the next change carry on from here. */
   void commit(long group, long revision) {
-    for (var left : vacated.long2IntEntrySet()) {
-      if (!kept.contains(left.getLongKey())) {
-        seats.released.release(left.getLongKey(), left.getIntValue(), group, revision);
-        if (withoutOfport.contains(left.getLongKey())) {
-          departures.release(left.getLongKey(), left.getIntValue(), group, revision);
+    for (int i = 0; i < vacated.size(); i++) {
+      if (!kept.containsKey(vacated.key(i))) {
+        seats.released.release(vacated.key(i), vacated.value(i), group, revision);
+        if (withoutOfport.containsKey(vacated.key(i))) {
+          departures.release(vacated.key(i), vacated.value(i), group, revision);
         }
       }
     }
@@ -157,8 +154,8 @@ final class Seating {
   /** A seat that equalled the ofport would look like that of a port plugged by number. */
   private int next(Switch node, int tenant, int ofport) {
     int key = node.key();
-    int place =
-        last.getOrDefault(key, seats.last.getOrDefault(key, identities.draw(key, Seats.COUNT)));
+    int place = last.getOrDefault(key, seats.last.getOrDefault(key, -1));
+    place = place < 0 ? identities.draw(key, Seats.COUNT) : place;
     for (int tried = 0; tried < Seats.COUNT; tried++) {
       place = place % Seats.COUNT + 1;
       int seat = Binding.FIRST_SEAT + place - 1;

@@ -179,7 +179,7 @@ final class SharedTable<V> {
       remove(page, key, hash);
       return pages.length > 1 && size < pages.length * (SLOTS / 32) ? rebuilt() : this;
     }
-    if (words[SIZE] >= mask - mask / 8) {
+    if (words[SIZE] >= mask - mask / 5) {
       grow(page);
       return put(key, number, object);
     }

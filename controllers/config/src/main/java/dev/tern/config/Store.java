@@ -37,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 final class Store implements Resources {
   private static final Holdings NOTHING = new Holdings(Resource.NO_KEY, null, 0);
 
+  private static final int RECENT_BITS = 8;
+
+  private record Known(long id, Resource resource) {}
+
   final Directory<Holdings> tenants;
   final Directory<Host> switches;
 
@@ -58,8 +62,8 @@ final class Store implements Resources {
   /** That of the resources themselves, which can be frozen alone. */
   private long recordsEdition = SharedTable.newEdition();
 
-  /** By kind, the resource that was used last. Readers may race to set it. */
-  private final @Nullable Resource[] recent = new Resource[Operation.KINDS.size()];
+  /** Resources that were decoded or added lately, by {@link #slot}. Readers may race to set it. */
+  private final @Nullable Known[] recent = new Known[1 << RECENT_BITS];
 
   /** The tenant that was used last, where a key is looked for first. */
   private int current;
@@ -69,7 +73,8 @@ final class Store implements Resources {
   Store() {
     tenants = new Directory<>(Holdings::new);
     switches = new Directory<>(Host::new);
-    tenantByKey = new ArrayList<>(Collections.nCopies(recent.length, SharedTable.ofNumbers()));
+    tenantByKey =
+        new ArrayList<>(Collections.nCopies(Operation.KINDS.size(), SharedTable.ofNumbers()));
     claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
     references = new Claims();
   }
@@ -146,12 +151,17 @@ final class Store implements Resources {
     if (directory != null) {
       return ownerOf(directory.find(key));
     }
-    Resource last = recent[index(kind)];
-    if (last != null && last.key() == key) {
-      return last;
+    Resource known = known(id(kind, key));
+    if (known != null) {
+      return known;
     }
-    Holdings holdings = holdingsWith(kind, key);
-    return decode(holdings, holdings.row(kind, key));
+    Holdings holdings = holdings(current);
+    int row = holdings.row(kind, key);
+    if (row == Records.NONE) {
+      holdings = holdingsWith(kind, key);
+      row = holdings.row(kind, key);
+    }
+    return row == Records.NONE ? null : keep(id(kind, key), holdings.records.resource(row));
   }
 
   @Override
@@ -165,12 +175,10 @@ final class Store implements Resources {
 
   @Override
   public String name(Kind kind, int key) {
-    Resource last = recent[index(kind)];
-    if (directory(kind) != null || (last != null && last.key() == key)) {
-      return get(kind, key).name();
-    }
-    Holdings holdings = holdingsWith(kind, key);
-    return holdings.records.name(holdings.row(kind, key));
+    Holdings holdings =
+        directory(kind) == null && known(id(kind, key)) == null ? holdings(current) : NOTHING;
+    int row = holdings.isEmpty() ? Records.NONE : holdings.row(kind, key);
+    return row == Records.NONE ? get(kind, key).name() : holdings.records.name(row);
   }
 
   boolean has(Kind kind, int key) {
@@ -189,10 +197,6 @@ final class Store implements Resources {
   }
 
   private Holdings holdingsWith(Kind kind, int key) {
-    Holdings holdings = holdings(current);
-    if (holdings.row(kind, key) != Records.NONE) {
-      return holdings;
-    }
     long tenant = tenantByKey.get(index(kind)).number(key);
     return tenant == 0 ? NOTHING : holdings((int) (tenant - 1));
   }
@@ -202,8 +206,17 @@ final class Store implements Resources {
     if (directory != null) {
       return ownerOf(directory.find(name.name()));
     }
-    Holdings holdings = around(name);
-    return decode(holdings, holdings.row(name.kind(), name.name()));
+    return find(around(name), name.kind(), name.name());
+  }
+
+  @Nullable Resource find(Holdings holdings, Kind kind, String name) {
+    int row = holdings.row(kind, name);
+    if (row == Records.NONE) {
+      return null;
+    }
+    long id = id(kind, holdings.records.key(row));
+    Resource known = known(id);
+    return known != null ? known : keep(id, holdings.records.resource(row));
   }
 
   /** Or {@link Resource#NO_KEY}. It decodes nothing. */
@@ -222,13 +235,18 @@ final class Store implements Resources {
     return holder == null ? null : holder.owner;
   }
 
-  private @Nullable Resource decode(Holdings holdings, int row) {
-    if (row == Records.NONE) {
-      return null;
-    }
-    Resource resource = holdings.records.resource(row);
-    recent[index(resource.kind())] = resource;
+  private @Nullable Resource known(long id) {
+    Known known = recent[slot(id)];
+    return known != null && known.id == id ? known.resource : null;
+  }
+
+  private Resource keep(long id, Resource resource) {
+    recent[slot(id)] = new Known(id, resource);
     return resource;
+  }
+
+  private static int slot(long id) {
+    return (int) ((id * 0x9e3779b97f4a7c15L) >>> (Long.SIZE - RECENT_BITS));
   }
 
   /** The holdings that the name is, or would be, among. */
@@ -369,37 +387,54 @@ final class Store implements Resources {
 
   /** For a caller that has the {@link #claimsOf} the resource at hand. */
   void add(Resource resource, List<Claim> claimed) {
-    Directory<?> directory = directory(resource.kind());
+    long id = id(resource);
+    Directory<?> directory = directory(kindOf(id));
     if (directory != null) {
-      directory.add(resource, recordsEdition);
-      link(NOTHING, Records.NONE, resource, claimed, true);
+      enter(resource);
+      directory.sort(resource);
       return;
     }
     Holdings holdings = toWrite(resource.tenant());
     ResourceCodec.write(scratch.clear(), resource);
     int row = holdings.records.add(scratch.array(), 0, scratch.writerIndex());
     holdings.index(row, resource, true);
-    key(resource, true);
-    link(holdings, row, resource, claimed, true);
-    recent[index(resource.kind())] = resource;
+    key(id, holdings.key, true);
+    link(holdings, row, id, resource, claimed, true);
+    var _ = keep(id, resource);
+  }
+
+  /** Adds a switch or a tenant, but for {@link Directory#sort}. */
+  void enter(Resource owner) {
+    requireNonNull(directory(owner.kind())).add(owner, recordsEdition);
+    link(NOTHING, Records.NONE, id(owner), owner, claimsOf(owner), true);
   }
 
   /** Takes out a resource that is equal to this one. */
   void remove(Resource resource) {
-    Directory<?> directory = directory(resource.kind());
+    long id = id(resource);
+    Directory<?> directory = directory(kindOf(id));
     if (directory != null) {
       directory.remove(resource, recordsEdition);
-      link(NOTHING, Records.NONE, resource, claimsOf(resource), false);
+      link(NOTHING, Records.NONE, id, resource, claimsOf(resource), false);
       return;
     }
     Holdings holdings = toWrite(resource.tenant());
-    int row = holdings.row(resource.kind(), resource.key());
-    link(holdings, row, resource, claimsOf(resource), false);
-    key(resource, false);
+    int row = holdings.row(kindOf(id), (int) id);
+    link(holdings, row, id, resource, claimsOf(resource), false);
+    key(id, holdings.key, false);
     holdings.index(row, resource, false);
     holdings.records.remove(row);
     tenants.dropIfUnused(holdings, recordsEdition);
-    recent[index(resource.kind())] = null;
+    recent[slot(id)] = null;
+  }
+
+  /** Whether two forms of a resource differ at most in revision. It counts as writing. */
+  boolean sameFields(Resource one, Resource other) {
+    one.writeFields(scratch.clear());
+    int middle = scratch.writerIndex();
+    other.writeFields(scratch);
+    byte[] both = scratch.array();
+    return Arrays.equals(both, 0, middle, both, middle, scratch.writerIndex());
   }
 
   /** Rewrites a port that differs at most in revision and claims; see {@link #hold}. */
@@ -408,7 +443,7 @@ final class Store implements Resources {
     ResourceCodec.write(scratch.clear(), now);
     int row = holdings.row(now.kind(), now.key());
     holdings.records.set(row, scratch.array(), 0, scratch.writerIndex());
-    recent[index(now.kind())] = now;
+    var _ = keep(id(now), now);
   }
 
   /** Enters one claim or takes it out. The caller must leave them as {@link #add} would. */
@@ -432,37 +467,47 @@ final class Store implements Resources {
     }
   }
 
-  /** Notes whether the resource's key is in use, and in which tenant. */
-  void key(Resource resource, boolean present) {
-    int index = index(resource.kind());
-    long tenant = present ? resource.tenant() + 1L : 0;
-    tenantByKey.set(index, tenantByKey.get(index).withNumber(edition, resource.key(), tenant));
+  /** Notes whether a key is in use, and in which tenant. */
+  @SuppressWarnings("ReferenceEquality")
+  void key(long id, int tenant, boolean present) {
+    int index = index(kindOf(id));
+    SharedTable<Void> before = tenantByKey.get(index);
+    SharedTable<Void> after =
+        before.withNumber(edition, id & Integer.MAX_VALUE, present ? tenant + 1L : 0);
+    if (after != before) {
+      tenantByKey.set(index, after);
+    }
   }
 
   /** Notes a reference to a resource that is in no tenant. */
-  void refer(Resource from, Kind kind, int key, boolean present) {
-    references.set(edition, id(kind, key), id(from), present ? id(from) : Resource.NO_KEY);
+  void refer(long from, long to, boolean present) {
+    references.set(edition, to, from, present ? from : Resource.NO_KEY);
   }
 
   /** Enters the resource's claims and references, or takes them out. */
   private void link(
-      Holdings holdings, int row, Resource resource, List<Claim> claimed, boolean present) {
+      Holdings holdings,
+      int row,
+      long id,
+      Resource resource,
+      List<Claim> claimed,
+      boolean present) {
     for (int i = 0; i < claimed.size(); i++) {
       Claim claim = claimed.get(i);
       if (claim.unique().valueInTenant == null) {
-        hold(claim, present ? id(resource) : Resource.NO_KEY);
+        hold(claim, present ? id : Resource.NO_KEY);
       } else {
         holdings.hold(claim, row, present);
       }
     }
-    Schema.of(resource.kind())
+    Schema.of(kindOf(id))
         .findReferences(
             resource,
             (kind, key) -> {
               if (kind.inTenant()) {
-                holdings.refer(resource, kind, key, present);
+                holdings.refer(id, kind, key, present);
               } else {
-                refer(resource, kind, key, present);
+                refer(id, id(kind, key), present);
               }
             });
   }

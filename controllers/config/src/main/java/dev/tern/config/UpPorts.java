@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.node.FeatureLevel;
@@ -8,9 +9,12 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,17 +32,24 @@ public final class UpPorts {
   /** A port went up or down. Events are numbered from 0. */
   public record Event(int switchKey, int tenantKey, ResourceName port, boolean up) {}
 
-  /** The sets never change. */
-  private final Map<Integer, IntSet> bySwitch = new ConcurrentHashMap<>();
+  /** By switch. The sets never change. */
+  private SharedTable<Seated> bySwitch = SharedTable.ofObjects();
 
-  /** The same ports, so that an answer can show {@code up} without looking its port up. */
-  private final Set<ResourceName> names = ConcurrentHashMap.newKeySet();
+  private record Seated(int switchKey, IntSet seats) {}
+
+  /**
+   * The hashes of the same ports' names, so that an answer can show {@code up} without looking its
+   * port up. They are in many sets, each its own lock, so that none takes long to grow.
+   */
+  private final Map<Byte, LongOpenHashSet> names = new ConcurrentHashMap<>();
 
   /** A ring, which starts with event {@link #loaded}. */
   private final List<Event> events = new ArrayList<>();
 
   /** For each switch, the count of events after the last report that changed it. */
-  private final Map<Integer, Long> reportedAt = new TreeMap<>();
+  private SharedTable<Void> reportedAt = SharedTable.ofNumbers();
+
+  private long edition = SharedTable.newEdition();
 
   private final Supplier<Levels> levels;
   private long loaded;
@@ -50,7 +61,28 @@ public final class UpPorts {
   }
 
   public boolean isUp(ResourceName port) {
-    return names.contains(port);
+    long hash = hash(port.tenant(), port.name());
+    LongOpenHashSet some = namesWith(hash);
+    synchronized (some) {
+      return port.kind() == Kind.PORT && some.contains(hash);
+    }
+  }
+
+  private void name(String tenant, String port, boolean up) {
+    long hash = hash(tenant, port);
+    LongOpenHashSet some = namesWith(hash);
+    synchronized (some) {
+      var _ = up ? some.add(hash) : some.remove(hash);
+    }
+  }
+
+  private LongOpenHashSet namesWith(long hash) {
+    return names.computeIfAbsent(
+        (byte) (hash >>> (Long.SIZE - Byte.SIZE)), _ -> new LongOpenHashSet());
+  }
+
+  private static long hash(String tenant, String port) {
+    return Directory.HASHER.hashLongLongToLong(Directory.hash(tenant), Directory.hash(port));
   }
 
   /** Runs this, in place of any earlier one, when a port next comes up. It must take no time. */
@@ -58,13 +90,30 @@ public final class UpPorts {
     watcher = action;
   }
 
-  public IntSet seatsOn(int switchKey) {
-    return bySwitch.getOrDefault(switchKey, IntSet.of());
+  public synchronized IntSet seatsOn(int switchKey) {
+    return seats(switchKey);
   }
 
-  /** The switches with a port that is up. */
+  /** For the machine's thread, which is the only one that writes. */
+  private IntSet seats(int switchKey) {
+    Seated seated = bySwitch.get(switchKey);
+    return seated == null ? IntSet.of() : seated.seats;
+  }
+
+  /** For a {@link LookAhead}. */
+  long touch(int switchKey) {
+    return bySwitch.touch(switchKey);
+  }
+
+  /** The switches with a port that is up. It takes time for each. */
   public Set<Integer> switches() {
-    return bySwitch.keySet();
+    return copy().all().keySet();
+  }
+
+  private Map<Integer, IntSet> all() {
+    Map<Integer, IntSet> all = new HashMap<>();
+    bySwitch.forEach(seated -> all.put(seated.switchKey, seated.seats));
+    return all;
   }
 
   /** The number that the next event will have. */
@@ -89,15 +138,21 @@ public final class UpPorts {
    * events. A seat that no port has by now is left out.
    */
   void report(Store store, int switchKey, IntSet reported, long seen) {
-    if (reportedAt.getOrDefault(switchKey, 0L) > seen) {
+    if (reportedAt.number(switchKey) > seen) {
       return;
     }
-    IntSet before = seatsOn(switchKey);
+    IntSet before = seats(switchKey);
     var concerned = new IntAVLTreeSet(before);
     concerned.addAll(reported);
-    IntSet after = new IntOpenHashSet();
+    IntSet after = new IntOpenHashSet(reported.size());
     List<Event> changes = new ArrayList<>();
+    // From this level on, nothing but follow() can have taken a port down since the last report.
+    boolean trusts = levels.get().current() >= FeatureLevel.GUESTS;
     for (int seat : concerned) {
+      if (trusts && before.contains(seat) && reported.contains(seat)) {
+        after.add(seat);
+        continue;
+      }
       Port port = holder(store, switchKey, seat);
       if (port != null) {
         boolean up = reported.contains(seat) && mayBeUp(port);
@@ -112,8 +167,12 @@ public final class UpPorts {
     put(switchKey, after);
     changes.forEach(this::add);
     if (!changes.isEmpty() && levels.get().current() >= FeatureLevel.HISTORY) {
-      reportedAt.put(switchKey, next());
+      reportedNow(switchKey);
     }
+  }
+
+  private synchronized void reportedNow(int switchKey) {
+    reportedAt = reportedAt.withNumber(edition, switchKey, count);
   }
 
   private boolean mayBeUp(Port port) {
@@ -136,7 +195,7 @@ public final class UpPorts {
    * migrating to is recorded with no event, and counts from when the migration ends.
    */
   void follow(List<Draft> ports) {
-    for (int i = 0; !bySwitch.isEmpty() && i < ports.size(); i++) {
+    for (int i = 0; bySwitch.size() > 0 && i < ports.size(); i++) {
       Draft draft = ports.get(i);
       if (draft.before instanceof Port old && old.binding() != null) {
         Port now = draft.after instanceof Port port && mayBeUp(port) ? port : null;
@@ -152,7 +211,7 @@ public final class UpPorts {
   }
 
   private boolean isTaken(@Nullable Binding at) {
-    return at != null && seatsOn(at.switchKey()).contains(at.seat());
+    return at != null && seats(at.switchKey()).contains(at.seat());
   }
 
   private void leave(@Nullable Binding was, @Nullable Port now) {
@@ -161,18 +220,19 @@ public final class UpPorts {
         && (now == null
             || !(isAt(now.binding(), was.switchKey(), was.seat())
                 || isAt(now.migratingTo(), was.switchKey(), was.seat())))) {
-      IntSet rest = new IntOpenHashSet(seatsOn(was.switchKey()));
+      IntSet rest = new IntOpenHashSet(seats(was.switchKey()));
       rest.remove(was.seat());
       put(was.switchKey(), rest);
     }
   }
 
-  private void put(int switchKey, IntSet seats) {
-    var _ = seats.isEmpty() ? bySwitch.remove(switchKey) : bySwitch.put(switchKey, seats);
+  private synchronized void put(int switchKey, IntSet seats) {
+    bySwitch =
+        bySwitch.with(edition, switchKey, seats.isEmpty() ? null : new Seated(switchKey, seats));
   }
 
   private synchronized void add(Event event) {
-    var _ = event.up ? names.add(event.port) : names.remove(event.port);
+    name(event.port.tenant(), event.port.name(), event.up);
     if (events.size() < KEPT_EVENTS) {
       events.add(event);
     } else {
@@ -190,58 +250,62 @@ public final class UpPorts {
   }
 
   /** For writing: without the events and the names. */
-  UpPorts copy() {
+  synchronized UpPorts copy() {
     var copy = new UpPorts(levels);
-    copy.bySwitch.putAll(bySwitch);
-    copy.reportedAt.putAll(reportedAt);
-    copy.loaded = copy.count = next();
+    copy.bySwitch = bySwitch;
+    copy.reportedAt = reportedAt;
+    copy.loaded = copy.count = count;
+    edition = SharedTable.newEdition();
     return copy;
   }
 
   void write(ByteBuf out) {
-    writeSeats(out.writeLong(next()), bySwitch);
+    writeSeats(out.writeLong(next()), all());
   }
 
   synchronized void read(ByteBuf in) {
     loaded = count = in.readLong();
-    bySwitch.putAll(readSeats(in));
+    readSeats(in).forEach(this::put);
   }
 
   void writeReportedAt(ByteBuf out) {
+    Map<Long, Long> sorted = new TreeMap<>();
+    reportedAt.forEachNumber(sorted::put);
     Wire.writeList(
         out,
-        reportedAt.entrySet(),
-        (to, entry) -> to.writeInt(entry.getKey()).writeLong(entry.getValue()));
+        sorted.entrySet(),
+        (to, entry) -> to.writeInt(entry.getKey().intValue()).writeLong(entry.getValue()));
   }
 
-  void readReportedAt(ByteBuf in) {
+  synchronized void readReportedAt(ByteBuf in) {
     for (int left = Wire.readCount(in); left > 0; left--) {
-      reportedAt.put(in.readInt(), in.readLong());
+      reportedAt = reportedAt.withNumber(edition, in.readInt(), in.readLong());
     }
   }
 
   /** A backup knows nothing of the present. No cursor outlives it, so this needs no events. */
-  void afterRestore(Store store) {
+  synchronized void afterRestore(Store store) {
     if (levels.get().current() >= FeatureLevel.HISTORY) {
-      bySwitch.clear();
+      bySwitch = SharedTable.ofObjects();
     }
+    names.clear();
     name(store);
   }
 
   /** Completes {@link #read}, once the store is loaded too. */
   void name(Store store) {
-    names.clear();
-    bySwitch.forEach(
-        (switchKey, seats) ->
-            seats
-                .intStream()
-                .mapToObj(seat -> holder(store, switchKey, seat))
-                .filter(
-                    port ->
-                        port != null
-                            && port.binding() != null
-                            && port.binding().switchKey() == switchKey)
-                .forEach(port -> names.add(store.nameOf(port))));
+    if (bySwitch.size() > 0) {
+      store.tenants.all().parallelStream().forEach(this::name);
+    }
+  }
+
+  private void name(Holdings tenant) {
+    tenant.records.forEach(
+        row -> {
+          if (tenant.records.resource(row) instanceof Port port && isTaken(port.binding())) {
+            name(Objects.requireNonNull(tenant.owner).name(), port.name(), true);
+          }
+        });
   }
 
   static void writeSeats(ByteBuf out, Map<Integer, IntSet> seats) {
