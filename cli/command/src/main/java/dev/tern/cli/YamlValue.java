@@ -70,10 +70,10 @@ record YamlValue(String file, int line, Node node, int depth) {
       List<String> lines = text.lines().toList();
       int last = e.getProblemMark().map(Mark::getLine).orElse(0);
       int first = e.getContextMark().map(Mark::getLine).orElse(last);
-      for (int i = Math.max(0, first - 1); i <= last && i < lines.size(); i++) {
+      for (int i = 0; i <= last && i < lines.size(); i++) {
         String slip = slip(lines.get(i).replaceAll("\"[^\"]*\"|'[^']*'|(^| )#.*", ""));
-        if (slip != null) {
-          throw new IllegalArgumentException(file + ":" + (i + 1) + ": " + slip, e);
+        if (slip != null && (i >= first - 1 || lines.get(i).strip().startsWith("/"))) {
+throw new IllegalArgumentException(file + ":" + (i + 1) + ": " + slip, e);
         }
       }
       String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");

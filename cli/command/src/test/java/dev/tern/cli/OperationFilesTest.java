@@ -99,7 +99,8 @@ class OperationFilesTest {
             kind: port;enabled: no // for now           | in.yaml:2: '//' and '/*' start no comment
             // web;{"kind": "port"}                     | in.yaml:1: '//' and '/*' start no comment
             {"kind": "port", // web;"name": "a"}        | in.yaml:1: '//' and '/*' start no comment
-            - just text                                 | in.yaml:1: expected a resource
+            // web;{;  "items": [];}                    | in.yaml:1: '//' and '/*' start no comment
+          - just text                                 | in.yaml:1: expected a resource
       &loop [*loop]                               | an alias refers to itself
       `# nothing`                                 | found no resources in
       """)
