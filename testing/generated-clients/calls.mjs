@@ -6,12 +6,14 @@ const document = JSON.parse(readFileSync('openapi.json'));
 const tenant = 't';
 const resources = [
   ['switch', 'switches', {address: 'tcp:127.0.0.1:1', datapath_id: '00000000000000aa', tunnel_ip: '192.0.2.1'}],
+  ['external_network', 'external_networks', {cidr: '198.51.100.0/24', gateway_ip: '198.51.100.1', switches: ['hv-0']}],
   ['tenant', 'tenants', {quota: {ports: 9}}],
   ['network', 'networks', {}],
-  ['router', 'routers', {routes: [{destination: '10.9.0.0/16', nexthop: '10.0.0.9'}]}],
+  ['router', 'routers', {external_network: 'external_network', routes: [{destination: '10.9.0.0/16', nexthop: '10.0.0.9'}]}],
   ['subnet', 'subnets', {network: 'network', router: 'router', cidr: '10.0.0.0/24'}],
-  ['security_group', 'security_groups', {rules: [{direction: 'ingress', protocol: 'tcp', port_min: 22}]}],
+  ['security_group', 'security_groups', {rules: [{direction: 'ingress', protocol: 'tcp', port_min: 22}, {direction: 'egress', protocol: '112'}]}],
   ['port', 'ports', {subnet: 'subnet', switch: 'hv-0', security_groups: ['security_group'], locked: true}],
+  ['floating_ip', 'floating_ips', {external_network: 'external_network', port: 'port'}],
 ].map(([kind, plural, fields]) => {
   const inTenant = document.components.schemas.KindInTenant.enum.includes(kind);
   const name = kind === 'tenant' ? tenant : kind;
