@@ -78,3 +78,5 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [honest-work](honest-work.md) | Timing heavy work from its first sending; how long commands wait; delay and loss without netem |
 | [true-answers](true-answers.md) | The status in an outage, pending switches, fresh rules, and the event feed in a rolling restart |
 | [separate-machines](separate-machines.md) | Runs on 25 to 74 machines; slow switches neither starve nor make the API refuse |
+| [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |
+| [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |

@@ -73,7 +73,7 @@ record YamlValue(String file, int line, Node node, int depth) {
       for (int i = 0; i <= last && i < lines.size(); i++) {
         String slip = slip(lines.get(i).replaceAll("\"[^\"]*\"|'[^']*'|(^| )#.*", ""));
         if (slip != null && (i >= first - 1 || lines.get(i).strip().startsWith("/"))) {
-throw new IllegalArgumentException(file + ":" + (i + 1) + ": " + slip, e);
+          throw new IllegalArgumentException(file + ":" + (i + 1) + ": " + slip, e);
         }
       }
       String line = e.getProblemMark().map(mark -> ":" + (mark.getLine() + 1)).orElse("");

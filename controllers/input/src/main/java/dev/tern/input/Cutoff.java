@@ -64,7 +64,8 @@ record Cutoff(String tenant, String name, String reason) {
       return "it is unbound";
     } else if (!now.enabled()) {
       return "it is disabled";
-    } else if (is.switchKey() != was.switchKey() && !(old.migratingTo() != null && old.migratingTo().switchKey() == is.switchKey())) {
+    } else if (is.switchKey() != was.switchKey()
+        && !(old.migratingTo() != null && old.migratingTo().switchKey() == is.switchKey())) {
       return "it moves to another switch";
     } else if (!Objects.equals(old.ifaceId(), now.ifaceId())) {
       return "it gets another iface_id";
