@@ -21,7 +21,8 @@ final class AnswerCodec {
     switch (result) {
       case Result.Accepted accepted -> writeAccepted(out, ops, accepted);
       case Result.Refused(Problem problem) -> writeProblem(out, problem);
-      case Result.Done _ -> throw new IllegalArgumentException("not the answer to a change");
+      case Result.Done _, Result.Deferred _ ->
+          throw new IllegalArgumentException("not the answer to a change");
     }
   }
 

@@ -144,11 +144,43 @@ public sealed interface Command {
     }
   }
 
-  /** Passes on what an input controller has admitted. It changes no state. */
-  record ReportUsage(Usage usage) implements Command {
+  /** What input controllers of release 0.3.0 told each other. It is passed over unread. */
+  record ReportUsage() implements Command {
+    static final byte TYPE = 10;
+
     @Override
     public int level() {
       return FeatureLevel.IDENTITY;
+    }
+  }
+
+  /** From here on, large changes are counted against this budget. */
+  record Allow(Budget budget) implements Command {
+    @Override
+    public int level() {
+      return FeatureLevel.GUESTS;
+    }
+  }
+
+  /**
+   * A change that was {@link Result.Deferred deferred}, and has been given its turn.
+   *
+   * @param change a {@link Submit} or a {@link Conditional}
+   */
+  record Resubmit(long ticket, Command change) implements Command {
+    static final byte TYPE = 41;
+
+    /** The ticket of a change that a controller makes itself. It is counted, but never deferred. */
+    public static final long AT_ONCE = -1;
+
+    /** The same as {@link #encode}, for a change that is encoded already. */
+    public static byte[] encode(long ticket, byte[] change) {
+      return Wire.toBytes(out -> out.writeByte(TYPE).writeLong(ticket).writeBytes(change));
+    }
+
+    @Override
+    public int level() {
+      return FeatureLevel.GUESTS;
     }
   }
 
@@ -188,7 +220,10 @@ public sealed interface Command {
             }
             case Forget(String name) -> Wire.writeString(out.writeByte(Forget.TYPE), name);
             case LimitRules(long perChange) -> out.writeByte(6).writeLong(perChange);
-            case ReportUsage(Usage usage) -> usage.write(out.writeByte(Usage.TYPE));
+            case ReportUsage() -> out.writeByte(ReportUsage.TYPE);
+            case Allow(Budget budget) -> budget.write(out.writeByte(Budget.TYPE));
+            case Resubmit(long ticket, Command change) ->
+                out.writeBytes(Resubmit.encode(ticket, change.encode()));
             case RaiseLevel(int to) -> out.writeByte(RaiseLevel.TYPE).writeInt(to);
             case ReportUp(var seats, long seen) when seen == ReportUp.ALL ->
                 UpPorts.writeSeats(out.writeByte(8), seats);
@@ -228,7 +263,9 @@ public sealed interface Command {
               in.readLong(),
               in.readLong());
       case 6 -> new LimitRules(in.readLong());
-      case Usage.TYPE -> new ReportUsage(Usage.read(in));
+      case ReportUsage.TYPE -> new ReportUsage();
+      case Budget.TYPE -> new Allow(Budget.read(in));
+      case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));

@@ -194,6 +194,8 @@ public final class ConfigMachine {
         results.add(apply(logged, group, timeMillis));
       } catch (Refusal refusal) {
         results.add(new Result.Refused(refusal.problem()));
+      } catch (Spending.Deferral deferral) {
+        results.add(new Result.Deferred(deferral.ticket));
       }
       meter.accept(group.takeCost());
     }
@@ -319,7 +321,7 @@ public final class ConfigMachine {
             : state.answers.answer(
                 access, key, change.ops(), full -> first(logged, access, change, group, full));
       }
-      case Command.Conditional _, Command.Refuse _ ->
+      case Command.Conditional _, Command.Refuse _, Command.Resubmit _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
@@ -338,6 +340,7 @@ public final class ConfigMachine {
               name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
       case Command.Forget(String name) -> group.forget(name);
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
+      case Command.Allow(Budget budget) -> state.spending.follow(budget);
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}
       case Command.ReportUp(var seats, long seen) ->
           seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));

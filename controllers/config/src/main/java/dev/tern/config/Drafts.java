@@ -45,6 +45,7 @@ final class Drafts {
 
   private final Function<Draft, @Nullable SubnetMove> planner;
   private @Nullable SubnetMove move;
+  private Spending.@Nullable Tab tab;
   private boolean lone;
   private int reached;
 
@@ -66,7 +67,9 @@ final class Drafts {
   }
 
   /** Returns the operations as an operator would have to write them for the same effect. */
-  List<Operation> take(List<Operation> ops) {
+  List<Operation> take(List<Operation> ops, Spending.Tab account) {
+    tab = account;
+    account.reach(ops.size());
     lone = ops.size() == 1;
     List<Operation> taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
@@ -372,6 +375,7 @@ final class Drafts {
 
   private boolean carriesItsPorts(Draft draft) {
     if (lone && move == null) {
+      beforeReaching(draft);
       move = planner.apply(draft);
     }
     return move != null;
@@ -425,6 +429,7 @@ final class Drafts {
 
   /** Everything that refers, or did refer during the change, to the parent. */
   private Set<Draft> dependants(Draft parent) {
+    beforeReaching(parent);
     List<Resource> saved = parent.before == null ? List.of() : store.referrers(parent.before);
     List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
     reached += saved.size() + drafted.size();
@@ -447,6 +452,12 @@ final class Drafts {
       dependants.add(draft);
     }
     return dependants;
+  }
+
+  private void beforeReaching(Draft parent) {
+    if (tab != null && parent.before != null) {
+      tab.reach(all.size() + store.countReferrers(parent.before));
+    }
   }
 
   private Draft draft(ResourceName name) {

@@ -27,7 +27,7 @@ public record DryRun(
     if (precondition != null) {
       precondition.check(copy, access, ops.getFirst());
     }
-    Transaction transaction = copy.begin(access);
+    Transaction transaction = copy.begin(access, ops, 0);
     transaction.run(ops);
     NetEffect effect = new NetEffect();
     transaction.report(effect);

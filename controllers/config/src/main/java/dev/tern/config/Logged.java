@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * that speak of a change are for a {@link Command.Submit} only.
  */
 final class Logged {
-  /** Never a {@link Command.Conditional} or {@link Command.Refuse}: it is the submit inside. */
+  /** Never a command that wraps a submit: it is the submit inside. */
   final Command command;
 
   final @Nullable Precondition precondition;
 
   /** What the change is to be refused with, untried. */
   final @Nullable Problem refusal;
+
+  /** That of a {@link Command.Resubmit}, or 0. */
+  final long ticket;
 
   /** Its caller has no room for another answer, so the change may only take permissions away. */
   boolean roomIsFull;
@@ -35,6 +38,7 @@ final class Logged {
     this.bytes = bytes;
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     refusal = bytes[0] == Command.Refuse.TYPE ? AnswerCodec.readProblem(in.skipBytes(1)) : null;
+    ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
     int from = in.readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;

@@ -41,8 +41,8 @@ final class OpenGroup implements Transaction.Effects {
 
   /** Takes the command that holds the change, if there is one. */
   Result submit(Access access, Change change, @Nullable Logged logged) {
-    Transaction transaction = state.begin(access);
-    String payer = Cost.payer(access, change.ops());
+    long ticket = logged == null ? 0 : logged.ticket;
+    Transaction transaction = state.begin(access, change.ops(), ticket);
     boolean full = logged != null && logged.roomIsFull;
     try {
       if (logged != null && logged.precondition != null) {
@@ -58,8 +58,15 @@ final class OpenGroup implements Transaction.Effects {
               ? logged.change()
               : Wire.toBytes(out -> Change.encode(out, saved)));
     } catch (Refusal refusal) {
-      cost = Cost.ofRefusal(payer);
-      return new Result.Refused((full ? Answers.full() : refusal).problem());
+      cost =
+          transaction.cost(
+              change.ops(),
+              ticket,
+              new Result.Refused((full ? Answers.full() : refusal).problem()));
+      return cost.result();
+    } catch (Spending.Deferral deferral) {
+      cost = transaction.cost(change.ops(), ticket, new Result.Deferred(deferral.ticket));
+      throw deferral;
     }
     state.revision++;
     try {
@@ -69,7 +76,7 @@ final class OpenGroup implements Transaction.Effects {
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
     }
-    cost = transaction.cost(payer, answers.getLast());
+    cost = transaction.cost(change.ops(), ticket, answers.getLast());
     return answers.getLast();
   }
 

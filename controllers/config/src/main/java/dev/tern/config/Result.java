@@ -17,6 +17,9 @@ public sealed interface Result {
   /** Nothing was applied. */
   record Refused(Problem problem) implements Result {}
 
+  /** Nothing was applied. The change is to be sent again once a {@link Budget} calls its ticket. */
+  record Deferred(long ticket) implements Result {}
+
   /** A command that is not a change took effect. */
   record Done() implements Result {}
 }

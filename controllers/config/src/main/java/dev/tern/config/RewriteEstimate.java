@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The work of installing one change, over all its tenants, in weighted rules. Like {@link
  * RuleEstimate} it is frozen, since stored logs must replay to the same refusals: the sums may
- * change only with a new {@link Command}. The {@link Cost} that it gives besides decides nothing.
+ * change only with a new {@link Command}. That holds for the rules of each switch too, which a
+ * {@link Budget} bounds.
  */
 final class RewriteEstimate {
   /** A security group's rule travels as a record for each switch. */
@@ -110,8 +111,13 @@ final class RewriteEstimate {
     return work;
   }
 
-  Cost cost(String payer, Result.Accepted answer) {
-    return new Cost(payer, work - spared, bySwitch, answer);
+  long cost() {
+    return work - spared;
+  }
+
+  /** The rules for each switch that gets more than a few. */
+  Int2LongMap bySwitch() {
+    return bySwitch;
   }
 
   private void count(

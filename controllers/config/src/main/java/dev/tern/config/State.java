@@ -23,6 +23,7 @@ final class State {
   final Successions successions = new Successions();
   final UpPorts upPorts = new UpPorts(() -> this.levels);
   final Tokens tokens = new Tokens();
+  final Spending spending = new Spending();
   final Answers answers;
   Position position = new Position(0, 0, 0);
 
@@ -52,6 +53,7 @@ final class State {
   Map<Integer, Section> sections() {
     Map<Integer, Section> sections = new TreeMap<>();
     sections.put(1, Notes.of(store));
+    sections.put(10, spending);
     return sections;
   }
 
@@ -101,8 +103,8 @@ final class State {
     return new Departures(position.group(), byKey);
   }
 
-  Transaction begin(Access access) {
-    return new Transaction(this, access);
+  Transaction begin(Access access, List<Operation> ops, long ticket) {
+    return new Transaction(this, access, spending.new Tab(store, ops, ticket));
   }
 
   Identities identities() {

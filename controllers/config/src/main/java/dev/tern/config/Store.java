@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -323,6 +324,13 @@ final class Store implements Resources {
       return holdings(resource.key()).all();
     }
     return referrerIds(resource).longStream().sorted().distinct().mapToObj(this::get).toList();
+  }
+
+  /** How many {@link #referrers} there are, without fetching them. */
+  int countReferrers(Resource resource) {
+    return resource instanceof Tenant
+        ? Operation.KINDS.stream().mapToInt(holdings(resource.key())::count).sum()
+        : new LongOpenHashSet(referrerIds(resource)).size();
   }
 
   /** The first of the {@link #referrers}, found without sorting or fetching the rest. */

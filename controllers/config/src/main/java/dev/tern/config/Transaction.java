@@ -38,6 +38,7 @@ final class Transaction {
   private final @Nullable Long mostRules;
   private final Levels levels;
   private final UpPorts upPorts;
+  private final Spending.Tab tab;
   private final Drafts drafts;
   private final PortAllocator ports;
 
@@ -54,7 +55,8 @@ final class Transaction {
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
 
-  Transaction(State state, Access access) {
+  Transaction(State state, Access access, Spending.Tab tab) {
+    this.tab = tab;
     this.store = state.store;
     this.numbers = state.numbers;
     this.access = access;
@@ -74,12 +76,12 @@ final class Transaction {
    * Puts the change's end state in the store.
    *
    * @return the operations as an operator would have to write them
-   * @throws Refusal with the store as it was
+   * @throws Refusal with the store as it was; so too a {@link Spending.Deferral}
    */
   List<Operation> run(List<Operation> ops) {
     try {
       levels.require(ops);
-      List<Operation> taken = drafts.take(ops);
+      List<Operation> taken = drafts.take(ops, tab);
       for (Draft draft : drafts.all()) {
         assignKey(draft);
       }
@@ -118,17 +120,28 @@ final class Transaction {
       if (mustTakeAway && !onlyTakesAway()) {
         throw Answers.full();
       }
+      tab.write(rewrites.bySwitch());
       Notes.save(drafts.all(), store);
       return taken;
-    } catch (Refusal refusal) {
+    } catch (Refusal | Spending.Deferral stop) {
       rollBack();
-      throw refusal;
+      throw stop;
     }
   }
 
-  /** Call once it has run. */
-  Cost cost(String payer, Result.Accepted answer) {
-    return Objects.requireNonNull(rewrites).cost(payer, answer);
+  /** Closes the change's tab. Call once, when it has its result. */
+  Cost cost(List<Operation> ops, long ticket, Result result) {
+    long rules = 0;
+    int span = 0;
+    if (result instanceof Result.Accepted answer) {
+      rules = Objects.requireNonNull(rewrites).cost();
+      span =
+          answer.tenants().isEmpty()
+              ? 0
+              : store.holdings(answer.tenants().getFirst()).estimate().switches();
+    }
+    return new Cost(
+        Cost.tenantOf(access, ops), access.isOperator(), ticket, rules, span, tab.close(), result);
   }
 
   void rollBack() {

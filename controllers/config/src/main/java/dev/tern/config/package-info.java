@@ -10,7 +10,7 @@
  *   <li>Keeping the state: {@link State}, {@link Store}, {@link SharedTable}, {@link Answers},
  *       {@link Image}.
  *   <li>Serving other threads: {@link Catalog}, {@link DryRun}.
- *   <li>Limiting and measuring work: {@link SizeCheck}, {@link Sizes}, {@link Cost}.
+ *   <li>Limiting and measuring work: {@link SizeCheck}, {@link Cost}, {@link Spending}.
  * </ul>
  */
 package dev.tern.config;

@@ -3,8 +3,14 @@ package dev.tern.config;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -12,7 +18,7 @@ import org.junit.jupiter.api.Test;
 /** A tenant has 1,000 ports on two of three switches, and a group of 700 ranges on one of them. */
 class CostTest {
   private final Driver driver = new Driver();
-  private final Sizes sizes = new Sizes(driver.machine);
+  private long ticket;
 
   @BeforeEach
   void fill() {
@@ -31,58 +37,110 @@ class CostTest {
         IntStream.range(0, 1000)
             .mapToObj(i -> "put port big/p%d {subnet: 's', switch: 'hv-%d'}".formatted(i, i % 2))
             .toArray(String[]::new));
-    sizes.restart();
+    allow(0, false, Map.of());
   }
 
   @Test
   void aMoveIsLaidOnItsTenantsSwitches() {
     Cost move = cost("patch subnet big/s {cidr: '10.1.0.0/16'}");
-    assertThat(move.bySwitch().values()).containsExactly(2010L, 2010L);
-    assertThat(cost("patch port big/p0 {enabled: false}").bySwitch()).isEmpty();
-    assertThat(cost("patch port big/p0 {switch: 'hv-2'}").bySwitch()).hasSize(1);
+    assertThat(move.demand().bySwitch().values()).containsExactly(2010L, 2010L);
+    assertThat(cost("patch port big/p0 {enabled: false}").demand()).isNull();
+    assertThat(cost("patch port big/p0 {switch: 'hv-2'}").demand().bySwitch()).hasSize(1);
   }
 
   @Test
   void takingOneRuleFromALargeGroupIsLittleForItsSwitches() {
     driver.accept(group(700));
-    assertThat(cost("patch port big/p0 {security_groups: ['g']}").bySwitch().values())
+    assertThat(cost("patch port big/p0 {security_groups: ['g']}").demand().bySwitch().values())
         .singleElement()
         .matches(rules -> rules > 10_000);
-    assertThat(cost(group(699)).bySwitch()).isEmpty();
-    assertThat(cost(group(0)).bySwitch()).hasSize(1);
+    assertThat(cost(group(699)).demand()).isNull();
+    assertThat(cost(group(0)).demand().bySwitch()).hasSize(1);
   }
 
   @Test
   void aRefusalWritesNothingAndARetryIsNotCharged() {
-    assertThat(cost("delete port big/missing")).isEqualTo(Cost.ofRefusal("/big"));
+    assertThat(cost("delete port big/missing").rules()).isZero();
     String move = "patch subnet big/s {cidr: '10.1.0.0/16'}";
     assertThat(costs(move, "key").getFirst()).isNotNull();
     assertThat(costs(move, "key").getFirst()).isNull();
   }
 
   @Test
-  void onlyAChangeThatCanRewriteMuchIsLarge() {
-    assertThat(isLarge("patch subnet big/s {cidr: '10.1.0.0/16'}")).isTrue();
-    assertThat(isLarge("delete tenant big {cascade: true}")).isTrue();
-    assertThat(isLarge("patch switch hv-0 {tunnel_ip: '172.17.0.1'}")).isTrue();
-    assertThat(isLarge("patch switch hv-2 {tunnel_ip: '172.17.0.1'}")).isFalse();
-    assertThat(isLarge("patch subnet small/s {cidr: '10.1.0.0/16'}")).isFalse();
-    assertThat(isLarge("put network big/new")).isFalse();
-    assertThat(isLarge("delete network big/net")).isTrue();
+  void whileOthersQueueOnlyAChangeThatReachesMuchIsDeferred() {
     driver.accept(
         "put subnet big/few {network: 'net', cidr: '10.2.0.0/24'}",
         "put port big/one {subnet: 'few'}");
-    assertThat(isLarge("patch subnet big/few {cidr: '10.3.0.0/24'}")).isFalse();
-    assertThat(isLarge("patch port big/p0 {enabled: false}")).isFalse();
-
-    cost(group(700)).answer().tenants().forEach(sizes::measure);
-    assertThat(isLarge("patch port big/p0 {enabled: false}")).isTrue();
-    cost("delete tenant big {cascade: true}").answer().tenants().forEach(sizes::measure);
-    assertThat(sizes.mayBeLarge(ops("put tenant big"), 0)).isFalse();
+    allow(0, true, Map.of());
+    assertThat(deferred("patch subnet big/s {cidr: '10.1.0.0/16'}")).isTrue();
+    assertThat(deferred("delete tenant big {cascade: true}")).isTrue();
+    assertThat(deferred("patch switch hv-0 {tunnel_ip: '172.17.0.1'}")).isTrue();
+    assertThat(deferred("patch switch hv-2 {tunnel_ip: '172.17.0.3'}")).isFalse();
+    assertThat(deferred("patch subnet small/s {cidr: '10.1.0.0/16'}")).isFalse();
+    assertThat(deferred("put network big/new")).isFalse();
+    assertThat(deferred("patch subnet big/few {cidr: '10.3.0.0/24'}")).isFalse();
+    assertThat(deferred(group(700))).isFalse();
+    assertThat(deferred("patch port big/p0 {enabled: false}")).isFalse();
+    allow(0, true, Map.of(switchKey("hv-0"), 25_000L));
+    ticket = Command.Resubmit.AT_ONCE;
+    assertThat(deferred("patch subnet big/s {cidr: '10.1.0.0/16'}")).isFalse();
   }
 
-  private boolean isLarge(String op) {
-    return sizes.mayBeLarge(ops(op), 0) && sizes.scope(ops(op), 0) != null;
+  @Test
+  void aFullSwitchDefersOnlyWhatWritesMuchToItAndADeferralLeavesNothing() {
+    driver.accept(group(700));
+    allow(0, false, Map.of(switchKey("hv-0"), 25_000L));
+    var before = driver.machine.capture().resources();
+    String join = "patch port big/p0 {security_groups: ['g']}";
+    var deferral = (Result.Deferred) costs(join, "key").getFirst().result();
+    assertThat(driver.machine.capture().resources()).isEqualTo(before);
+    assertThat(deferred("patch port big/p1 {security_groups: ['g']}")).isFalse();
+    assertThat(deferred("patch port big/p2 {enabled: false}")).isFalse();
+    allow(deferral.ticket(), false, Map.of());
+    ticket = deferral.ticket();
+    assertThat(costs(join, "key").getFirst().result()).isInstanceOf(Result.Accepted.class);
+    assertThat(costs(join, "key").getFirst()).as("a retry of the key").isNull();
+  }
+
+  @Test
+  void whatABudgetHasNotSeenStillCountsAlsoAfterASnapshot() throws IOException {
+    driver.accept(group(1000));
+    String join = "patch port big/p0 {security_groups: ['g']}";
+    String leave = "patch port big/p0 {security_groups: []}";
+    driver.accept(join);
+    allow(Long.MAX_VALUE, false, Map.of());
+    long number = cost(leave).demand().number();
+    allow(number - 1, false, Map.of(switchKey("hv-0"), 24_000L));
+    var image = new ByteArrayOutputStream();
+    driver.machine.capture().writeTo(image);
+    driver.machine.load(new ByteArrayInputStream(image.toByteArray()));
+    assertThat(cost(join).result()).isEqualTo(new Result.Deferred(number + 1));
+    allow(number, false, Map.of(switchKey("hv-0"), 24_000L));
+    assertThat(deferred(join)).isFalse();
+  }
+
+  private int switchKey(String name) {
+    return driver.machine.resource(Caller.OPERATOR, ResourceName.ofSwitch(name)).key();
+  }
+
+  private void allow(long seen, boolean queueing, Map<Integer, Long> owed) {
+    var notice = new Budget.Notice("a", false, 0, List.of());
+    driver.apply(
+        new Command.Allow(
+            new Budget(
+                seen,
+                2000,
+                25_000,
+                new Int2LongOpenHashMap(owed),
+                0,
+                1 << 30,
+                queueing,
+                IntSet.of(),
+                notice)));
+  }
+
+  private boolean deferred(String op) {
+    return cost(op).result() instanceof Result.Deferred;
   }
 
   private static String group(int ranges) {
@@ -104,7 +162,8 @@ class CostTest {
 
   private List<Cost> costs(String op, String key) {
     List<Cost> costs = new ArrayList<>();
-    var command = new Command.Submit(Caller.OPERATOR, new Change(ops(op), key));
+    Command command = new Command.Submit(Caller.OPERATOR, new Change(ops(op), key));
+    command = ticket == 0 ? command : new Command.Resubmit(ticket, command);
     driver.machine.apply(0, List.of(command.encode()), costs::add);
     return costs;
   }

@@ -1,451 +1,525 @@
 package dev.tern.input;
 
 import static java.util.Comparator.comparingDouble;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.config.Budget;
 import dev.tern.config.Cost;
+import dev.tern.config.Demand;
 import dev.tern.config.Result;
-import dev.tern.config.Sizes.Scope;
-import dev.tern.config.Usage;
-import dev.tern.confirm.LaggingSwitch;
-import dev.tern.confirm.Pending;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Response;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayDeque;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a change goes to the log. Most go at once. The others wait in their payer's queue,
- * and the payers that have lately caused the least work are served first. A change waits while
+ * Decides when a change goes to the log, and makes every refusal for load. It guesses at no cost.
  *
  * <ul>
- *   <li>the cluster has too much {@link Unwritten} work;
- *   <li>its payer's earlier changes fill a switch;
- *   <li>its tenant has too many changes under way, which is one if it is over its {@link Shares
- *       share};
- *   <li>it may be large, and one of its switches is full or another has the {@link Baton}.
+ *   <li>A change goes at once while the {@link Unwritten} has room. Otherwise it waits in its
+ *       {@link Payer}'s line, and the payers that have lately caused the least work are served
+ *       first. What could not be served within the {@link Deadlines} is refused, the heaviest
+ *       payers' first.
+ *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
  * </ul>
  *
- * Thread-safe.
+ * One thread owns all this. Others only take from a count of room and leave messages, so a change
+ * that goes at once takes no lock and wakes nobody.
  */
 final class Admission {
-  /** How often to call {@link #serve}. */
-  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
-
-  /** The other half of the promised time is for installing the change. */
-  static final long LONGEST_HOLD_NANOS = SECONDS.toNanos(5);
-
   /** How many changes a tenant's tokens may have on their way to the log. */
-  static final int SEATS = 16;
+  private static final int MOST_UNSAVED = 16;
 
-  /** Tenants over their share get one part in this many of the apply thread for large changes. */
-  private static final int APPLY_PARTS = 10;
+  /** Tenants that ask for little have room of their own, which no flood can take. */
+  private static final double STRETCH = 1.25;
 
-  /** The queue that a stall of the log leaves, as in an election, has this long to drain. */
-  private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
+  /** The units that any change costs outside the state machine and the switches. */
+  private static final double LEAST_WORK = 0.1;
 
-  /** What the usual load leaves waiting in a stall of 1.5 s. More is a flood all the same. */
-  private static final int MOST_AFTER_STALL = 3000;
+  /** So many changes may wait, however slowly the last ones came, until the queue is timed. */
+  private static final int UNTIMED_QUEUE = 5000;
 
-  static final Response BACKLOGGED =
+  /** Writing to this many switches takes about as long as the rest between groups. */
+  private static final int WIDE = 256;
+
+  private static final Response BACKLOGGED =
       Response.problem(429, "too many changes have yet to reach the switches");
-  private static final Response HELD_TOO_LONG =
-      Response.problem(429, "the change waited too long behind other work, and was not applied");
-
-  /** Answers once: when the change is installed, or when the time runs out. */
-  interface Installing {
-    void await(Reach change, long timeoutNanos, Consumer<Pending> answer);
-  }
+  private static final Response NO_TURN =
+      Response.problem(
+          429, "the change would wait too long behind other work, and was not applied");
+  private static final Response UNREAD =
+      Response.problem(429, "this input controller reads requests too late");
 
   /**
    * A change that is to be saved.
    *
-   * @param scope null if it is small
+   * @param tenant the one that it is {@link Cost#tenantOf laid to}
    * @param sinceNanos when its client began to wait
    * @param over done once its client has left
    */
-  record Ask(
-      String payer,
-      boolean byOperator,
-      @Nullable Scope scope,
-      long sinceNanos,
-      CompletableFuture<?> over) {}
+  record Ask(String tenant, boolean byOperator, long sinceNanos, CompletableFuture<?> over) {}
 
-  /** A change that was applied, and for how long it kept the apply thread. */
+  /** A change that was tried, and for how long it kept the apply thread. */
   record Applied(Cost cost, long nanos) {}
 
-  private record Waiter(Ask ask, CompletableFuture<Boolean> go) {}
+  /** A change, until it has a result other than a deferral. */
+  static final class Waiter extends CompletableFuture<Result> {
+    private final Ask ask;
+    private final LongFunction<CompletableFuture<Result>> save;
 
-  private static final class Queue {
-    final ArrayDeque<Waiter> small = new ArrayDeque<>(1);
-    final ArrayDeque<Waiter> large = new ArrayDeque<>(1);
-    int unsaved;
-    double used;
+    /** Whether it keeps its place, whatever comes after it. */
+    private boolean kept;
 
-    /** The switch that it waits for, having helped to fill it. */
-    int filled = SwitchLoads.NONE;
-
-    boolean isEmpty() {
-      return small.isEmpty() && large.isEmpty();
+    private Waiter(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+      this.ask = ask;
+      this.save = save;
     }
   }
 
-  private final Map<String, Queue> queues = new HashMap<>();
-  private final Set<String> waiting = new LinkedHashSet<>();
-  private final SwitchLoads loads = new SwitchLoads();
-  private final Shares shares;
+  // For any thread.
+  private final Map<String, Payer> tenants = new ConcurrentHashMap<>();
+  private final Set<String> wide = ConcurrentHashMap.newKeySet();
+  private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
+  private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
+  private final AtomicLong room = new AtomicLong();
+  private final AtomicInteger unsaved = new AtomicInteger();
+  private final AtomicInteger saved = new AtomicInteger();
+  private final AtomicBoolean serveDue = new AtomicBoolean();
+  private volatile long written;
+  private volatile boolean crowded;
+  private volatile long readLateSinceNanos;
+  private volatile boolean readsLate;
 
-  /** Of large changes alone, so that a tenant with many small ones still gets its part of them. */
-  private final Shares largeShares;
-
+  private final Map<String, Payer> operators = new HashMap<>();
+  private final Set<Payer> waiting = new LinkedHashSet<>();
   private final Unwritten backlog;
-  private final Baton baton;
+  private final Debts debts;
+  private final Turns turns;
+  private final long burst;
+  private final double fadeNanos;
   private final long floodHoldNanos;
-  private final Consumer<Usage> log;
-  private final Installing installs;
+  private final Consumer<Budget> log;
   private final Executor loop;
   private final LongSupplier nanoTime;
-  private int unsaved;
+  private long now;
   private long newestGroup;
-  private long restUntilNanos;
+  private long newChanges;
+  private long newUnits;
+  private long untimedQueue = UNTIMED_QUEUE;
+  private long crowdedFromNanos;
+  private long timedFromNanos;
+  private long firstShedNanos;
+  private long lastShedNanos;
   private long sweptNanos;
-  private long logMovedNanos;
-  private long catchUpUntilNanos;
-  private boolean logMoved;
-
-  /** Whether changes wait for room in the backlog, so that no new one may pass them. */
-  private boolean crowded;
-
-  private volatile boolean operatorsFlood;
   private boolean deaf;
   private boolean nobodyBelow = true;
-  private boolean serveDue;
 
   /**
-   * @param log has every controller {@link #heard hear} a report, this one too
-   * @param loop the one thread that calls {@link #serve}
+   * @param log has every controller {@link #heard hear} a budget, this one too
+   * @param loop the thread that owns this
    */
   Admission(
       String self,
       Tuning tuning,
-      Consumer<Usage> log,
-      Installing installs,
+      Consumer<Budget> log,
+      Debts.Installing installs,
       Executor loop,
       LongSupplier nanoTime) {
     this.log = log;
-    this.installs = installs;
     this.loop = loop;
     this.nanoTime = nanoTime;
-    restUntilNanos = sweptNanos = logMovedNanos = catchUpUntilNanos = nanoTime.getAsLong();
-    shares = new Shares(tuning);
-    largeShares = new Shares(tuning);
-    backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), sweptNanos);
-    baton = new Baton(self);
+    now = crowdedFromNanos = timedFromNanos = sweptNanos = nanoTime.getAsLong();
+    firstShedNanos = lastShedNanos = now - 2 * Deadlines.LASTING;
+    backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
+    debts = new Debts(installs);
+    turns = new Turns(self, debts, now);
+    burst = tuning.get(Tunable.TENANT_BURST);
+    fadeNanos = 1e9 * burst / tuning.get(Tunable.TENANT_RATE);
     floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
   }
 
-  /** Saves the change in its turn, or fails with a 429. {@code save} must not block. */
-  CompletableFuture<Result> admit(Ask ask, Supplier<CompletableFuture<Result>> save) {
-    return enter(ask)
-        .thenCompose(
-            _ ->
-                completedFuture(save)
-                    .thenCompose(Supplier::get)
-                    .whenComplete((_, _) -> leave(ask)));
-  }
-
-  /** Whether operators' queues are too long or too old, so that their next change is refused. */
-  boolean operatorsFlood() {
-    return operatorsFlood;
-  }
-
-  private synchronized CompletableFuture<Boolean> enter(Ask ask) {
-    Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
-    if (ask.scope == null && queue.small.isEmpty() && !crowded && mayGo(ask, queue)) {
-      start(queue);
-      return completedFuture(true);
+  /** The 429 for a change that is read too late to be worth parsing, or null. For any thread. */
+  @Nullable Response screen(boolean byOperator, long unreadNanos, long nowNanos) {
+    boolean late = unreadNanos > Deadlines.READ_LATE;
+    if (late != readsLate) {
+      readLateSinceNanos = nowNanos;
+      readsLate = late;
     }
-    var waiter = new Waiter(ask, new CompletableFuture<>());
-    (ask.scope == null ? queue.small : queue.large).add(waiter);
-    waiting.add(ask.payer);
-    if (ask.scope != null) {
-      serveSoon();
-    }
-    return waiter.go;
-  }
-
-  /** A tenant with nothing under way has room of its own, which operators' floods cannot take. */
-  private boolean mayGo(Ask ask, Queue queue) {
-    double fullness = backlog.fullness(unsaved);
-    queue.filled = loads.filledBy(ask.payer);
-    if (queue.filled != SwitchLoads.NONE) {
-      return false;
-    }
-    if (ask.byOperator) {
-      return fullness < 1;
-    }
-    if (queue.unsaved == 0 && shares.lastGroup(ask.payer) <= backlog.written()) {
-      return fullness < 2;
-    }
-    return fullness < 1 && queue.unsaved < SEATS && !shares.isOver(ask.payer, nanoTime.getAsLong());
-  }
-
-  private void start(Queue queue) {
-    queue.unsaved++;
-    unsaved++;
-  }
-
-  private synchronized void leave(Ask ask) {
-    Queue queue = queues.computeIfAbsent(ask.payer, _ -> new Queue());
-    queue.unsaved--;
-    unsaved--;
-    logMoved = true;
-    if (ask.scope != null) {
-      baton.done(nanoTime.getAsLong());
-    }
-    if (ask.scope != null || (!queue.isEmpty() && !crowded)) {
-      serveSoon();
-    }
-    if (queue.isEmpty() && queue.unsaved == 0) {
-      queues.remove(ask.payer);
-    }
-  }
-
-  private void serveSoon() {
-    if (!serveDue) {
-      serveDue = true;
-      loop.execute(this::serve);
-    }
-  }
-
-  /** Lets go whatever may go, and refuses what has waited too long. */
-  void serve() {
-    List<Runnable> unlocked = new ArrayList<>();
-    synchronized (this) {
-      serveDue = false;
-      long now = nanoTime.getAsLong();
-      List<Queue> order = new ArrayList<>();
-      for (String payer : waiting) {
-        order.add(queues.computeIfAbsent(payer, _ -> new Queue()));
-        order.getLast().used = shares.used(payer, now);
-      }
-      order.sort(comparingDouble(queue -> queue.used));
-      serveLarge(order, now, unlocked);
-      // Those that filled a switch return one by one, so that it is seen to fill again in time.
-      var freed = new IntOpenHashSet();
-      var round = new ArrayList<>(order);
-      round.removeIf(queue -> queue.filled != SwitchLoads.NONE && !freed.add(queue.filled));
-      while (!round.isEmpty()) {
-        round.removeIf(queue -> !serveSmall(queue, unlocked));
-      }
-      crowded = !order.isEmpty() && backlog.fullness(unsaved) >= 1;
-      boolean stalled =
-          logStalledLately(now)
-              && order.stream().mapToInt(queue -> queue.small.size()).sum() <= MOST_AFTER_STALL;
-      int ofOperators = 0;
-      boolean old = false;
-      for (Queue queue : order) {
-        Waiter first = queue.small.peek();
-        boolean operator = first != null && first.ask.byOperator;
-        if (operator && queue.filled == SwitchLoads.NONE) {
-          ofOperators += queue.small.size();
-          old |= !stalled && now - first.ask.sinceNanos > floodHoldNanos / 2;
-        }
-        boolean floods = crowded && !stalled && !operator && queue.small.size() > SEATS;
-        refuseOld(queue.small, floods ? floodHoldNanos : LONGEST_HOLD_NANOS, now, unlocked);
-        refuseOld(queue.large, LONGEST_HOLD_NANOS, now, unlocked);
-      }
-      operatorsFlood =
-          crowded && ofOperators > 0 && (old || backlog.overflows(unsaved + ofOperators));
-      waiting.removeIf(this::tidy);
-    }
-    unlocked.forEach(Runnable::run);
-  }
-
-  /** If so, an old queue is no sign of a flood. */
-  private boolean logStalledLately(long now) {
-    if (logMoved || unsaved == 0) {
-      logMoved = false;
-      logMovedNanos = now;
-    } else if (now - logMovedNanos > floodHoldNanos / 2) {
-      catchUpUntilNanos = now + CATCH_UP_NANOS;
-    }
-    return now - catchUpUntilNanos < 0;
-  }
-
-  private boolean serveSmall(Queue queue, List<Runnable> unlocked) {
-    Waiter next = queue.small.peek();
-    boolean goes = next != null && !next.ask.over.isDone() && mayGo(next.ask, queue);
-    if (goes) {
-      release(queue, queue.small.remove(), unlocked);
-    }
-    return goes;
-  }
-
-  private void serveLarge(List<Queue> queued, long now, List<Runnable> unlocked) {
-    List<Queue> order =
-        queued.stream()
-            .filter(queue -> !queue.large.isEmpty())
-            .sorted(
-                comparingDouble(queue -> largeShares.used(queue.large.element().ask.payer, now)))
-            .toList();
-    Queue next = nextLarge(order, now);
-    Queue first = next != null || order.isEmpty() ? next : order.getFirst();
-    List<String> payer = first == null ? List.of() : List.of(first.large.element().ask.payer);
-    boolean goes =
-        baton.take(
-            next == null
-                ? null
-                : other -> largeShares.used(other, now) < largeShares.used(payer.getFirst(), now),
-            now);
-    Usage report = baton.report(deaf, nobodyBelow ? 0 : backlog.written(), payer, now);
-    if (report != null) {
-      unlocked.add(() -> log.accept(report));
-    }
-    if (goes && next != null) {
-      release(next, next.large.remove(), unlocked);
-    }
-  }
-
-  /** One that has waited long keeps later ones off its switches, which else might never be free. */
-  private @Nullable Queue nextLarge(List<Queue> order, long now) {
-    IntSet reserved = new IntOpenHashSet();
-    for (Queue queue : order) {
-      Ask ask = queue.large.element().ask;
-      if (ask.scope == null || ask.over.isDone() || !mayGo(ask, queue)) {
-        continue;
-      }
-      if (!ask.byOperator && now - restUntilNanos < 0 && shares.isOver(ask.payer, now)) {
-        continue;
-      }
-      if (loads.haveRoomFor(ask.scope) && !SwitchLoads.meet(ask.scope.switches(), reserved)) {
-        return queue;
-      }
-      if (now - ask.sinceNanos > LONGEST_HOLD_NANOS / 2) {
-        reserved.addAll(ask.scope.switches());
-      }
+    if (unreadNanos > Deadlines.UNREAD
+        || (late && byOperator && nowNanos - readLateSinceNanos > Deadlines.CATCH_UP)) {
+      InputMetrics.STALE.inc();
+      return UNREAD;
     }
     return null;
   }
 
-  private void release(Queue queue, Waiter waiter, List<Runnable> unlocked) {
-    start(queue);
-    unlocked.add(() -> waiter.go.complete(true));
+  /** Whether the tenant was on many switches at its last change. For any thread. */
+  boolean isWide(String tenant) {
+    return wide.contains(tenant);
   }
 
-  private void refuseOld(
-      ArrayDeque<Waiter> line, long holdNanos, long now, List<Runnable> unlocked) {
-    Response refusal = crowded ? BACKLOGGED : HELD_TOO_LONG;
-    line.removeIf(
-        waiter -> {
-          boolean old = now - waiter.ask.sinceNanos > holdNanos;
-          if (!old && !waiter.ask.over.isDone()) {
-            return false;
-          }
-          (crowded ? InputMetrics.BACKLOGGED : InputMetrics.TURN).inc(old ? 1 : 0);
-          return unlocked.add(() -> waiter.go.completeExceptionally(new ApiException(refusal)));
-        });
+  /**
+   * Saves the change in its turn, or fails with a 429. For any thread.
+   *
+   * @param save takes the change's ticket or 0, and must not block
+   */
+  CompletableFuture<Result> admit(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+    var waiter = new Waiter(ask, save);
+    Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
+    if ((tenant == null || (!tenant.hasLine && hasSeat(tenant))) && room.decrementAndGet() >= 0) {
+      send(waiter, tenant, 0);
+    } else {
+      messages.add(() -> queue(waiter));
+      if (!crowded) {
+        serveSoon();
+      }
+    }
+    return waiter;
   }
 
-  /** Returns whether nothing of the payer's waits any more. */
-  private boolean tidy(String payer) {
-    Queue queue =
-        queues.computeIfPresent(payer, (_, it) -> it.isEmpty() && it.unsaved == 0 ? null : it);
-    return queue == null || queue.isEmpty();
+  /** The same, but it waits for no room. */
+  CompletableFuture<Result> pass(Ask ask, LongFunction<CompletableFuture<Result>> save) {
+    var waiter = new Waiter(ask, save);
+    send(waiter, null, 0);
+    return waiter;
   }
 
-  /** Charges the changes of one log entry, whichever controller took them. */
-  synchronized void charge(List<Applied> changes) {
-    long now = nanoTime.getAsLong();
-    long counted = 0;
+  private Payer payer(String tenant, boolean operator) {
+    Map<String, Payer> all = operator ? operators : tenants;
+    Payer known = all.get(tenant);
+    return known != null
+        ? known
+        : all.computeIfAbsent(tenant, _ -> new Payer(operator, nanoTime.getAsLong()));
+  }
+
+  /** A tenant that is over its share has one change under way at a time. */
+  private boolean hasSeat(Payer payer) {
+    return payer.operator
+        || (payer.overShare ? payer.nothingUnderWay(written) : payer.unsaved.get() < MOST_UNSAVED);
+  }
+
+  private void send(Waiter waiter, @Nullable Payer payer, long ticket) {
+    unsaved.incrementAndGet();
+    if (payer != null) {
+      payer.unsaved.incrementAndGet();
+    }
+    CompletableFuture<Result> outcome;
+    try {
+      outcome = waiter.save.apply(ticket);
+    } catch (RuntimeException e) {
+      outcome = CompletableFuture.failedFuture(e);
+    }
+    outcome.whenComplete((result, failure) -> ended(waiter, payer, result, failure));
+  }
+
+  private void ended(
+      Waiter waiter, @Nullable Payer payer, @Nullable Result result, @Nullable Throwable failure) {
+    saved.incrementAndGet();
+    unsaved.decrementAndGet();
+    if (payer != null) {
+      if (result instanceof Result.Accepted accepted && accepted.group() > payer.lastGroup) {
+        payer.lastGroup = accepted.group();
+      }
+      payer.unsaved.decrementAndGet();
+      if (payer.hasLine && !crowded) {
+        serveSoon();
+      }
+    }
+    if (result instanceof Result.Deferred(long ticket)) {
+      byTicket.put(ticket, waiter);
+    } else {
+      var _ = failure == null ? waiter.complete(result) : waiter.completeExceptionally(failure);
+    }
+  }
+
+  /** Takes the changes of one log entry, whichever controller they came to. For any thread. */
+  void applied(List<Applied> changes) {
+    messages.add(() -> changes.forEach(this::charge));
     for (Applied change : changes) {
-      Cost cost = change.cost;
-      Result.Accepted answer = cost.answer();
-      double units =
-          (double) cost.rules() / Shares.UNIT_RULES + (double) change.nanos / Shares.UNIT_NANOS;
-      shares.charge(cost.payer(), Math.max(1, units), answer == null ? 0 : answer.group(), now);
-      if (baton.isFor(cost.payer())) {
-        largeShares.charge(cost.payer(), Math.max(1, units), 0, now);
+      if (change.cost.ticket() != 0 || change.cost.result() instanceof Result.Deferred) {
+        serveSoon();
+        return;
       }
-      if (change.nanos > TICK_NANOS) {
-        long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * change.nanos;
-        restUntilNanos = now + Math.min(rest, LONGEST_HOLD_NANOS / 2);
-      }
-      if (answer != null) {
-        newestGroup = answer.group();
-        counted += backlog.counted(units);
-        if (!nobodyBelow && !cost.bySwitch().isEmpty()) {
-          loads.add(cost);
-          follow(cost, Reach.of(answer), now + 2 * LONGEST_HOLD_NANOS);
-        }
-      }
-    }
-    if (counted > 0) {
-      backlog.add(newestGroup, counted, now);
     }
   }
 
-  /** A switch that cannot be reached is not busy, and neither is one that is past the promise. */
-  private void follow(Cost cost, Reach reach, long untilNanos) {
-    installs.await(
-        reach,
-        5 * TICK_NANOS,
-        pending -> {
-          var late = new IntOpenHashSet();
-          pending.switches().stream()
-              .filter(LaggingSwitch::busy)
-              .forEach(each -> late.add(each.key()));
-          synchronized (this) {
-            boolean patient = !nobodyBelow && nanoTime.getAsLong() - untilNanos < 0;
-            if (loads.keep(
-                cost, key -> patient && (pending.undecided(key) || late.contains(key)))) {
-              follow(cost, reach, untilNanos);
-            }
-          }
-        });
+  /** Takes a budget from the log. For any thread. */
+  void heard(Budget budget) {
+    messages.add(() -> follow(budget));
+    if (!budget.notice().verdicts().isEmpty() || !byTicket.isEmpty()) {
+      serveSoon();
+    }
   }
 
-  /** Takes a report from the log. */
-  synchronized void heard(Usage usage) {
-    baton.heard(usage, nanoTime.getAsLong());
-    backlog.heard(Math.min(usage.written(), newestGroup));
-    serveSoon();
+  private void serveSoon() {
+    if (serveDue.compareAndSet(false, true)) {
+      loop.execute(this::serve);
+    }
+  }
+
+  private void queue(Waiter waiter) {
+    Payer payer = payer(waiter.ask.tenant, waiter.ask.byOperator);
+    payer.line.add(waiter);
+    payer.hasLine = true;
+    waiting.add(payer);
+  }
+
+  private void charge(Applied change) {
+    Cost cost = change.cost;
+    Payer payer = payer(cost.tenant(), cost.byOperator());
+    double units =
+        LEAST_WORK
+            + (double) cost.rules() / Payer.UNIT_RULES
+            + (double) change.nanos / Payer.UNIT_NANOS;
+    payer.used += Math.max(1, units);
+    payer.work += units;
+    payer.usedInTurns += cost.ticket() == 0 ? 0 : units;
+    fade(payer);
+    Demand demand = cost.demand();
+    if (demand != null || cost.ticket() != 0) {
+      turns.tried(payer, cost.ticket(), demand, change.nanos, now);
+    }
+    if (cost.result() instanceof Result.Accepted answer) {
+      payer.lastGroup = newestGroup = answer.group();
+      newChanges++;
+      newUnits += Unwritten.unitsOf(cost.rules());
+      if (demand != null && !demand.bySwitch().isEmpty()) {
+        debts.add(Reach.of(answer), demand.bySwitch(), now);
+      }
+      var _ = cost.span() >= WIDE ? wide.add(cost.tenant()) : wide.remove(cost.tenant());
+    } else if (demand != null && cost.result() instanceof Result.Deferred) {
+      InputMetrics.DEFERRED.inc();
+      turns.deferred(payer, demand, now);
+    }
+  }
+
+  private void fade(Payer payer) {
+    payer.fade(fadeNanos, now);
+    payer.overShare = !payer.operator && payer.used > burst;
+  }
+
+  private void follow(Budget budget) {
+    backlog.heard(Math.min(budget.notice().written(), newestGroup));
+    turns.heard(budget, now);
+    for (Budget.Verdict verdict : budget.notice().verdicts()) {
+      Waiter waiter = byTicket.remove(verdict.ticket());
+      if (waiter != null && (verdict.retryMillis() > 0 || waiter.ask.over.isDone())) {
+        long rest = MILLISECONDS.toNanos(verdict.retryMillis()) - Deadlines.VERDICT;
+        refuse(waiter, NO_TURN.retryAfter(rest), InputMetrics.TURN);
+      } else if (waiter != null) {
+        send(waiter, null, verdict.ticket());
+      }
+    }
   }
 
   /**
    * Takes the one signal of how the lower layers keep up. Returns the units that they lack.
    *
-   * @param written the group through which the switches are written, or {@link
+   * @param through the group through which the switches are written, or {@link
    *     ChassisProgress#NOBODY}
+   * @param installed the group that every live switch has confirmed
    * @param outOfDate whether this controller has stopped hearing of their progress
    */
-  synchronized long lowerLayers(long written, boolean outOfDate) {
-    long now = nanoTime.getAsLong();
+  long lowerLayers(long through, long installed, boolean outOfDate) {
+    readMessages();
     deaf = outOfDate;
-    nobodyBelow = written == ChassisProgress.NOBODY;
-    boolean excused = outOfDate || loads.total() >= SwitchLoads.FULL;
-    backlog.update(Math.min(written, newestGroup), excused, crowded, now);
-    if (now - sweptNanos > LONGEST_HOLD_NANOS) {
-      sweptNanos = now;
-      shares.forgetIdle(backlog.written(), now);
-      largeShares.forgetIdle(0, now);
-    }
+    nobodyBelow = through == ChassisProgress.NOBODY;
+    backlog.heard(Math.min(through, newestGroup));
+    debts.update(installed, nobodyBelow, now);
+    serve();
     return backlog.units();
+  }
+
+  /** Whether changes wait for word of progress. */
+  boolean waitsForProgress() {
+    return !waiting.isEmpty();
+  }
+
+  private void readMessages() {
+    now = nanoTime.getAsLong();
+    int own = saved.getAndSet(0);
+    for (Runnable message; (message = messages.poll()) != null; ) {
+      message.run();
+    }
+    backlog.add(newestGroup, newChanges, newUnits, own);
+    newChanges = newUnits = 0;
+  }
+
+  /** Lets go whatever may go, and refuses what cannot go in time. */
+  void serve() {
+    serveDue.set(false);
+    int underWay = unsaved.get();
+    readMessages();
+    backlog.heard(nobodyBelow ? newestGroup : 0);
+    backlog.update(
+        shedding() ? Deadlines.FLOOD_BACKLOG : Deadlines.BACKLOG,
+        deaf || debts.total() >= Debts.FULL,
+        now);
+    written = backlog.written();
+    List<Payer> order = new ArrayList<>(waiting);
+    order.forEach(this::fade);
+    order.sort(comparingDouble(Admission::rank));
+    long left =
+        release(
+            order, backlog.room(underWay, 1, crowded), backlog.room(underWay, STRETCH, crowded));
+    crowded = left <= 0;
+    room.set(left);
+    shed(order);
+    order.forEach(payer -> payer.hasLine = !payer.line.isEmpty());
+    waiting.removeIf(payer -> !payer.hasLine);
+    byTicket.values().removeIf(waiter -> expire(waiter, NO_TURN, InputMetrics.TURN));
+    debts.time(now);
+    Budget budget = turns.next(deaf, nobodyBelow ? 0 : written, this::fade, now);
+    if (budget != null) {
+      log.accept(budget);
+    }
+    if (now - sweptNanos > Deadlines.WAIT) {
+      sweptNanos = now;
+      tenants.values().removeIf(this::idle);
+      operators.values().removeIf(this::idle);
+    }
+  }
+
+  /** A change that has been told to stay is passed only by far lighter payers. */
+  private static double rank(Payer payer) {
+    return (payer.work + LEAST_WORK * payer.line.size()) / (payer.line.element().kept ? 4 : 1);
+  }
+
+  private boolean idle(Payer payer) {
+    fade(payer);
+    return payer.used < 1 && !payer.hasLine && payer.nothingUnderWay(written);
+  }
+
+  /** Serves the payers in turn, and returns the room that is left. */
+  private long release(List<Payer> order, long plain, long stretched) {
+    long sent = 0;
+    double light = order.isEmpty() ? 0 : order.get(order.size() / 2).work / 2;
+    for (var round = order; !round.isEmpty(); ) {
+      var again = new ArrayList<Payer>();
+      for (Payer payer : round) {
+        Waiter next = payer.line.peek();
+        boolean modest = !payer.operator && (payer.work < light || payer.nothingUnderWay(written));
+        if (next != null && sent < (modest ? stretched : plain) && hasSeat(payer)) {
+          if (!expire(payer.line.remove(), NO_TURN, InputMetrics.TURN)) {
+            send(next, payer, 0);
+            sent++;
+          }
+          again.add(payer);
+        }
+      }
+      round = again;
+    }
+    return plain - sent;
+  }
+
+  /**
+   * Cuts the queue to what can be served in time. A burst or a stall may leave a long one. Once the
+   * overload has lasted, a short one keeps the layers just as busy.
+   */
+  private void shed(List<Payer> order) {
+    if (!crowded) {
+      untimedQueue = Math.max(UNTIMED_QUEUE, backlog.own().growthIn(Deadlines.BURST));
+    }
+    crowdedFromNanos = crowded ? crowdedFromNanos : now;
+    // Work that drains in long steps never stops looking stalled.
+    boolean stalled = backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING;
+    timedFromNanos = !crowded || stalled ? now : timedFromNanos;
+    boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
+    boolean shedding = shedding();
+    boolean flood = shedding && lastShedNanos - firstShedNanos >= Deadlines.LASTING;
+    long excess =
+        -Math.max(
+            MOST_UNSAVED,
+            flood
+                ? backlog.own().growthIn(Deadlines.FLOOD)
+                : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
+    boolean keeps = !crowded || !(flood || (shedding && !timed));
+    for (Payer payer : order) {
+      payer.line.removeIf(waiter -> !keeps(waiter, keeps));
+      excess += queued(payer, flood);
+    }
+    if (crowded && excess > 0) {
+      firstShedNanos = shedding ? firstShedNanos : now;
+      lastShedNanos = now;
+      for (int i = order.size() - 1; i >= 0 && excess > 0; i--) {
+        excess -= shed(order.get(i), excess);
+      }
+    }
+  }
+
+  private boolean shedding() {
+    return now - lastShedNanos < Deadlines.LASTING;
+  }
+
+  /** Refuses a change that is too old to stay. */
+  private boolean keeps(Waiter waiter, boolean may) {
+    if (!waiter.kept && now - waiter.ask.sinceNanos > Deadlines.VERDICT) {
+      if (!may) {
+        lastShedNanos = now;
+        refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+        return false;
+      }
+      waiter.kept = true;
+    }
+    return crowded
+        ? !expire(waiter, BACKLOGGED, InputMetrics.BACKLOGGED)
+        : !expire(waiter, NO_TURN, InputMetrics.TURN);
+  }
+
+  /** How many of its changes compete for room. A tenant's further ones wait for those. */
+  private static long queued(Payer payer, boolean newOnly) {
+    long count = newOnly ? payer.line.stream().filter(it -> !it.kept).count() : payer.line.size();
+    return payer.operator ? count : Math.min(count, payer.overShare ? 1 : MOST_UNSAVED);
+  }
+
+  /** A flooding tenant's refusals are held back, or it could ask again as fast as they come. */
+  private long shed(Payer payer, long most) {
+    long before = queued(payer, false);
+    if (!payer.operator && payer.line.size() > MOST_UNSAVED) {
+      payer.line.removeIf(it -> now - it.ask.sinceNanos > floodHoldNanos && turnAway(it));
+      return before;
+    }
+    for (long i = 0; i < most && !payer.line.isEmpty() && turnAway(payer.line.getLast()); i++) {
+      payer.line.removeLast();
+    }
+    return before - queued(payer, false);
+  }
+
+  private static boolean turnAway(Waiter waiter) {
+    if (!waiter.kept) {
+      refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
+    }
+    return !waiter.kept;
+  }
+
+  private boolean expire(Waiter waiter, Response refusal, CounterDataPoint cause) {
+    boolean over = waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > Deadlines.WAIT;
+    if (over) {
+      refuse(waiter, refusal, cause);
+    }
+    return over;
+  }
+
+  private static void refuse(Waiter waiter, Response refusal, CounterDataPoint cause) {
+    cause.inc(waiter.ask.over.isDone() ? 0 : 1);
+    waiter.completeExceptionally(new ApiException(refusal));
   }
 }

@@ -30,7 +30,7 @@ final class Api implements RequestHandler {
   private final Caller.Token operatorToken;
   private final Configuration configuration;
   private final Routes routes;
-  private final Doorway doorway;
+  private final OpenRequests open;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
 
@@ -38,7 +38,7 @@ final class Api implements RequestHandler {
       String operatorTokenSha256,
       Configuration configuration,
       Routes routes,
-      Doorway doorway,
+      OpenRequests open,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
@@ -49,7 +49,7 @@ final class Api implements RequestHandler {
             HexFormat.fromHexDigitsToLong(operatorTokenSha256, 16, 32));
     this.configuration = configuration;
     this.routes = routes;
-    this.doorway = doorway;
+    this.open = open;
     this.admin = admin;
   }
 
@@ -147,7 +147,7 @@ final class Api implements RequestHandler {
     if (request.lease().crowded()) {
       return completedFuture(Room.FULL);
     }
-    CompletableFuture<Response> refusal = doorway.enter(who.access.key(), request);
+    CompletableFuture<Response> refusal = open.enter(who.access.key(), request);
     return refusal != null ? refusal : route.handler().answer(call);
   }
 }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -146,20 +147,26 @@ final class Configuration {
    * past the feature level never enters the log, where it would stop an older member.
    */
   CompletableFuture<Result> submit(Command command) {
-    return prepare(command, command.encode(), false).get();
+    return prepare(command, command.encode(), false).apply(0);
   }
 
-  /** The same for later, with a command that is encoded already. As a rule only that is kept. */
-  Supplier<CompletableFuture<Result>> prepare(Command command, byte[] encoded, boolean urgent) {
+  /**
+   * The same for later, with a command that is encoded already. As a rule only that is kept. The
+   * function takes the ticket of a change that was deferred, or 0.
+   */
+  LongFunction<CompletableFuture<Result>> prepare(Command command, byte[] encoded, boolean urgent) {
+    LongFunction<CompletableFuture<Result>> save =
+        ticket ->
+            ticket == 0
+                ? propose(encoded, urgent)
+                : propose(Command.Resubmit.encode(ticket, encoded), true);
     try {
       command.require(levels());
     } catch (Refusal _) {
-      return () ->
-          caughtUp()
-              .thenRun(() -> command.require(levels()))
-              .thenCompose(_ -> propose(encoded, urgent));
+      return ticket ->
+          caughtUp().thenRun(() -> command.require(levels())).thenCompose(_ -> save.apply(ticket));
     }
-    return () -> propose(encoded, urgent);
+    return save;
   }
 
   private CompletableFuture<Result> propose(byte[] encoded, boolean urgent) {

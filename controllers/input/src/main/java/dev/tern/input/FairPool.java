@@ -92,7 +92,7 @@ final class FairPool implements AutoCloseable {
   private synchronized void next(int caller, Lane lane, long tookNanos) {
     long now = System.nanoTime();
     long aheadNanos = Math.max(0, lane.paidNanos - now) + (long) (tookNanos / share);
-    long restNanos = Math.min(aheadNanos - creditNanos, Admission.LONGEST_HOLD_NANOS / 2);
+    long restNanos = Math.min(aheadNanos - creditNanos, Deadlines.WAIT / 2);
     lane.paidNanos = now + creditNanos + restNanos;
     if (caller > 0 && restNanos > 0 && !lane.waiting.isEmpty()) {
       CompletableFuture.delayedExecutor(restNanos, TimeUnit.NANOSECONDS, Runnable::run)

@@ -1,10 +1,9 @@
 package dev.tern.input;
 
+import dev.tern.config.Budget;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Result;
-import dev.tern.config.Sizes;
-import dev.tern.config.Usage;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.ReplicatedLog;
@@ -94,12 +93,11 @@ public final class InputController implements AutoCloseable {
           new Admission(
               name,
               tuning,
-              this::report,
+              this::logBudget,
               (change, nanos, answer) -> installs.await(change.awaited(), nanos, answer),
               loop,
               System::nanoTime);
-      var sizes = new Sizes(machine);
-      var meter = new Meter(sizes, admission, this::logReady);
+      var meter = new Meter(admission, this::logReady);
       var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
       var recent = new RecentGroups(data.resolve("recent"), history);
       state =
@@ -154,9 +152,7 @@ public final class InputController implements AutoCloseable {
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
           });
 
-      var doorway = new Doorway(tuning, admission::operatorsFlood);
-      new ChangeRoutes(
-              configuration, waits, ports, doorway, admission, sizes, settler, timeline, workers)
+      new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);
@@ -181,7 +177,12 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.HTTP),
               tls == null ? null : tls.server(ClientAuth.NONE),
               HttpLimits.api(tuning),
-              new Api(cluster.operatorTokenSha256(), configuration, routes, doorway, admin));
+              new Api(
+                  cluster.operatorTokenSha256(),
+                  configuration,
+                  routes,
+                  new OpenRequests(tuning),
+                  admin));
       closers.push(server::close);
     } catch (RuntimeException e) {
       close();
@@ -189,13 +190,14 @@ public final class InputController implements AutoCloseable {
     }
   }
 
-  /** Until every member can read a report, each passes the baton to itself. */
-  private void report(Usage usage) {
-    var command = new Command.ReportUsage(usage);
-    if (configuration.levels().current() < command.level()) {
-      admission.heard(usage);
-    } else if (logReady()) {
-      configuration.submit(command);
+  /** Until every member can read a budget, nothing is deferred. */
+  private void logBudget(Budget budget) {
+    var command = new Command.Allow(budget);
+    if (logReady() && configuration.levels().current() >= command.level()) {
+      var _ =
+          configuration
+              .prepare(command, command.encode(), !budget.notice().verdicts().isEmpty())
+              .apply(0);
     }
   }
 

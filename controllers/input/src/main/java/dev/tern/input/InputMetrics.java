@@ -37,6 +37,13 @@ final class InputMetrics {
   static final CounterDataPoint BACKLOGGED = REFUSED.labelValues("backlog");
   static final CounterDataPoint TURN = REFUSED.labelValues("turn");
   static final CounterDataPoint STALE = REFUSED.labelValues("unread");
+  static final Counter DEFERRED =
+      Counter.builder()
+          .name("tern_input_deferred_total")
+          .help("Large changes that had to wait for a turn, through any input controller.")
+          .withoutExemplars()
+          .register();
+
   static final Counter CHANGES =
       Counter.builder()
           .name("tern_input_changes_total")

@@ -1,31 +1,23 @@
 package dev.tern.input;
 
+import dev.tern.config.Budget;
 import dev.tern.config.Cost;
-import dev.tern.config.Sizes;
-import dev.tern.config.Usage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Tells {@link Admission} what each entry of the log cost. It runs on the apply thread. */
+/** Times each change on the apply thread, and leaves all reckoning to {@link Admission}'s. */
 final class Meter implements Consumer<@Nullable Cost> {
-  private final Sizes sizes;
   private final Admission admission;
   private final BooleanSupplier caughtUp;
-  private List<Admission.Applied> changes = new ArrayList<>();
+  private List<Admission.Applied> changes = List.of();
   private long lastNanos;
 
-  Meter(Sizes sizes, Admission admission, BooleanSupplier caughtUp) {
-    this.sizes = sizes;
+  Meter(Admission admission, BooleanSupplier caughtUp) {
     this.admission = admission;
     this.caughtUp = caughtUp;
-  }
-
-  /** The machine was founded or loaded. */
-  void restart() {
-    sizes.restart();
   }
 
   Meter start() {
@@ -39,9 +31,6 @@ final class Meter implements Consumer<@Nullable Cost> {
     long now = System.nanoTime();
     if (cost != null) {
       changes.add(new Admission.Applied(cost, now - lastNanos));
-      if (cost.answer() != null) {
-        cost.answer().tenants().forEach(sizes::measure);
-      }
     }
     lastNanos = now;
   }
@@ -50,12 +39,12 @@ final class Meter implements Consumer<@Nullable Cost> {
   void finish(List<byte[]> commands) {
     if (caughtUp.getAsBoolean()) {
       for (byte[] command : commands) {
-        Usage report = Usage.in(command);
-        if (report != null) {
-          admission.heard(report);
+        Budget budget = Budget.in(command);
+        if (budget != null) {
+          admission.heard(budget);
         }
       }
-      admission.charge(changes);
+      admission.applied(changes);
     }
     changes = List.of();
   }

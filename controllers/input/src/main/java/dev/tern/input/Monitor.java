@@ -42,6 +42,7 @@ final class Monitor {
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
   private volatile long installed;
+  private long ticks;
 
   Monitor(
       ReplicatedLog<Result> log,
@@ -61,8 +62,15 @@ final class Monitor {
   /** Call on the loop. */
   void start(Loop loop, Installs installs) {
     InputMetrics.ready = this::ready;
-    loop.every(Admission.TICK_NANOS, admission::serve);
-    loop.every(MILLISECONDS.toNanos(50), () -> installs.progress(this::measure));
+    loop.every(
+        Deadlines.TICK,
+        () -> {
+          if (++ticks % 5 == 0 || admission.waitsForProgress()) {
+            installs.progress(this::measure);
+          } else {
+            admission.serve();
+          }
+        });
     loop.every(MILLISECONDS.toNanos(250), this::pulse);
     loop.every(
         MILLISECONDS.toNanos(250),
@@ -112,7 +120,7 @@ final class Monitor {
 
     var progress = new ChassisProgress(reporters);
     InputMetrics.BACKLOG.set(
-        (double) admission.lowerLayers(progress.written(), progress.outOfDate()));
+        (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());

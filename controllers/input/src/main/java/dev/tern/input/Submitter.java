@@ -9,7 +9,7 @@ import dev.tern.config.Result;
 import dev.tern.node.http.Conditions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /**
  * Takes a change through the log until it has its lasting result. Meanwhile only its bytes are
@@ -18,7 +18,7 @@ import java.util.function.Supplier;
 record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
   /** Runs a try in its turn. */
   interface Gate {
-    CompletableFuture<Result> pass(Supplier<CompletableFuture<Result>> save);
+    CompletableFuture<Result> pass(LongFunction<CompletableFuture<Result>> save);
   }
 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */

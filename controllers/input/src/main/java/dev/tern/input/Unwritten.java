@@ -1,87 +1,113 @@
 package dev.tern.input;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayDeque;
 
 /**
- * Bounds the units of work that are saved but not yet written to the switches, by how fast they
- * drain. So the wait is short at any speed, whichever layer is the slowest.
- *
- * <p>A burst, a cold start or a failover makes a long queue too, but one that soon drains. So there
- * is a floor, which is cut only once work has waited longer than a failover takes.
+ * The units of work that are saved but not yet written to the switches, and how fast they drain.
+ * The room for more follows from that speed, so the wait is the same at any speed, whichever layer
+ * is the slowest. From rest, the room trebles with each report of progress.
  */
 final class Unwritten {
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(1500);
-  private static final int FLOOR_CUT = 8;
+  /** One change counts for no more units than this. {@link Debts} bounds the large ones. */
+  private static final int MOST_UNITS = 32;
 
-  /** The log takes twice this many at once. More would wait in its own queue, which is unfair. */
-  private static final int LEAST_WINDOW = 500;
+  /** So many changes may always be on their way to the log. */
+  private static final int LEAST_UNSAVED = 256;
 
-  private record Saved(long group, long units, long sinceNanos) {}
+  private static final int PARTS = 4;
+
+  /**
+   * The changes up to a group.
+   *
+   * @param own how many of the changes came through this controller
+   */
+  private record Saved(long group, long changes, long units, long own) {}
 
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
-  private final LastSecond speed = new LastSecond();
+  private final LastSecond unitsDrained;
+  private final LastSecond ownDrained;
   private final long floor;
+  private long changes;
   private long units;
-  private long drained;
+  private long allUnits;
+  private long allOwn;
   private long written;
   private long limit;
-  private long window = LEAST_WINDOW;
-  private long cutUntilNanos;
+  private long window = LEAST_UNSAVED;
+  private long movedNanos;
 
+  /**
+   * @param floor the units that are allowed however slowly they drain
+   */
   Unwritten(long floor, long nowNanos) {
     this.floor = floor;
     limit = floor;
-    cutUntilNanos = nowNanos;
+    unitsDrained = new LastSecond(nowNanos);
+    ownDrained = new LastSecond(nowNanos);
+    movedNanos = nowNanos;
   }
 
-  /** One change counts for little of the floor. {@link SwitchLoads} bounds the large ones. */
-  long counted(double cost) {
-    return Math.clamp(Math.round(cost), 1, Math.ceilDiv(floor, FLOOR_CUT * FLOOR_CUT));
+  static long unitsOf(long rules) {
+    return Math.clamp(rules / Payer.UNIT_RULES, 1, MOST_UNITS);
   }
 
-  void add(long group, long counted, long nowNanos) {
-    saved.add(new Saved(group, counted, nowNanos));
-    units += counted;
+  void add(long group, long moreChanges, long moreUnits, long own) {
+    if (moreChanges > 0 || own > 0) {
+      saved.add(new Saved(group, moreChanges, moreUnits, own));
+      changes += moreChanges;
+      units += moreUnits;
+    }
   }
 
-  /** Another controller knows the switches to be written through this group. */
+  /** The switches are written through this group. */
   void heard(long group) {
     written = Math.max(written, group);
   }
 
   /**
-   * Takes the switches' progress, and sets the limit.
+   * Takes off what is written, and works out the room.
    *
-   * @param excused whether a long wait is no sign of a flood just now
-   * @param crowded whether changes wait for room, which keeps a cut floor down
+   * @param holdNanos how much the layers may hold, in time
+   * @param excused whether a standstill says nothing of the speed just now
    */
-  void update(long through, boolean excused, boolean crowded, long nowNanos) {
-    heard(through);
+  void update(long holdNanos, boolean excused, long nowNanos) {
     while (!saved.isEmpty() && saved.element().group <= written) {
-      units -= saved.element().units;
-      drained += saved.remove().units;
+      Saved done = saved.remove();
+      changes -= done.changes;
+      units -= done.units;
+      allUnits += done.units;
+      allOwn += done.own;
+      movedNanos = nowNanos;
     }
-    boolean late = !saved.isEmpty() && nowNanos - saved.element().sinceNanos > LATE_NANOS;
-    if ((late && !excused) || (crowded && nowNanos - cutUntilNanos < 0)) {
-      cutUntilNanos = nowNanos + LATE_NANOS;
-    }
-    long lately = speed.growth(drained, nowNanos);
-    window = Math.max(LEAST_WINDOW, lately / FLOOR_CUT);
-    // Layers that keep up, but with a delay, hold seconds of work. Refusing it would not help them.
-    long cut = Math.clamp(3 * lately, Math.ceilDiv(floor, FLOOR_CUT), floor);
-    limit = Math.max(lately, nowNanos - cutUntilNanos < 0 ? cut : floor);
+    boolean known = movedNanos == nowNanos || saved.isEmpty();
+    unitsDrained.sample(allUnits, known, nowNanos);
+    ownDrained.sample(allOwn, known, nowNanos);
+    long earned = floor + unitsDrained.growthIn(holdNanos);
+    limit = excused && units > 0 && movedNanos != nowNanos ? Math.max(limit, earned) : earned;
+    window = LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED);
   }
 
-  /** Under 1 while there is room, with so many more changes on their way to the log. */
-  double fullness(int unsaved) {
-    return Math.max((double) (units + unsaved) / limit, (double) unsaved / window);
+  /**
+   * How many more changes may go, while so many are on their way to the log.
+   *
+   * @param stretch a factor on the limits
+   * @param contested whether other controllers may want the same room. Each then takes a part of it
+   *     at a time, or whichever looks first would get it all
+   */
+  long room(int unsaved, double stretch, boolean contested) {
+    double unitsEach = (double) (units + floor) / (changes + floor);
+    long shared = (long) ((stretch * limit - units) / unitsEach) - unsaved;
+    return Math.min(
+        contested ? Math.ceilDiv(shared, PARTS) : shared, (long) (stretch * window) - unsaved);
   }
 
-  /** Whether so many changes, unsaved or waiting, are more than there will soon be room for. */
-  boolean overflows(int changes) {
-    return units + changes > limit + limit / FLOOR_CUT;
+  /** How this controller's own changes drain. */
+  LastSecond own() {
+    return ownDrained;
+  }
+
+  boolean stalled(long nowNanos) {
+    return nowNanos - movedNanos > Deadlines.STALL;
   }
 
   long units() {

@@ -27,7 +27,7 @@ final class Workers implements AutoCloseable {
 
   Workers(Tuning tuning) {
     long rate = tuning.get(Tunable.TENANT_RATE);
-    double share = rate * Shares.UNIT_NANOS / 1e9;
+    double share = rate * Payer.UNIT_NANOS / 1e9;
     long creditNanos = tuning.get(Tunable.TENANT_BURST) * 1_000_000_000 / rate;
     bulk = new FairPool("bulk", BULK_THREADS, share, creditNanos);
     compilers = new FairPool("compile", 2, share, creditNanos);
@@ -73,8 +73,7 @@ final class Workers implements AutoCloseable {
           if (call.request().over().isDone() || call.request().lease().crowded()) {
             throw new ApiException(Room.FULL);
           }
-          if (!call.access().isOperator()
-              && System.nanoTime() - sinceNanos > Admission.LONGEST_HOLD_NANOS) {
+          if (!call.access().isOperator() && System.nanoTime() - sinceNanos > Deadlines.WAIT) {
             InputMetrics.RATE_LIMITED.inc();
             throw new ApiException(429, "the request waited too long behind this tenant's others");
           }

@@ -10,6 +10,7 @@ import dev.tern.input.ModelCluster.Job;
 import dev.tern.input.ModelCluster.Sent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,14 +23,14 @@ class AdmissionTest {
   private ModelCluster cluster = new ModelCluster(3);
 
   @Test
-  void aCalmLoadNeverWaitsAndTheControllersSayNothing() {
+  void aCalmLoadNeverWaits() {
     for (int ms = 0; ms < 3000; ms++) {
       for (int node = 0; node < 2; node++) {
         assertThat(cluster.send(node, Job.small("t" + ms % 500, ms % 50)).admitted).isTrue();
       }
       cluster.run(1);
     }
-    assertThat(cluster.reports).isZero();
+    assertThat(cluster.deferrals).isZero();
   }
 
   @Test
@@ -105,11 +106,123 @@ class AdmissionTest {
       cluster.keepSending(i % 3, new Job("t" + i % 80, false, 1500, new int[] {0}, 0, true), false);
     }
     List<Sent> near = cluster.keepSending(1, Job.small("near", 0));
-    cluster.run(8000); // The first burst is in the log before its cost is known.
-    near.clear();
-    cluster.run(10_000);
+    cluster.run(18_000);
     assertThat(near).isNotEmpty().noneMatch(Sent::refused);
     assertThat(worst(near)).isLessThan(3 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 15})
+  void newcomersCannotOverfillASwitchAndLearnWhenToReturn(int rulesPerMs) {
+    cluster.rulesPerMs = rulesPerMs;
+    List<Sent> near = cluster.keepSending(1, Job.small("near", 0));
+    List<Sent> far = cluster.keepSending(2, new Job("far", false, 1900, new int[] {1}, 0, true));
+    List<Sent> bindings = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      bindings.add(cluster.send(i % 3, new Job("/t" + i, false, 1900, new int[] {0}, 0, true)));
+      cluster.run(i < 1200 ? 0 : 10);
+    }
+    cluster.run(10_000);
+    assertThat(bindings).allMatch(sent -> sent.installed() || sent.refused());
+    assertThat(worst(bindings)).isLessThan(8 * SECOND);
+    assertThat(bindings.stream().filter(Sent::installed).count())
+        .isGreaterThan(18_000L * rulesPerMs / 1900);
+    List<Sent> refused = bindings.stream().skip(2000).filter(Sent::refused).toList();
+    assertThat(refused).allMatch(sent -> sent.retryAfterMs > 1000);
+    assertThat(refused.stream().filter(sent -> sent.endMs - sent.startMs > 1000).count())
+        .isLessThan(refused.size() / 10);
+    assertThat(worst(near)).isLessThan(SECOND * 50 / rulesPerMs);
+    assertThat(worst(far)).isLessThan(SECOND / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/t, 300", "t, 300", "t, 1000", "/t, 4000"})
+  void atThreeTimesAnyCapacityNearlyAllOfItIsUsedAndRefusalsAreQuick(String payers, int capacity) {
+    cluster.changesWrittenASecond = capacity;
+    List<Sent> modest = cluster.keepSending(2, Job.small("modest", 0));
+    List<Sent> load = new ArrayList<>();
+    var random = new Random(capacity);
+    for (int ms = 0; ms < 12_000; ms++) {
+      while (load.size() < 3L * capacity * ms / 1000) {
+        load.add(
+            cluster.send(
+                random.nextInt(3), Job.small(payers + random.nextInt(400), random.nextInt(50))));
+      }
+      cluster.run(1);
+    }
+    long end = cluster.ms;
+    cluster.run(8000);
+    List<Sent> steady = load.subList(load.size() / 2, load.size());
+    assertThat(worst(load)).isLessThan(6 * SECOND);
+    assertThat(worst(steady)).isLessThan(4 * SECOND);
+    assertThat(worst(load.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(load.stream().filter(sent -> sent.installed() && sent.endMs <= end).count())
+        .isGreaterThan(12L * capacity * 95 / 100);
+    assertThat(modest).noneMatch(Sent::refused);
+  }
+
+  /** A layer that takes all that waits for it at once reports nothing until it is done. */
+  @Test
+  void progressInLongStepsIsNotMistakenForSpeed() {
+    cluster.changesWrittenASecond = 800;
+    long[] step = {0, 0};
+    cluster.reported =
+        written -> {
+          if (written >= step[1]) {
+            step[0] = step[1];
+            step[1] = cluster.group;
+          }
+          return step[0];
+        };
+    List<Sent> load = new ArrayList<>();
+    for (int i = 0; i < 30 * 2500; i++) {
+      load.add(cluster.send(i % 3, Job.small("t" + i % 400, i % 50)));
+      cluster.run(i % 5 < 2 ? 1 : 0);
+    }
+    cluster.run(10_000);
+    List<Sent> steady = load.subList(load.size() / 3, load.size());
+    assertThat(worst(load)).isLessThan(8 * SECOND);
+    assertThat(worst(steady.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+    assertThat(load.stream().filter(Sent::installed).count()).isGreaterThan(30 * 800 * 8 / 10);
+  }
+
+  @Test
+  void theChangesOfAPauseAreTakenAndAFloodIsRefusedUntilItIsReadInTime() {
+    assertThat(unparsed(1000, 1500)).isZero();
+    assertThat(unparsed(1, 0)).isZero();
+    assertThat(unparsed(1000, 1500)).isZero();
+    assertThat(unparsed(5000, 200)).isGreaterThan(4000);
+    assertThat(unparsed(5000, 10)).isZero();
+  }
+
+  /** The controller reads 3,000 changes a second. */
+  private long unparsed(int changes, long unreadMs) {
+    long refused = 0;
+    for (int i = 0; i < changes; i++) {
+      cluster.run(i % 3 == 0 ? 1 : 0);
+      refused +=
+          cluster
+                      .node(0)
+                      .screen(
+                          true, MILLISECONDS.toNanos(unreadMs), MILLISECONDS.toNanos(cluster.ms))
+                  == null
+              ? 0
+              : 1;
+    }
+    return refused;
+  }
+
+  @Test
+  void theTimesAddUpToThePromise() {
+    long failure = 2 * SECOND;
+    assertThat(Deadlines.PROMISE).isEqualTo(10 * SECOND);
+    assertThat(Deadlines.DEADLINE + failure).isLessThan(Deadlines.PROMISE);
+    assertThat(Deadlines.WAIT + Deadlines.UNSAVED + 2 * Deadlines.BACKLOG)
+        .as("when a failure halves the speed")
+        .isLessThan(Deadlines.PROMISE);
+    assertThat(Deadlines.UNREAD + Deadlines.BURST).isLessThan(Deadlines.WAIT);
+    assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
+    assertThat(Deadlines.VERDICT).isBetween(Deadlines.MEASURE + Deadlines.STALL, SECOND);
   }
 
   @Test
@@ -151,13 +264,16 @@ class AdmissionTest {
     assertThat(left.admitted).isFalse();
   }
 
-  @Test
-  void aControllerThatDiesWithTheBatonLosesIt() {
-    cluster.send(0, Job.large("a", 1000, 0));
-    cluster.run(3);
-    cluster.dead = 0;
-    Sent next = cluster.send(1, Job.large("b", 1000, 1));
-    cluster.run(2500);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void anotherControllerGivesTheTurnsWhenOneDiesAndItsTurnLapses(int dies) {
+    cluster.send(0, Job.large("a", 50_000, 0));
+    cluster.run(30);
+    cluster.send(dies, Job.large("b", 50_000, 0));
+    cluster.run(30);
+    cluster.dead = dies;
+    Sent next = cluster.send((dies + 1) % 3, Job.large("c", 1000, 0));
+    cluster.run(1500);
     assertThat(next.installed()).isTrue();
   }
 

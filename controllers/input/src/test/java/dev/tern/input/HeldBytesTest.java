@@ -42,6 +42,14 @@ class HeldBytesTest {
     inputs = new Inputs(dir, 1, Map.of("tenant_rate", 1_000_000L, "tenant_burst", 1_000_000L));
     api = inputs.api(0);
     api.addTenant("big");
+    api.change(
+            "",
+            put(
+                "switch",
+                "hv-0",
+                "'address': 'tcp:127.0.0.1:2', 'datapath_id': '00000000000000bb', 'tunnel_ip': '192.168.0.2'"),
+            put("port", "big/p", "'subnet': 'web', 'switch': 'hv-0'"))
+        .ok();
     big = api.as(api.issueToken("big"));
     String rule = "{'direction': 'ingress', 'protocol': 'udp', 'remote_cidr': '10.100.100.100/32'}";
     String rules = "'rules': [" + String.join(",", Collections.nCopies(1000, rule)) + "]";

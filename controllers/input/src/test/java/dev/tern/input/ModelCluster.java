@@ -2,16 +2,17 @@ package dev.tern.input;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tern.config.BudgetModel;
+import dev.tern.config.BudgetModel.Tried;
 import dev.tern.config.Cost;
+import dev.tern.config.Demand;
 import dev.tern.config.Result;
-import dev.tern.config.Sizes.Scope;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.confirm.Pending;
 import dev.tern.confirm.Shards;
 import dev.tern.node.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,17 +22,28 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Several {@link Admission}s on one clock. Their log commits in 2 ms and applies one change at a
- * time, and each switch writes 100,000 rules a second.
+ * time, and each switch writes 100,000 rules a second unless that is changed.
  */
 final class ModelCluster {
-  private static final int RULES_PER_MS = 100;
 
-  /** A payer that begins with a slash is an operator. The rules go to each of the switches. */
+  /**
+   * A payer that begins with a slash is an operator. The rules go to each of the switches. A large
+   * job reaches many resources.
+   */
   record Job(String payer, boolean large, long rules, int[] switches, int applyMs, boolean valid) {
+    boolean byOperator() {
+      return payer.startsWith("/");
+    }
+
+    String tenant() {
+      return payer.substring(byOperator() ? 1 : 0);
+    }
+
     static Job small(String payer, int switchKey) {
       return new Job(payer, false, 6, new int[] {switchKey}, 0, true);
     }
@@ -48,6 +60,7 @@ final class ModelCluster {
     long startMs;
     long endMs = -1;
     boolean admitted;
+    long retryAfterMs;
 
     boolean installed() {
       return ended.getNow(false);
@@ -70,13 +83,16 @@ final class ModelCluster {
   private final Map<Integer, Double> switchFreeMs = new HashMap<>();
   private final Map<Long, Map<Integer, Double>> doneMs = new HashMap<>();
   private final ArrayDeque<Double> computedMs = new ArrayDeque<>();
+  private final BudgetModel spending = new BudgetModel();
   private long eventCount;
   private double logFreeMs;
   private double layersFreeMs;
-  private long group;
+  long group;
 
   long ms;
-  int reports;
+  int deferrals;
+  int rulesPerMs = 100;
+
   int dead = -1;
   int deaf = -1;
   int deadSwitch = -1;
@@ -89,17 +105,21 @@ final class ModelCluster {
 
   ModelCluster(int controllers) {
     nodes = IntStream.range(0, controllers).mapToObj(this::controller).toList();
-    nodes.forEach(node -> node.lowerLayers(0, false));
+    nodes.forEach(node -> node.lowerLayers(0, 0, false));
+    run(400);
   }
 
   private Admission controller(int index) {
     return new Admission(
         "input-" + index,
         Tuning.DEFAULTS,
-        usage -> {
+        budget -> {
           if (index != dead) {
-            reports++;
-            commit(0, () -> nodes.forEach(node -> node.heard(usage)));
+            commit(
+                () -> {
+                  spending.follow(budget);
+                  return new Done(0, () -> nodes.forEach(node -> node.heard(budget)));
+                });
           }
         },
         this::await,
@@ -107,13 +127,22 @@ final class ModelCluster {
         () -> MILLISECONDS.toNanos(ms));
   }
 
+  Admission node(int index) {
+    return nodes.get(index);
+  }
+
   private void at(double whenMs, Runnable action) {
     events.add(new Event((long) Math.ceil(whenMs), eventCount++, action));
   }
 
-  private void commit(int applyMs, Runnable action) {
-    logFreeMs = Math.max(logFreeMs, ms + 2.0) + applyMs + 1000 / changesSavedASecond;
-    at(Math.floor(logFreeMs), action);
+  /** A command takes so long to apply, and then has this effect. */
+  private record Done(int applyMs, Runnable effect) {}
+
+  /** Commands are judged in the order of the log. */
+  private void commit(Supplier<Done> judge) {
+    Done done = judge.get();
+    logFreeMs = Math.max(logFreeMs, ms + 2.0) + done.applyMs + 1000 / changesSavedASecond;
+    at(Math.floor(logFreeMs), done.effect);
   }
 
   /** The log saves nothing for so long. */
@@ -128,10 +157,9 @@ final class ModelCluster {
       }
       long written = reported.applyAsLong(group - computedMs.size());
       for (int i = 0; i < nodes.size(); i++) {
-        if (ms % 50 == i) {
-          nodes.get(i).lowerLayers(i == deaf ? 0 : written, i == deaf);
-        }
-        if (ms % 10 == i) {
+        if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
+          nodes.get(i).lowerLayers(i == deaf ? 0 : written, 0, i == deaf);
+        } else if (ms % 10 == i) {
           nodes.get(i).serve();
         }
       }
@@ -163,39 +191,66 @@ final class ModelCluster {
     var sent = new Sent();
     sent.startMs = ms;
     sent.ended.thenRun(() -> sent.endMs = ms);
-    if (job.payer.startsWith("/") && nodes.get(node).operatorsFlood()) {
-      sent.answered.complete(false);
-      sent.ended.complete(false);
-      return sent;
-    }
-    var scope = new Scope(new IntOpenHashSet(job.switches), job.rules * job.switches.length);
     var ask =
-        new Admission.Ask(
-            job.payer,
-            job.payer.startsWith("/"),
-            job.large ? scope : null,
-            MILLISECONDS.toNanos(ms),
-            sent.over);
+        new Admission.Ask(job.tenant(), job.byOperator(), MILLISECONDS.toNanos(ms), sent.over);
     nodes
         .get(node)
         .admit(
             ask,
-            () -> {
-              sent.admitted = true;
+            ticket -> {
               var result = new CompletableFuture<Result>();
               if (node != dead) {
-                commit(job.applyMs, () -> result.complete(apply(job, sent)));
+                commit(() -> judge(job, ticket, sent, result));
               }
               return result;
             })
         .whenComplete(
             (_, failure) -> {
+              if (failure instanceof ApiException refusal) {
+                sent.retryAfterMs =
+                    1000 * Long.parseLong(refusal.response().headers().get("Retry-After"));
+              }
               sent.answered.complete(failure == null);
               if (failure != null || !job.valid) {
                 sent.ended.complete(false);
               }
             });
     return sent;
+  }
+
+  private Done judge(Job job, long ticket, Sent sent, CompletableFuture<Result> answer) {
+    var bySwitch = new Int2LongOpenHashMap();
+    IntStream.of(job.switches)
+        .filter(_ -> job.rules > 100)
+        .forEach(key -> bySwitch.put(key, job.rules));
+    Tried tried = spending.spend(job.large ? 5000 : 1, bySwitch, ticket != 0);
+    sent.admitted = !tried.deferred();
+    deferrals += tried.deferred() ? 1 : 0;
+    var hint = new Int2LongOpenHashMap(job.switches, new long[job.switches.length]);
+    Demand demand =
+        tried.drafted() ? tried.demand() : new Demand(tried.demand().number(), 5000, hint);
+    int applyMs = !tried.drafted() ? 0 : tried.deferred() ? 2 * job.applyMs : job.applyMs;
+    return new Done(
+        applyMs,
+        () -> {
+          Result result =
+              tried.deferred() ? new Result.Deferred(demand.number()) : apply(job, sent);
+          long rules = result instanceof Result.Accepted ? job.rules * job.switches.length : 0;
+          var cost =
+              new Cost(
+                  job.tenant(),
+                  job.byOperator(),
+                  ticket,
+                  rules,
+                  job.switches.length,
+                  demand,
+                  result);
+          nodes.forEach(
+              node ->
+                  node.applied(
+                      List.of(new Admission.Applied(cost, MILLISECONDS.toNanos(applyMs)))));
+          answer.complete(result);
+        });
   }
 
   private Result apply(Job job, Sent sent) {
@@ -206,7 +261,7 @@ final class ModelCluster {
       Map<Integer, Double> done = new HashMap<>();
       for (int key : job.switches) {
         double free = Math.max(layersFreeMs, switchFreeMs.getOrDefault(key, 0.0));
-        done.put(key, key == deadSwitch ? 1e12 : free + (double) job.rules / RULES_PER_MS);
+        done.put(key, key == deadSwitch ? 1e12 : free + (double) job.rules / rulesPerMs);
       }
       switchFreeMs.putAll(done);
       if (job.rules > 100) {
@@ -215,14 +270,6 @@ final class ModelCluster {
       at(
           done.values().stream().max(Double::compare).orElseThrow(),
           () -> sent.ended.complete(true));
-    }
-    for (Admission node : nodes) {
-      var bySwitch = new Int2LongOpenHashMap();
-      IntStream.of(job.switches)
-          .filter(_ -> job.rules > 100)
-          .forEach(key -> bySwitch.put(key, job.rules));
-      var cost = new Cost(job.payer, job.rules * job.switches.length, bySwitch, answer);
-      node.charge(List.of(new Admission.Applied(cost, MILLISECONDS.toNanos(job.applyMs))));
     }
     return answer == null ? new Result.Done() : answer;
   }

@@ -62,13 +62,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private final EpollSocketChannel channel;
   private final HttpLimits limits;
-  private final Connections connections;
+  private final ConnectionSlots connections;
   private final Room room;
   private final RequestHandler handler;
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
 
   /** Null if the server has no room for it. It then gets one answer. */
-  private Connections.@Nullable Slot slot;
+  private ConnectionSlots.@Nullable Slot slot;
 
   private @Nullable Future<?> idleTimer;
   private long activeNanos = System.nanoTime();
@@ -102,7 +102,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   HttpConnection(
       EpollSocketChannel channel,
       HttpLimits limits,
-      Connections connections,
+      ConnectionSlots connections,
       Room room,
       RequestHandler handler) {
     this.channel = channel;

@@ -50,7 +50,7 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup accepting = loops("http-accept", 1);
     EventLoopGroup serving = loops("http", limits.threads());
     var threads = List.of(accepting, serving);
-    var connections = new Connections(limits.connections());
+    var connections = new ConnectionSlots(limits.connections());
     var room = new Room(limits.roomBytes());
     var decoding =
         new HttpDecoderConfig()

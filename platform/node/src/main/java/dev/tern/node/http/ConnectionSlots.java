@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * request. When all are taken, the caller that has the most loses its oldest one to the newcomer: a
  * resting one if it has any. A trusted caller loses only resting ones. Thread-safe.
  */
-final class Connections {
+final class ConnectionSlots {
   private static final Counter DISPLACED =
       Counter.builder()
           .name("tern_http_displaced_connections_total")
@@ -25,7 +25,7 @@ final class Connections {
 
   private int free;
 
-  Connections(int limit) {
+  ConnectionSlots(int limit) {
     free = limit;
   }
 
@@ -43,7 +43,7 @@ final class Connections {
     void serves(int who, boolean answered) {
       resting = answered;
       if (who != caller) {
-        synchronized (Connections.this) {
+        synchronized (ConnectionSlots.this) {
           if (remove(this)) {
             caller = who;
             add(this);
@@ -53,7 +53,7 @@ final class Connections {
     }
 
     void release() {
-      synchronized (Connections.this) {
+      synchronized (ConnectionSlots.this) {
         var _ = remove(this);
       }
     }

@@ -1,0 +1,173 @@
+package dev.tern.config;
+
+import dev.tern.model.Tenant;
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts large changes against the latest {@link Budget}, and defers those that come when it is
+ * used up. A change of any size goes while something is left. Small changes pay two comparisons.
+ * Until a log has had a budget, nothing is counted or deferred.
+ */
+final class Spending implements Section {
+  /** A change that reaches more resources than this is large. It is frozen. */
+  static final int FEW_RESOURCES = 100;
+
+  /** Ends a change that must wait for its turn. Nothing of it is applied or remembered. */
+  static final class Deferral extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final long ticket;
+
+    private Deferral(long ticket) {
+      super(null, null, false, false);
+      this.ticket = ticket;
+    }
+  }
+
+  private @Nullable Budget budget;
+  private long lastNumber;
+
+  /** The demands that were met since those that the budget accounts for. */
+  private final List<Demand> since = new ArrayList<>();
+
+  private final Int2LongOpenHashMap owed = new Int2LongOpenHashMap();
+  private long owedInAll;
+  private long reached;
+
+  void follow(Budget next) {
+    budget = next;
+    since.removeIf(demand -> demand.number() <= next.seen());
+    owed.clear();
+    owed.putAll(next.owed());
+    owedInAll = next.owedInAll();
+    reached = 0;
+    since.forEach(this::count);
+  }
+
+  private void count(Demand demand) {
+    reached += demand.resources();
+    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(demand.bySwitch())) {
+      owed.addTo(at.getIntKey(), at.getLongValue());
+      owedInAll += at.getLongValue();
+    }
+  }
+
+  /** The account of one change. */
+  final class Tab {
+    private final Store store;
+    private final List<Operation> ops;
+    private final boolean hasTicket;
+    private final boolean mayWait;
+    private int resources;
+    private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
+
+    private @Nullable Demand demand;
+
+    Tab(Store store, List<Operation> ops, long ticket) {
+      this.store = store;
+      this.ops = ops;
+      hasTicket = ticket != 0;
+      mayWait = ticket != Command.Resubmit.AT_ONCE;
+    }
+
+    /** Call before working on so many resources in all. It may throw a {@link Deferral}. */
+    void reach(int count) {
+      if (count > FEW_RESOURCES && budget != null) {
+        resources = Math.max(resources, count);
+        if (mayWait && (reached >= budget.resources() || (budget.queueing() && !hasTicket))) {
+          throw defer(switchesOfTenants());
+        }
+      }
+    }
+
+    /** Call last, with the switches that get many rules. It may throw a {@link Deferral}. */
+    void write(Int2LongMap rules) {
+      if (rules.isEmpty() || budget == null) {
+        return;
+      }
+      bySwitch = rules;
+      if (!mayWait) {
+        return;
+      }
+      long inAll = owedInAll;
+      for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(rules)) {
+        int key = at.getIntKey();
+        if (owed.get(key) >= budget.full() || (!hasTicket && budget.reserved().contains(key))) {
+          throw defer(rules);
+        }
+        inAll += at.getLongValue();
+      }
+      if (owedInAll >= budget.full() && inAll > budget.mostInAll()) {
+        throw defer(rules);
+      }
+    }
+
+    /** Counts the change, unless it was deferred. Gives null if it is small. */
+    @Nullable Demand close() {
+      if (demand == null && (resources > 0 || !bySwitch.isEmpty())) {
+        Demand met = new Demand(++lastNumber, resources, bySwitch);
+        since.add(met);
+        count(met);
+        demand = met;
+      }
+      return demand;
+    }
+
+    private Deferral defer(Int2LongMap needs) {
+      demand = new Demand(++lastNumber, resources, needs);
+      return new Deferral(lastNumber);
+    }
+
+    private Int2LongMap switchesOfTenants() {
+      var switches = new Int2LongOpenHashMap();
+      for (String name : ops.stream().map(op -> op.target().owner()).distinct().toList()) {
+        if (store.find(ResourceName.ofTenant(name)) instanceof Tenant tenant) {
+          store
+              .holdings(tenant.key())
+              .estimate()
+              .forEachSwitch(RuleEstimate.ANY_GROUP, key -> switches.put(key, 0));
+        }
+      }
+      return switches;
+    }
+  }
+
+  @Override
+  public Consumer<ByteBuf> capture() {
+    Budget latest = budget;
+    long number = lastNumber;
+    List<Demand> demands = List.copyOf(since);
+    return out -> {
+      if (latest != null) {
+        Wire.writeList(
+            out.writeLong(number),
+            demands,
+            (to, each) ->
+                Budget.writeRules(
+                    to.writeLong(each.number()).writeInt(each.resources()), each.bySwitch()));
+        latest.write(out);
+      }
+    };
+  }
+
+  @Override
+  public void read(ByteBuf in) {
+    if (in.isReadable()) {
+      lastNumber = in.readLong();
+      List<Demand> demands =
+          Wire.readList(
+              in, from -> new Demand(from.readLong(), from.readInt(), Budget.readRules(from)));
+      follow(Budget.read(in));
+      since.addAll(demands);
+      demands.forEach(this::count);
+    }
+  }
+}

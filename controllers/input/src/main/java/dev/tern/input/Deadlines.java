@@ -1,0 +1,75 @@
+package dev.tern.input;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * How the promised time is spent, and the other times by which {@link Admission} judges load. All
+ * are in nanoseconds. {@code AdmissionTest} checks that they add up.
+ */
+final class Deadlines {
+  /** From a change's sending until it is installed. */
+  static final long PROMISE = millis(10_000);
+
+  /** For waiting and writing together. The rest is for a failure, or a speed that drops. */
+  static final long DEADLINE = millis(7000);
+
+  /** The most saved work that the layers below may hold, by the speed at which they drain it. */
+  static final long BACKLOG = millis(2500);
+
+  /** The same while changes are refused. Layers that keep up with a delay need the rest. */
+  static final long FLOOD_BACKLOG = millis(2000);
+
+  /** The same for this controller's changes that are on their way to the log. */
+  static final long UNSAVED = millis(125);
+
+  /** The longest that a request waits before it is sent on, or refused. */
+  static final long WAIT = DEADLINE - BACKLOG;
+
+  /** A change that lay unread for this long is refused unparsed. */
+  static final long UNREAD = millis(2000);
+
+  /** Requests that lay unread for this long are late. After a pause the next ones soon are not. */
+  static final long READ_LATE = millis(100);
+
+  /** If reading stays late for this long, it can catch up only by refusing. */
+  static final long CATCH_UP = millis(500);
+
+  /** How long the queue may be, by the speed at which it is served. */
+  static final long BURST = millis(1500);
+
+  /** The same, once the overload has lasted. */
+  static final long FLOOD = millis(250);
+
+  /** Refusals that go on for this long show a flood, and a gap this long ends it. */
+  static final long LASTING = millis(1000);
+
+  /** By this age a queued change is refused, or else keeps its place until {@link #WAIT}. */
+  static final long VERDICT = millis(700);
+
+  /** Nothing drained for this long: there is a stall, which says nothing of the speed. */
+  static final long STALL = millis(250);
+
+  /** How long a queue must be served without a stall before its speed is believed. */
+  static final long MEASURE = millis(400);
+
+  /** A deferred change that has waited this long keeps later ones off its switches. */
+  static final long RESERVE = millis(2000);
+
+  /** A turn that is not used in this time goes to the next. */
+  static final long TURN = millis(250);
+
+  /** While there is news, a budget is logged this often. */
+  static final long BUDGET = millis(100);
+
+  /** A budget is this late when another controller steps in. */
+  static final long STEP_IN = millis(200);
+
+  /** How often {@link Admission#serve} is to be called. */
+  static final long TICK = millis(10);
+
+  private Deadlines() {}
+
+  private static long millis(long millis) {
+    return MILLISECONDS.toNanos(millis);
+  }
+}

@@ -1,0 +1,209 @@
+package dev.tern.input;
+
+import static java.util.Comparator.comparingDouble;
+
+import dev.tern.config.Budget;
+import dev.tern.config.Budget.Verdict;
+import dev.tern.config.Demand;
+import dev.tern.config.Limits;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the {@link Budget}, which gives deferred changes their turns. Every input controller sees
+ * every deferral, so any can do this. The author of the last budget goes on, and another steps in
+ * when one is overdue. Only speed depends on there being one author.
+ */
+final class Turns {
+  /** After large changes that reach this many resources, small ones have a turn. */
+  private static final int RESOURCES = 2000;
+
+  /** Tenants over their share get one part in this many of the apply thread for large changes. */
+  private static final int APPLY_PARTS = 10;
+
+  private record Deferred(Payer payer, Demand needs, long rules, long sinceNanos) {
+    /** The payer that has had the least goes first, and among equals the smaller change. */
+    double rank() {
+      return payer.usedInTurns + (double) Math.min(rules, Debts.FULL) / Payer.UNIT_RULES;
+    }
+  }
+
+  private final String self;
+  private final Debts debts;
+  private final Map<Long, Deferred> waiting = new LinkedHashMap<>();
+
+  /** These have their turn, and are on their way to the log again. */
+  private final Map<Long, Deferred> called = new LinkedHashMap<>();
+
+  private @Nullable Budget last;
+  private boolean sending;
+  private long heardNanos;
+  private long sentNanos;
+  private long quietNanos;
+  private long restUntilNanos;
+  private long seen;
+
+  Turns(String self, Debts debts, long nowNanos) {
+    this.self = self;
+    this.debts = debts;
+    heardNanos = sentNanos = quietNanos = restUntilNanos = nowNanos;
+  }
+
+  /** A large change, or one with a ticket, has kept the apply thread for so long. */
+  void tried(Payer payer, long ticket, @Nullable Demand demand, long nanos, long now) {
+    called.remove(ticket);
+    seen = demand == null ? seen : demand.number();
+    if (payer.overShare) {
+      long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * nanos;
+      restUntilNanos = now + Math.min(rest, Deadlines.WAIT / 2);
+    }
+  }
+
+  void deferred(Payer payer, Demand needs, long now) {
+    waiting.put(needs.number(), new Deferred(payer, needs, needs.rules(), now));
+  }
+
+  void heard(Budget budget, long now) {
+    last = budget;
+    heardNanos = quietNanos = now;
+    sending &= !budget.notice().author().equals(self);
+    for (Verdict verdict : budget.notice().verdicts()) {
+      Deferred change = waiting.remove(verdict.ticket());
+      if (change != null && verdict.retryMillis() == 0) {
+        called.put(verdict.ticket(), new Deferred(change.payer, change.needs, change.rules, now));
+      }
+    }
+  }
+
+  /**
+   * The budget that this controller should log now, if any.
+   *
+   * @param fade brings a payer's counts up to date
+   */
+  @Nullable Budget next(boolean deaf, long written, Consumer<Payer> fade, long now) {
+    waiting.values().removeIf(change -> now - change.sinceNanos > Deadlines.WAIT);
+    called.values().removeIf(change -> now - change.sinceNanos > Deadlines.TURN);
+    boolean news =
+        last == null
+            || !waiting.isEmpty()
+            || seen > last.seen()
+            || written > last.notice().written()
+            || last.queueing()
+            || last.owedInAll() > 0
+            || !last.reserved().isEmpty();
+    quietNanos = news ? quietNanos : now;
+    boolean overdue = now - quietNanos > Deadlines.BUDGET + (deaf ? 2 : 1) * Deadlines.STEP_IN;
+    boolean author =
+        last != null && (last.notice().author().equals(self) || (last.notice().deaf() && !deaf));
+    if (!news || !(author || overdue) || (sending && now - sentNanos < Deadlines.LASTING)) {
+      return null;
+    }
+    boolean due = now - heardNanos >= Deadlines.BUDGET;
+    if (!due && waiting.isEmpty()) {
+      return null;
+    }
+    waiting.values().forEach(change -> fade.accept(change.payer));
+    Budget budget = new Plan(now).budget(deaf, written);
+    if (!due && budget.notice().verdicts().isEmpty()) {
+      return null;
+    }
+    sending = true;
+    sentNanos = now;
+    return budget;
+  }
+
+  /** Goes through the waiting changes in their order. */
+  private final class Plan {
+    private final long now;
+    private final List<Verdict> verdicts = new ArrayList<>();
+
+    /** By switch, the rules of the changes that have a turn, and of all that are ahead. */
+    private final Int2LongOpenHashMap granted = new Int2LongOpenHashMap();
+
+    private final Int2LongOpenHashMap ahead = new Int2LongOpenHashMap();
+    private final IntSet reserved = new IntOpenHashSet();
+    private long rules = debts.total();
+    private long resources;
+    private boolean queueing;
+
+    Plan(long now) {
+      this.now = now;
+      queueing = now - restUntilNanos < 0;
+      called.values().forEach(this::grant);
+      waiting.values().stream().sorted(comparingDouble(Deferred::rank)).forEach(this::judge);
+    }
+
+    private void judge(Deferred change) {
+      long waited = now - change.sinceNanos;
+      long start = 0;
+      long end = 0;
+      boolean first = true;
+      boolean room = rules < Debts.FULL || rules + change.rules <= Limits.RULES_PER_CHANGE;
+      for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(change.needs.bySwitch())) {
+        int key = at.getIntKey();
+        long before = ahead.get(key);
+        room &= debts.owedBy(key) + granted.get(key) < Debts.FULL && !reserved.contains(key);
+        first &= before == 0;
+        start = Math.max(start, debts.nanosFor(key, before, now));
+        end = Math.max(end, debts.nanosFor(key, before + at.getLongValue(), now));
+      }
+      boolean late =
+          (!room && waited + start > Deadlines.WAIT) || waited + end > Deadlines.DEADLINE;
+      // A change that is too large for any deadline goes if it can go soon.
+      if (late && (!first || waited > Deadlines.VERDICT)) {
+        verdicts.add(new Verdict(change.needs.number(), Math.max(1, start / 1_000_000)));
+      } else if (room && (change.needs.resources() == 0 || mayReach(change.payer))) {
+        verdicts.add(new Verdict(change.needs.number(), 0));
+        grant(change);
+      } else {
+        change.needs.bySwitch().forEach(ahead::addTo);
+        if (!room && waited > Deadlines.RESERVE) {
+          reserved.addAll(change.needs.bySwitch().keySet());
+        }
+        queueing |= change.needs.resources() > 0;
+      }
+    }
+
+    private boolean mayReach(Payer payer) {
+      return resources < RESOURCES && !(payer.overShare && now - restUntilNanos < 0);
+    }
+
+    private void grant(Deferred change) {
+      change.needs.bySwitch().forEach(granted::addTo);
+      change.needs.bySwitch().forEach(ahead::addTo);
+      rules += change.rules;
+      resources += change.needs.resources();
+      queueing |= change.needs.resources() > 0;
+    }
+
+    /** A newcomer gets no room that a waiting change needs, nor is it tried in full in vain. */
+    Budget budget(boolean deaf, long written) {
+      Int2LongMap owed = debts.large();
+      for (int key : ahead.keySet()) {
+        if (debts.owedBy(key) + ahead.get(key) >= Debts.FULL) {
+          reserved.add(key);
+        }
+      }
+      queueing |= !reserved.isEmpty() || owed.values().longStream().anyMatch(n -> n >= Debts.FULL);
+      return new Budget(
+          seen,
+          RESOURCES,
+          Debts.FULL,
+          owed,
+          debts.total(),
+          Limits.RULES_PER_CHANGE,
+          queueing,
+          reserved,
+          new Budget.Notice(self, deaf, written, verdicts));
+    }
+  }
+}
