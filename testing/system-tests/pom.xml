@@ -12,6 +12,11 @@
   <artifactId>tern-system-tests</artifactId>
   <description>Tests that run the controllers as real processes.</description>
 
+  <properties>
+    <!-- How many test classes run at once. -->
+    <tern.forks>1</tern.forks>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tern</groupId>
@@ -66,6 +71,12 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${tern.forks}</forkCount>
+        </configuration>
+      </plugin>
       <plugin>
         <groupId>org.codehaus.mojo</groupId>
         <artifactId>exec-maven-plugin</artifactId>
