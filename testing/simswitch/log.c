@@ -106,6 +106,10 @@ static void put_list(const char *start, struct buffer *list)
 
 void log_write(void)
 {
+    /* A controller reserves an empty switch with a rule in the version's table, and no version. */
+    if (!logged_group && !group && !deleted.size && !added.size) {
+        return;
+    }
     begin_line();
     put_string(&line, ", \"from\": ");
     put_decimal(&line, logged_group);

@@ -1,6 +1,6 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.session.Driver;
+import dev.tern.chassis.session.Sessions;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
@@ -62,11 +62,11 @@ public final class ChassisController {
 
   /** Lets a test stand in for another release. */
   static ChassisController start(Host host, ClusterFile cluster, String name, int rulesVersion) {
-    List<Driver.Loops> drivers =
+    List<Sessions.Loops> drivers =
         IntStream.range(0, cluster.tuning().getInt(Tunable.CHASSIS_DRIVERS))
             .mapToObj(
                 index ->
-                    new Driver.Loops(
+                    new Sessions.Loops(
                         host.newLoop("driver-" + index),
                         host.newLoop("merger-" + index),
                         host.newLoop("comparer-" + index)))

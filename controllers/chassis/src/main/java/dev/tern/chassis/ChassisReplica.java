@@ -1,7 +1,6 @@
 package dev.tern.chassis;
 
 import dev.tern.chassis.ChassisController.ShardStatus;
-import dev.tern.chassis.session.Driver;
 import dev.tern.chassis.table.Delta;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleEdit;
@@ -47,7 +46,8 @@ final class ChassisReplica implements InputLinks.Reporter {
   private final Twin twin;
   private final Reports reports;
   private final Fleet.Context context;
-  private final Runnable afterTakeover;
+  private final Runnable afterNews;
+  private final int rulesVersion;
   private @Nullable Fleet fleet;
   private long ticks;
   private volatile ShardStatus status;
@@ -59,32 +59,21 @@ final class ChassisReplica implements InputLinks.Reporter {
    */
   ChassisReplica(
       Loop loop,
-      List<Driver> drivers,
       Loop background,
-      Pace pace,
       Replica replica,
       int rulesVersion,
       InputLinks inputs,
       Reports reports,
-      Runnable afterTakeover) {
+      Runnable afterNews) {
     this.loop = loop;
     this.background = background;
     this.replica = replica;
-    this.afterTakeover = afterTakeover;
-    twin = new Twin(replica.shard(), replica.first(), lagging, this::twinLost);
+    this.afterNews = afterNews;
+    this.rulesVersion = rulesVersion;
+    twin = new Twin(replica.shard(), replica.first(), lagging, this::heardTwin);
     this.reports = reports;
     inputs.add(replica.shard().index(), this);
-    context =
-        new Fleet.Context(
-            loop,
-            replica,
-            rulesVersion,
-            pace,
-            drivers,
-            twin,
-            inputs,
-            lagging,
-            this::laggingChanged);
+    context = new Fleet.Context(replica, twin, inputs, lagging, this::laggingChanged);
     status = ShardStatus.cold(replica);
   }
 
@@ -124,7 +113,7 @@ final class ChassisReplica implements InputLinks.Reporter {
   /** Follows the tick of its fleet, if it has one. */
   void tick() {
     if (fleet == null) {
-      twin.report(Progress.COLD, 0);
+      twin.report(Progress.COLD, 0, 0);
     }
     if (++ticks % TICKS_PER_STATUS == 0) {
       publishStatus(fleet == null ? ShardStatus.cold(replica) : fleet.status());
@@ -143,10 +132,10 @@ final class ChassisReplica implements InputLinks.Reporter {
     SWITCHES.labelValues(shard, "lagging").set(next.lagging());
   }
 
-  private void twinLost() {
+  private void heardTwin() {
     if (fleet != null) {
-      fleet.twinLost();
-      afterTakeover.run();
+      fleet.hearTwin();
+      afterNews.run();
     }
   }
 
@@ -157,7 +146,7 @@ final class ChassisReplica implements InputLinks.Reporter {
 
   @Override
   public int rulesVersion() {
-    return context.rulesVersion();
+    return rulesVersion;
   }
 
   @Override

@@ -1,7 +1,10 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.session.Driver;
-import dev.tern.chassis.session.Session;
+import dev.tern.chassis.drive.Delivery;
+import dev.tern.chassis.drive.Driver;
+import dev.tern.chassis.drive.Sector;
+import dev.tern.chassis.drive.Survey;
+import dev.tern.chassis.drive.TwinWord;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
@@ -9,55 +12,59 @@ import dev.tern.confirm.Adoption;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
-import dev.tern.node.Loop;
+import dev.tern.confirm.SeatReport;
 import dev.tern.node.Replica;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The switches of a loaded replica, and what their controls share. A cold replica has no fleet, so
- * it cannot write. Events only queue their switches; {@link #decide} acts on them between groups.
+ * The switches of a loaded replica, as the compute loop sees them. It spreads them over the
+ * drivers, and puts what those say together. A cold replica has no fleet, so it cannot write.
  */
 final class Fleet {
   /**
    * What outlives a fleet when its replica loads again.
    *
-   * @param lagging what reports say, kept up to date by {@link #progress}
+   * @param lagging what reports say
    * @param laggingChanged told of each key whose entry there changes
    */
   record Context(
-      Loop loop,
       Replica replica,
-      int rulesVersion,
-      Pace pace,
-      List<Driver> drivers,
       Twin twin,
       InputLinks inputs,
       Int2ObjectMap<LaggingSwitch> lagging,
       IntConsumer laggingChanged) {}
 
   private final Context context;
+  private final Twin twin;
   private final RuleStore store;
   private final long cluster;
-  private final Allowance allowance;
-  private final InFlight inFlight = new InFlight();
-  private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectLinkedOpenHashMap<>();
-  private final List<SwitchControl> toDecide = new ArrayList<>();
-  private final List<SwitchControl> toReport = new ArrayList<>();
-  private final SwitchesToTick toTick = new SwitchesToTick();
+  private final List<Post> posts = new ArrayList<>();
+  private final int firstPost;
+  private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<Delivery> inFlight = new ArrayList<>();
 
-  private int connected;
   private long head;
   private long forgotAt;
+  private boolean loading = true;
+  private boolean closed;
+  private boolean progressed = true;
+
+  /** The surveys that the report of this tick still waits for, or -1 once it is sent. */
+  private int surveysOwed = -1;
+
+  /** Whether the drivers have anything to write for this replica, as far as is known here. */
+  private boolean writes = true;
 
   /**
    * As of the last tick, the oldest group that waits for its turn on any switch, or that most
@@ -65,107 +72,103 @@ final class Fleet {
    */
   private long oldestUnwritten = Long.MAX_VALUE;
 
-  private long now;
-  private int queuedBeforeStep;
-  private boolean progressed = true;
-
-  Fleet(Context context, RuleStore store, Allowance allowance, Position loaded) {
+  Fleet(Context context, RuleStore store, List<Driver> drivers, Position loaded) {
     this.context = context;
+    this.twin = context.twin;
     this.store = store;
     this.cluster = loaded.cluster();
     this.head = loaded.group();
     this.forgotAt = loaded.group();
-    this.allowance = allowance;
-    this.now = context.loop.nanoTime();
+    drivers.forEach(driver -> posts.add(new Post(driver)));
+    // So that small shards do not all start at the same driver.
+    firstPost = HashCommon.mix(context.replica.shard().index()) >>> 16;
   }
 
-  /** Ends the loading, once the store has named every switch. */
-  void startCold() {
-    switches.values().forEach(control -> control.startCold(head));
-    context.twin.judge(cluster, head, head, allowance.pulse());
+  private Post postOf(int switchKey) {
+    return posts.get((firstPost + switchKey / context.replica.shard().count()) % posts.size());
   }
 
-  /** The store is about to take this group, or a slice of the parts that were held. */
-  void beginStep(long group) {
+  void beginGroup(long group) {
+    loading = false;
     head = group;
-    now = context.loop.nanoTime();
-    queuedBeforeStep = toDecide.size();
-  }
-
-  boolean stepQueuedNothing() {
-    return toDecide.size() == queuedBeforeStep;
   }
 
   void put(SwitchPut record, DesiredTable table) {
-    SwitchControl control = switches.get(record.key());
-    if (control == null) {
-      control = new SwitchControl(this, record, table);
-      switches.put(record.key(), control);
-      allowance.pulse().add(control);
+    Post post = postOf(record.key());
+    post.sector.put(record, table, loading ? head : -1);
+    post.driver.hurry();
+    if (tables.put(record.key(), table) == null) {
+      tellOfTwin(record.key());
     }
-    control.put(record);
-    allowance.auditOrder.add(control);
   }
 
   void dropped(int switchKey) {
-    SwitchControl control = switches.remove(switchKey);
-    if (control != null) {
+    if (tables.remove(switchKey) != null) {
       forgotAt = head;
-      control.drop();
-      allowance.auditOrder.remove(control);
+      postOf(switchKey).sector.drop(switchKey);
     }
   }
 
-  void updated(int switchKey, Update update) {
-    switches.get(switchKey).add(update);
+  /** Returns whether this replica is expected to write it. */
+  boolean updated(int switchKey, Update update) {
+    Post post = postOf(switchKey);
+    Delivery begun = post.sector.update(switchKey, update);
+    if (begun != null) {
+      inFlight.add(begun);
+      if (writes) {
+        post.driver.hurry();
+      }
+    }
+    return writes && twin.follows();
   }
 
-  /** Lets go of every switch. */
+  void frontier(int switchKey, long group) {
+    postOf(switchKey).sector.frontier(switchKey, group);
+  }
+
+  void consider(Adoption question) {
+    if (tables.containsKey(question.switchKey())) {
+      postOf(question.switchKey()).sector.consider(question);
+    }
+  }
+
+  /** The drivers are letting go of every switch, and are no longer heard. */
   void close() {
-    switches.values().forEach(SwitchControl::drop);
-    allowance.pulse().forgetDropped();
-    publish();
-  }
-
-  /** Acts on all that has happened since the last call. */
-  void decide() {
-    now = context.loop.nanoTime();
-    for (int i = 0; i < toDecide.size(); i++) {
-      SwitchControl control = toDecide.get(i);
-      control.queuedToDecide = false;
-      control.decide();
+    for (int switchKey : context.lagging.keySet().toIntArray()) {
+      setLagging(switchKey, null);
     }
-    toDecide.clear();
+    tables.keySet().forEach(switchKey -> context.inputs.seats(switchKey, null));
+    twin.coverNothing();
+    closed = true;
   }
 
-  void tick() {
-    now = context.loop.nanoTime();
-    long whole = Math.min(head, store.waiting().firstGroup() - 1);
-    context.twin.judge(cluster, head, whole, allowance.pulse());
-    context.twin.takeChanges(switches.keySet(), this::stir);
-    long servedThrough = whole;
+  /** The group through which no part is held in the store. */
+  long whole() {
+    return Math.min(head, store.waiting().firstGroup() - 1);
+  }
+
+  /** Judges the twin, which hears how things stand as soon as the drivers have said. */
+  void tick(Pulse pulse) {
+    twin.judge(cluster, head, whole(), pulse);
+    hearTwin();
     long oldest = Long.MAX_VALUE;
     var unwritten = new LongArrayList();
-    for (SwitchControl control : toTick.snapshot()) {
-      control.tick();
-      long group = control.oldestUnwritten();
-      unwritten.add(group);
-      oldest = group < oldest && control.waitsForItsTurn() ? group : oldest;
-      servedThrough = Math.min(servedThrough, control.firstInFlight() - 1);
+    for (Post post : posts) {
+      if (post.survey != null) {
+        oldest = Math.min(oldest, post.survey.oldestInLine());
+        unwritten.addAll(post.survey.unwritten());
+      }
     }
     oldestUnwritten = Math.min(oldest, median(unwritten));
-    if (allowance.mayAudit()
-        && !allowance.auditOrder.isEmpty()
-        && allowance.auditOrder.getFirst().jobs().offerAudit()) {
-      allowance.auditOrder.addLast(allowance.auditOrder.getFirst());
+    if (surveysOwed >= 0) {
+      reportToTwin(); // A driver is late.
     }
-    decide();
-    context.twin.report(progress(), servedThrough);
+    surveysOwed = posts.size();
   }
 
   /** Over all switches, where those that are not listed wait for nothing. */
   private long median(LongArrayList groups) {
-    int middle = switches.size() / 2;
+    int middle = tables.size() / 2;
     if (groups.size() <= middle) {
       return Long.MAX_VALUE;
     }
@@ -173,17 +176,34 @@ final class Fleet {
     return groups.getLong(middle);
   }
 
-  private void stir(int switchKey) {
-    SwitchControl control = switches.get(switchKey);
-    if (control != null) {
-      toTick.add(control);
+  /** Passes the twin's latest word on to the drivers. */
+  void hearTwin() {
+    TwinWord word = twin.word(cluster, whole());
+    for (Post post : posts) {
+      post.sector.twinSays(word);
+      post.driver.hurry();
+    }
+    twin.takeChanges(tables.keySet(), this::tellOfTwin);
+    writes = !twin.servesAll();
+  }
+
+  private void tellOfTwin(int switchKey) {
+    if (tables.containsKey(switchKey)) {
+      postOf(switchKey).sector.twinSays(switchKey, twin.cover(switchKey), twin.entry(switchKey));
     }
   }
 
-  /** Takes over at once, without waiting for a tick. */
-  void twinLost() {
-    now = context.loop.nanoTime();
-    switches.values().forEach(SwitchControl::review);
+  private void reportToTwin() {
+    surveysOwed = -1;
+    writes = !twin.servesAll();
+    long whole = head;
+    long drivenThrough = head;
+    for (Post post : posts) {
+      whole = Math.min(whole, post.survey == null ? 0 : post.survey.whole());
+      drivenThrough =
+          Math.min(drivenThrough, post.survey == null ? 0 : post.survey.drivenThrough());
+    }
+    twin.report(progress(), whole, drivenThrough);
   }
 
   /** Whether there is news for input controllers since the last call. */
@@ -193,101 +213,40 @@ final class Fleet {
     return before;
   }
 
-  /** Brings the lagging switches up to date too, so that the two cover every switch. */
+  void progressed() {
+    progressed = true;
+  }
+
+  /**
+   * With the lagging switches, this covers every switch. It is cold until all drivers have spoken.
+   */
   Progress progress() {
-    publish();
-    Int2LongMap unconfirmed = inFlight.firstGroups();
+    for (Post post : posts) {
+      if (post.survey == null) {
+        return Progress.COLD;
+      }
+    }
+    inFlight.removeIf(Delivery::finished);
+    var unconfirmed = new Int2LongOpenHashMap(Math.min(inFlight.size(), 1024));
+    for (Delivery delivery : inFlight) {
+      unconfirmed.mergeLong(delivery.update().tenant(), delivery.update().group(), Math::min);
+    }
     store.waiting().addFirstGroups(unconfirmed);
     return new Progress(cluster, head, Math.min(head, oldestUnwritten - 1), unconfirmed, forgotAt);
   }
 
-  private void publish() {
-    for (SwitchControl control : toReport) {
-      control.queuedToReport = false;
-      LaggingSwitch entry = control.diagnosis().report();
-      LaggingSwitch old =
-          entry == null
-              ? context.lagging.remove(control.key)
-              : context.lagging.put(control.key, entry);
-      if (entry == null ? old != null : !entry.equals(old)) {
-        context.laggingChanged.accept(control.key);
-      }
-    }
-    toReport.clear();
-  }
-
-  void consider(Adoption question) {
-    SwitchControl control = switches.get(question.switchKey());
-    if (control != null) {
-      control.jobs().consider(question);
+  private void setLagging(int switchKey, @Nullable LaggingSwitch entry) {
+    LaggingSwitch old =
+        entry == null ? context.lagging.remove(switchKey) : context.lagging.put(switchKey, entry);
+    if (!Objects.equals(entry, old)) {
+      context.laggingChanged.accept(switchKey);
     }
   }
 
   /** The table of a live switch. */
   @Nullable DesiredTable table(int switchKey) {
-    SwitchControl control = switches.get(switchKey);
-    return control == null || control.deleted() ? null : control.table();
-  }
-
-  ChassisController.ShardStatus status() {
-
-    return new ChassisController.ShardStatus(
-        context.replica.shard().index(),
-        context.replica.first(),
-        true,
-        head,
-        context.twin.fit(),
-        switches.size(),
-        connected,
-        context.twin.ownServed(),
-        context.lagging.size());
-  }
-
-  // What follows is for the controls.
-
-  void toDecide(SwitchControl control) {
-    if (!control.queuedToDecide) {
-      control.queuedToDecide = true;
-      toDecide.add(control);
-    }
-  }
-
-  void toReport(SwitchControl control) {
-    if (!control.queuedToReport) {
-      control.queuedToReport = true;
-      toReport.add(control);
-    }
-  }
-
-  void pinged(int stamp) {
-    allowance.pulse().answered(stamp, context.loop.nanoTime());
-  }
-
-  void countConnected(int change) {
-    connected += change;
-  }
-
-  SwitchesToTick toTick() {
-    return toTick;
-  }
-
-  void progressed() {
-    progressed = true;
-  }
-
-  Session open(SwitchPut record, Session.Listener listener) {
-    // Counting from the shard's index, so that small shards do not all start at the same driver.
-    int place = HashCommon.mix(context.replica.shard().index()) >>> 16;
-    place += record.key() / context.replica.shard().count();
-    return context.drivers.get(place % context.drivers.size()).open(record, listener);
-  }
-
-  long cluster() {
-    return cluster;
-  }
-
-  int rulesVersion() {
-    return context.rulesVersion;
+    DesiredTable table = tables.get(switchKey);
+    return table != null && table.live() ? table : null;
   }
 
   /** The last group taken from the streams. A switch's own frontier may stand before it. */
@@ -295,28 +254,67 @@ final class Fleet {
     return head;
   }
 
-  /** The time when the current batch of work began. */
-  long now() {
-    return now;
+  ChassisController.ShardStatus status() {
+    return new ChassisController.ShardStatus(
+        context.replica.shard().index(),
+        context.replica.first(),
+        true,
+        head,
+        twin.fit(),
+        tables.size(),
+        posts.stream().mapToInt(post -> post.survey == null ? 0 : post.survey.connected()).sum(),
+        twin.ownDriven(),
+        context.lagging.size());
   }
 
-  Pace pace() {
-    return context.pace;
-  }
+  /** This end of one driver's sector. */
+  private final class Post implements Sector.Listener {
+    final Driver driver;
+    final Sector sector;
+    @Nullable Survey survey;
 
-  Twin twin() {
-    return context.twin;
-  }
+    Post(Driver driver) {
+      this.driver = driver;
+      this.sector = driver.addSector(this);
+    }
 
-  InputLinks inputs() {
-    return context.inputs;
-  }
+    @Override
+    public void lagging(int switchKey, @Nullable LaggingSwitch entry) {
+      if (!closed) {
+        setLagging(switchKey, entry);
+      }
+    }
 
-  Allowance allowance() {
-    return allowance;
-  }
+    @Override
+    public void progressed() {
+      progressed = true;
+    }
 
-  InFlight inFlight() {
-    return inFlight;
+    @Override
+    public void surveyed(Survey next) {
+      survey = next;
+      if (!closed) {
+        next.covers().forEach(twin::tell);
+        progressed |= !next.covers().isEmpty();
+        if (--surveysOwed == 0) {
+          reportToTwin();
+        }
+      }
+    }
+
+    @Override
+    public void seats(int switchKey, @Nullable SeatReport report) {
+      progressed |= !closed && context.inputs.seats(switchKey, report);
+    }
+
+    @Override
+    public void answer(Adoption question, Adoption.Effect effect) {
+      context.inputs.answer(question, effect);
+    }
+
+    @Override
+    public @Nullable DesiredTable table(int switchKey) {
+      return closed ? null : tables.get(switchKey);
+    }
   }
 }

@@ -1,43 +1,76 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.session.Driver;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tern.chassis.drive.Driver;
+import dev.tern.chassis.drive.Pace;
+import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
+import dev.tern.confirm.InputLinks;
+import dev.tern.node.Digests;
+import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
- * The switches of a loaded node: a {@link Fleet} for each of its shards. They share one store, one
- * allowance and the drivers, so a group is computed once and wakes each driver once.
+ * The switches of a loaded node: a {@link Fleet} for each of its shards. They share one store and
+ * the drivers, so a group is computed once and wakes each driver once.
  */
-final class Fleets implements RuleStore.Listener {
+final class Fleets implements RuleStore.Listener, Driver.Listener {
+  /**
+   * What the node keeps when it loads again.
+   *
+   * @param afterNews run after each batch of a driver's news
+   */
+  record Context(
+      Loop loop,
+      List<Sessions.Loops> driverLoops,
+      Pace pace,
+      InputLinks inputs,
+      String name,
+      int rulesVersion,
+      Runnable afterNews) {}
+
+  private final Context context;
   private final RuleStore store;
-  private final List<Driver> drivers;
-  private final Allowance allowance;
+  private final Pulse pulse;
+  private final CommitPoints commitPoints;
+  private final List<Driver> drivers = new ArrayList<>();
   private final List<Fleet> all = new ArrayList<>();
 
   /** Only this node's shards have an entry. */
   private final Fleet[] byShard;
 
   private long head;
+  private int pinger;
+  private boolean queuedWrites;
 
-  Fleets(List<Fleet.Context> contexts, RuleStore store, Position loaded) {
-    Fleet.Context any = contexts.getFirst();
+  Fleets(Context context, List<Fleet.Context> replicas, RuleStore store, Position loaded) {
+    this.context = context;
     this.store = store;
-    this.drivers = any.drivers();
-    this.allowance = new Allowance(any.pace());
-    this.byShard = new Fleet[any.replica().shard().count()];
+    this.pulse = new Pulse(context.pace.takeoverTicks());
+    this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
+    this.byShard = new Fleet[replicas.getFirst().replica().shard().count()];
     this.head = loaded.group();
-    for (Fleet.Context context : contexts) {
-      all.add(new Fleet(context, store, allowance, loaded));
-      byShard[context.replica().shard().index()] = all.getLast();
+    var writer =
+        new Driver.Writer(
+            loaded.cluster(), context.rulesVersion, Digests.of(context.name.getBytes(UTF_8)));
+    for (Sessions.Loops loops : context.driverLoops) {
+      drivers.add(new Driver(loops, context.loop, writer, context.pace, this));
+    }
+    for (Fleet.Context replica : replicas) {
+      all.add(new Fleet(replica, store, drivers, loaded));
+      byShard[replica.replica().shard().index()] = all.getLast();
     }
     store.announce(this);
-    all.forEach(Fleet::startCold);
+    all.forEach(fleet -> fleet.beginGroup(head));
+    tick();
   }
 
   /** The fleet of a shard's index, or of a switch's key. */
@@ -47,6 +80,7 @@ final class Fleets implements RuleStore.Listener {
 
   void apply(Position position, List<byte[]> records) {
     head = position.group();
+    all.forEach(fleet -> fleet.beginGroup(head));
     compute(() -> store.apply(position, records, this));
   }
 
@@ -56,10 +90,10 @@ final class Fleets implements RuleStore.Listener {
   }
 
   private void compute(Runnable step) {
-    all.forEach(fleet -> fleet.beginStep(head));
+    queuedWrites = false;
     step.run();
     // A group that no driven switch must confirm is done, and waits may hang on just that news.
-    if (all.stream().allMatch(Fleet::stepQueuedNothing)) {
+    if (!queuedWrites) {
       all.forEach(Fleet::progressed);
     }
   }
@@ -76,27 +110,66 @@ final class Fleets implements RuleStore.Listener {
 
   @Override
   public void updated(int switchKey, Update update) {
-    of(switchKey).updated(switchKey, update);
+    queuedWrites |= of(switchKey).updated(switchKey, update);
   }
 
-  /** Acts on all that has happened since the last call. */
-  void decide() {
-    all.forEach(Fleet::decide);
-    for (SwitchControl next; (next = allowance.nextInLine()) != null; ) {
-      next.decide();
-    }
+  @Override
+  public void frontier(int switchKey, long group) {
+    of(switchKey).frontier(switchKey, group);
+  }
+
+  /** Hands the drivers what they are waiting for. Call it only between groups. */
+  void flush() {
+    commitPoints.poll();
     drivers.forEach(Driver::flush);
   }
 
-  void tick(long now) {
-    allowance.tick(now);
-    all.forEach(Fleet::tick);
-    decide();
+  void tick() {
+    pulse.tick(context.loop.nanoTime());
+    all.forEach(fleet -> fleet.tick(pulse));
+    long whole = all.getFirst().whole();
+    pinger = (pinger + 1) % drivers.size();
+    for (int i = 0; i < drivers.size(); i++) {
+      drivers
+          .get(i)
+          .tick(new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), i == pinger));
+    }
+    flush();
   }
 
   /** Lets go of every switch. */
   void close() {
     all.forEach(Fleet::close);
-    drivers.forEach(Driver::flush);
+    drivers.forEach(Driver::close);
+  }
+
+  @Override
+  public long head() {
+    return head;
+  }
+
+  @Override
+  public void askCommitPoint(LongConsumer answer) {
+    commitPoints.ask(answer);
+  }
+
+  @Override
+  public void pinged() {
+    pulse.pinged();
+  }
+
+  @Override
+  public void pingAnswered(long tookNanos) {
+    pulse.answered(tookNanos);
+  }
+
+  @Override
+  public void ticked(long usualNanos) {
+    pulse.driverTakes(usualNanos);
+  }
+
+  @Override
+  public void afterNews() {
+    context.afterNews.run();
   }
 }

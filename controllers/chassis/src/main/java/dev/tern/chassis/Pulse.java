@@ -1,12 +1,9 @@
 package dev.tern.chassis;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
+import dev.tern.chassis.drive.Pace;
 import java.util.Arrays;
-import java.util.List;
-import java.util.SplittableRandom;
 
 /**
  * How quick this node is. Its <em>delay</em> is its best recent round trip to a switch, plus how
@@ -17,17 +14,13 @@ final class Pulse {
   private static final int PINGS = 16;
   private static final int TICKS = 32;
 
-  /** With fewer switches than this, not every tick has a ping. */
-  private static final int FEW_SWITCHES = 10;
-
   /** After so many pings in a row without an answer, the path is taken to be down. */
   private static final int UNANSWERED = 10;
 
   private static final int UNSTEADY = 4;
 
-  private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
   private static final long ON_TIME_NANOS = MILLISECONDS.toNanos(2);
-  private static final long MOST_PATIENCE_NANOS = SECONDS.toNanos(1);
+  static final int MOST_PATIENCE_TICKS = 100;
 
   /** Between these two, whoever leads goes on leading. */
   private static final long WORTH_A_TAKEOVER_NANOS = MILLISECONDS.toNanos(8);
@@ -35,8 +28,7 @@ final class Pulse {
   private static final long AS_QUICK_NANOS = MILLISECONDS.toNanos(3);
 
   private final int takeoverTicks;
-  private final List<SwitchControl> switches = new ArrayList<>();
-  private final SplittableRandom random = new SplittableRandom(0);
+  private final Peaks slowTrips = new Peaks();
   private final long[] roundTrips = new long[PINGS];
   private final long[] lateness = new long[TICKS];
   private long answers;
@@ -53,7 +45,7 @@ final class Pulse {
   private long oftenLateNanos;
   private long seldomLateNanos;
 
-  /** A moving average over the last few hundred small bundles and pings. */
+  /** The drivers' usual time for a small bundle or a ping. */
   private long usualNanos;
 
   /** Its average over the last few seconds, so that a node without work recalls how it coped. */
@@ -61,14 +53,6 @@ final class Pulse {
 
   Pulse(int takeoverTicks) {
     this.takeoverTicks = takeoverTicks;
-  }
-
-  void add(SwitchControl control) {
-    switches.add(control);
-  }
-
-  void forgetDropped() {
-    switches.removeIf(SwitchControl::dropped);
   }
 
   void tick(long now) {
@@ -88,35 +72,22 @@ final class Pulse {
     long best = Arrays.stream(roundTrips).min().orElseThrow();
     pathNanos = unanswered < UNANSWERED ? best : Math.max(best, unanswered * Pace.TICK_NANOS);
     latelyNanos += (usualNanos - latelyNanos) / 256;
-    int pick = random.nextInt(Math.max(FEW_SWITCHES, switches.size()));
-    if (pick < switches.size()) {
-      ping(pick, now);
-    }
+    slowTrips.tick();
   }
 
-  private void ping(int index, long now) {
-    if (switches.get(index).dropped()) {
-      switches.set(index, switches.getLast());
-      switches.removeLast();
-    } else if (switches.get(index).ping(stamp(now))) {
-      unanswered++;
-    }
+  void pinged() {
+    unanswered++;
   }
 
-  private static int stamp(long now) {
-    return (int) (now / 1000) | 1;
-  }
-
-  void answered(int stamp, long now) {
-    long took = 1000L * Math.max(0, stamp(now) - stamp);
-    roundTrips[(int) (answers++ % PINGS)] = took;
+  void answered(long tookNanos) {
+    roundTrips[(int) (answers++ % PINGS)] = tookNanos;
+    slowTrips.add(tookNanos);
     steadyAnswers = unanswered > UNSTEADY ? 0 : Math.min(steadyAnswers + 1, PINGS);
     unanswered = 0;
-    took(took);
   }
 
-  void took(long nanos) {
-    usualNanos += (Math.min(nanos, SLOWEST_COUNTED_NANOS) - usualNanos) / 256;
+  void driverTakes(long nanos) {
+    usualNanos += (nanos - usualNanos) / 4;
   }
 
   /** Whether hardly a tick is on time. Its delay then comes from its work, and would follow it. */
@@ -140,6 +111,7 @@ final class Pulse {
     long own = pathNanos + seldomLateNanos;
     return steadyAnswers == PINGS
         && unanswered <= UNSTEADY
+        && delayNanos > slowTrips.often()
         && delayNanos > Math.max(2 * own + WORTH_A_TAKEOVER_NANOS, 2 * (busyNanos() - pathNanos));
   }
 
@@ -151,22 +123,21 @@ final class Pulse {
     return delayNanos() < delayNanos * 3 / 2 + AS_QUICK_NANOS;
   }
 
-  /** How long the twin may be silent or behind. A node that is itself slow has no cure to offer. */
-  int twinTicks() {
-    long slow =
-        Math.min(5 * Math.max(pathNanos + seldomLateNanos, busyNanos()), MOST_PATIENCE_NANOS);
-    return Math.max(takeoverTicks, (int) (slow / Pace.TICK_NANOS));
-  }
-
-  /** How long a switch may take over a small job before the twin is asked to try. */
-  int switchTicks() {
-    return takeoverTicks + 1 + (int) (8 * usualNanos / Pace.TICK_NANOS);
-  }
-
   /**
-   * How old an update makes its switch stand out. Listing every switch would only add to a load.
+   * How long the twin may be silent or behind. A node that is itself slow, or that its own switches
+   * do not answer, has no cure to offer.
+   *
+   * @param oftenLateTicks how late the twin often is, and then catches up
    */
-  long laggingNanos() {
-    return Math.max(Pace.LAGGING_NANOS, 16 * usualNanos);
+  int twinTicks(long oftenLateTicks) {
+    long slow = 5 * Math.max(pathNanos + seldomLateNanos, busyNanos()) / Pace.TICK_NANOS;
+    long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 3 * oftenLateTicks);
+    return (int) Math.max(takeoverTicks, Math.min(ticks, MOST_PATIENCE_TICKS));
+  }
+
+  /** How much longer a switch may be silent for a twin that has said that it is stalled. */
+  int switchTicks(long oftenLateTicks) {
+    long often = Math.max(oftenLateTicks, slowTrips.often() / Pace.TICK_NANOS);
+    return (int) Math.min(3 * often, MOST_PATIENCE_TICKS / 2);
   }
 }

@@ -1,6 +1,8 @@
 package dev.tern.chassis;
 
 import dev.tern.chassis.Lead.Flaw;
+import dev.tern.chassis.drive.Cover;
+import dev.tern.chassis.drive.TwinWord;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Progress;
 import dev.tern.confirm.ReplicaView;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * replica that was itself paused does not blame its twin.
  */
 final class Twin {
-  private static final int FORMAT = 4;
+  private static final int FORMAT = 5;
 
   // Frame types, beside those of a report.
   private static final int HELLO = 64;
@@ -55,18 +57,34 @@ final class Twin {
     long ago(int ticks) {
       return groups[Math.floorMod(oldest - Math.min(ticks, groups.length), groups.length)];
     }
+
+    /** For how many ticks it has been past the group, up to so many. */
+    int ticksPast(long group, int most) {
+      int ticks = 0;
+      while (ticks < most && ago(ticks + 1) > group) {
+        ticks++;
+      }
+      return ticks;
+    }
   }
 
   private final Shard shard;
   private final Int2ObjectMap<LaggingSwitch> lagging;
-  private final Runnable afterClose;
-  private final Int2ObjectMap<Cover> ownClaims = new Int2ObjectOpenHashMap<>();
+
+  /** Run when the drivers should hear of the twin without waiting for a tick. */
+  private final Runnable afterNews;
+
+  private final Covers own = new Covers();
   private final Lead lead;
   private final Past ownHeads = new Past();
   private final Past ownWholes = new Past();
 
-  /** The group through which this replica has applied every part. */
-  private long whole;
+  /** By how many ticks the twin has been silent or behind, and then caught up by itself. */
+  private final Peaks lateness = new Peaks();
+
+  private int lateTicks;
+  private boolean gaveUp;
+  private int switchTicks;
 
   private int bulkTicks = BULK_TICKS;
   private @Nullable Connection connection;
@@ -77,13 +95,13 @@ final class Twin {
   private int loadedTicks;
 
   // What has changed since it was last taken.
-  private IntSet changedClaims = new IntOpenHashSet();
+  private IntSet changedSwitches = new IntOpenHashSet();
   private boolean allChanged;
 
-  Twin(Shard shard, boolean first, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterClose) {
+  Twin(Shard shard, boolean first, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterNews) {
     this.shard = shard;
     this.lagging = lagging;
-    this.afterClose = afterClose;
+    this.afterNews = afterNews;
     this.lead = new Lead(first);
   }
 
@@ -101,10 +119,27 @@ final class Twin {
     return flaw == Flaw.ABSENT || lead.ours();
   }
 
-  Cover claim(int switchKey) {
-    return flaw == Flaw.ABSENT || connection == null
-        ? Cover.NONE
-        : connection.claims.getOrDefault(switchKey, Cover.NONE);
+  Cover cover(int switchKey) {
+    return connection == null ? Cover.NONE : connection.covers.of(switchKey);
+  }
+
+  /** The twin's entry for the switch, if it lists it as lagging. */
+  @Nullable LaggingSwitch entry(int switchKey) {
+    return connection == null ? null : connection.view.lagging(switchKey);
+  }
+
+  /** For a replica that has computed every switch at least this far. */
+  TwinWord word(long cluster, long whole) {
+    Connection twin = connection;
+    boolean holds = twin != null && twin.view.holdsFor(cluster, whole);
+    return new TwinWord(
+        flaw == Flaw.ABSENT,
+        follows(),
+        fit(),
+        switchTicks,
+        twin != null && holds ? twin.view.head() : 0,
+        twin != null && holds ? twin.view.promptFrontier() : 0,
+        twin != null && holds ? twin.drivenThrough : 0);
   }
 
   /**
@@ -113,52 +148,24 @@ final class Twin {
    */
   boolean servesAll() {
     return fit()
-        && ownClaims.isEmpty()
+        && own.driven == 0
         && connection != null
         && connection.silentTicks <= 1
-        && !connection.claims.isEmpty();
-  }
-
-  boolean findsDoubtful(int switchKey) {
-    LaggingSwitch entry = connection == null ? null : connection.view.lagging(switchKey);
-    return entry != null && entry.condition() != LaggingSwitch.Condition.SOUND;
-  }
-
-  boolean findsSpoiled(int switchKey) {
-    LaggingSwitch entry = connection == null ? null : connection.view.lagging(switchKey);
-    return entry != null && !entry.spoiled().isEmpty();
-  }
-
-  boolean findsLagging(int switchKey) {
-    return connection != null && connection.view.lagging(switchKey) != null;
-  }
-
-  /**
-   * The group through which the switch has confirmed, or 0. It is true even of an unfit twin.
-   *
-   * @param head the last group that this replica has computed
-   */
-  long confirmedThrough(long cluster, long head, int switchKey) {
-    if (connection == null || !connection.view.holdsFor(cluster, head)) {
-      return 0;
-    }
-    // The report's own frontier would not do when the replicas share the switches: each would wait
-    // for the other's.
-    return connection.claims.containsKey(switchKey) && !findsLagging(switchKey)
-        ? connection.servedThrough
-        : connection.view.confirmedThrough(switchKey);
+        && connection.covers.driven > 0;
   }
 
   /** Tells the twin, with the next report. */
-  void tell(int switchKey, Cover own) {
-    set(ownClaims, switchKey, own);
+  void tell(int switchKey, Cover cover) {
+    own.set(switchKey, cover);
     if (connection != null) {
       connection.untold.add(switchKey);
     }
   }
 
-  private static void set(Int2ObjectMap<Cover> claims, int switchKey, Cover claim) {
-    var _ = claim == Cover.NONE ? claims.remove(switchKey) : claims.put(switchKey, claim);
+  void coverNothing() {
+    for (int switchKey : own.byKey.keySet().toIntArray()) {
+      tell(switchKey, Cover.NONE);
+    }
   }
 
   void laggingChanged(int switchKey) {
@@ -167,29 +174,30 @@ final class Twin {
     }
   }
 
-  int ownServed() {
-    return ownClaims.size();
+  int ownDriven() {
+    return own.driven;
   }
 
   /** Names each switch about which the twin's word may have changed since the last call. */
   void takeChanges(IntSet allSwitches, IntConsumer each) {
-    if (allChanged || !changedClaims.isEmpty()) {
-      (allChanged ? allSwitches : changedClaims).forEach(each);
+    if (allChanged || !changedSwitches.isEmpty()) {
+      (allChanged ? allSwitches : changedSwitches).forEach(each);
       allChanged = false;
-      changedClaims = new IntOpenHashSet();
+      changedSwitches = new IntOpenHashSet();
     }
   }
 
   /**
    * Starts a tick.
    *
-   * @param wholeThrough the group through which no part is held here
+   * @param whole the group through which no part is held here
    */
-  void judge(long cluster, long head, long wholeThrough, Pulse pulse) {
-    whole = wholeThrough;
+  void judge(long cluster, long head, long whole, Pulse pulse) {
     ownDelayNanos = pulse.delayNanos();
     ownSwamped = pulse.swamped();
-    int patience = pulse.twinTicks();
+    int patience = pulse.twinTicks(lateness.often());
+    switchTicks = pulse.switchTicks(lateness.often());
+    noteLateness(patience);
     long headBefore = Math.min(head, ownHeads.ago(patience));
     ownHeads.add(head);
     if (whole < head) {
@@ -200,8 +208,6 @@ final class Twin {
     long wholeBefore = Math.min(whole, ownWholes.ago(bulkTicks));
     ownWholes.add(whole);
 
-    boolean wasAbsent = flaw == Flaw.ABSENT;
-    boolean led = lead.ours();
     Connection twin = connection;
     if (twin == null
         || ++twin.silentTicks > patience
@@ -216,23 +222,55 @@ final class Twin {
       flaw = twin.findsUsBehind ? Flaw.NONE : behind ? Flaw.BEHIND : slow ? Flaw.SLOW : Flaw.NONE;
       lead.tick(flaw, !twin.findsUsBehind && pulse.matches(twin.delayNanos));
     }
-    allChanged |= wasAbsent != (flaw == Flaw.ABSENT) || led != lead.ours();
+  }
+
+  /** Delays that pass are jitter, and lengthen the patience. One that ran it out is an outage. */
+  private void noteLateness(int patience) {
+    int late =
+        connection == null
+            ? Pulse.MOST_PATIENCE_TICKS
+            : Math.max(
+                connection.silentTicks,
+                ownHeads.ticksPast(connection.view.head(), Pulse.MOST_PATIENCE_TICKS));
+    if (late < lateTicks) {
+      lateness.add(gaveUp ? 0 : lateTicks);
+      gaveUp &= late > patience / 2;
+    }
+    gaveUp |= late >= patience;
+    lateTicks = late;
+    lateness.tick();
   }
 
   /**
-   * Ends a tick.
+   * Tells the twin how things stand.
    *
-   * @param servedThrough every switch that is served and not lagging has confirmed this group
+   * @param whole the group through which the drivers have every update
+   * @param drivenThrough every switch that is driven and not lagging has confirmed this group
    */
-  void report(Progress progress, long servedThrough) {
+  void report(Progress progress, long whole, long drivenThrough) {
     loadedTicks = progress.cluster() == 0 ? 0 : Math.min(loadedTicks + 1, LOADING_TICKS);
     if (connection != null) {
-      connection.report(progress, servedThrough);
+      connection.report(progress, whole, drivenThrough);
+    }
+  }
+
+  /** What one replica says of each switch. */
+  private static final class Covers {
+    final Int2ObjectMap<Cover> byKey = new Int2ObjectOpenHashMap<>();
+    int driven;
+
+    Cover of(int switchKey) {
+      return byKey.getOrDefault(switchKey, Cover.NONE);
+    }
+
+    void set(int switchKey, Cover cover) {
+      driven += (cover.drives() ? 1 : 0) - (of(switchKey).drives() ? 1 : 0);
+      var _ = cover.equals(Cover.NONE) ? byKey.remove(switchKey) : byKey.put(switchKey, cover);
     }
   }
 
   private final class Connection implements LinkHandler {
-    final ReplicaView view = new ReplicaView();
+    final ReplicaView view = new ReplicaView(_ -> {}, key -> changedSwitches.add(key), _ -> {});
 
     @SuppressWarnings("NullAway.Init") // Both are set before this becomes the connection.
     ReportWriter writer;
@@ -240,9 +278,9 @@ final class Twin {
     @SuppressWarnings("NullAway.Init")
     private Link link;
 
-    final Int2ObjectMap<Cover> claims = new Int2ObjectOpenHashMap<>();
+    final Covers covers = new Covers();
     IntSet untold = IntSet.of();
-    long servedThrough;
+    long drivenThrough;
     long whole;
     long delayNanos;
     boolean swamped;
@@ -256,21 +294,21 @@ final class Twin {
           link, HELLO, out -> out.writeInt(FORMAT).writeInt(shard.index()).writeInt(shard.count()));
     }
 
-    void report(Progress progress, long ownServedThrough) {
+    void report(Progress progress, long ownWhole, long ownDrivenThrough) {
       if (!link.writable()) {
         return;
       }
       ByteBuf out = writer.write(link.buffer(256), progress);
-      link.send(Wire.frame(out, VERDICT, body -> writeVerdict(body, ownServedThrough)));
+      link.send(Wire.frame(out, VERDICT, body -> writeVerdict(body, ownWhole, ownDrivenThrough)));
     }
 
-    /** The claims come with the group that holds for them. */
-    private void writeVerdict(ByteBuf out, long ownServedThrough) {
+    /** The covers come with the group that holds for them. */
+    private void writeVerdict(ByteBuf out, long ownWhole, long ownDrivenThrough) {
       out.writeLong(lead.term()).writeBoolean(lead.relieves());
       out.writeBoolean(behind).writeBoolean(ownSwamped).writeLong(ownDelayNanos);
-      out.writeLong(ownServedThrough).writeLong(Twin.this.whole);
+      out.writeLong(ownDrivenThrough).writeLong(ownWhole);
       if (!untold.isEmpty()) {
-        untold.forEach(key -> ownClaims.getOrDefault(key, Cover.NONE).write(out.writeInt(key)));
+        untold.forEach(key -> own.of(key).write(out.writeInt(key)));
         untold = new IntOpenHashSet();
       }
     }
@@ -292,16 +330,19 @@ final class Twin {
     private void readVerdict(ByteBuf in) {
       boolean led = lead.ours();
       lead.heard(in.readLong(), in.readBoolean());
-      allChanged |= led != lead.ours();
       findsUsBehind = in.readBoolean();
       swamped = in.readBoolean();
       delayNanos = in.readLong();
-      servedThrough = in.readLong();
+      drivenThrough = in.readLong();
       whole = in.readLong();
+      boolean news = in.isReadable() || led != lead.ours();
       while (in.isReadable()) {
         int key = in.readInt();
-        set(claims, key, Cover.read(in));
-        changedClaims.add(key);
+        covers.set(key, Cover.read(in));
+        changedSwitches.add(key);
+      }
+      if (news) {
+        afterNews.run();
       }
     }
 
@@ -313,7 +354,7 @@ final class Twin {
         connection.link.close("the twin has dialed again");
       }
       writer = new ReportWriter(lagging);
-      untold = new IntOpenHashSet(ownClaims.keySet());
+      untold = new IntOpenHashSet(own.byKey.keySet());
       connection = this;
       allChanged = true;
     }
@@ -324,7 +365,7 @@ final class Twin {
         connection = null;
         flaw = Flaw.ABSENT;
         allChanged = true;
-        afterClose.run();
+        afterNews.run();
       }
     }
   }

@@ -161,12 +161,6 @@ final class Bed {
     return machines.get((int) cloud.switches.get(switchKey).datapathId() - 1);
   }
 
-  /** A flush leaves the connections open, so a fill that was long on its way may still land. */
-  void flushByHand(int switchKey) {
-    machine(switchKey).replaceByHand(List.of());
-    highest.remove(machine(switchKey).datapathId());
-  }
-
   private void check(ModelSwitch machine, ModelSwitch.Commit commit) {
     commits++;
     ruleWrites += commit.changed();

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** Twins under steady changes: a replica steps in only if it would do better. */
@@ -34,7 +36,7 @@ class BusyTwinsTest {
   }
 
   @Test
-  void aBusySurvivorReadsNoTableAndStarvesNoSwitch() {
+  void aBusySurvivorReadsFewTablesAndStarvesNoSwitch() {
     Seeds.play(
         3,
         seed -> {
@@ -44,8 +46,10 @@ class BusyTwinsTest {
           story.bed.world.after(ofSeconds(3), story.slow::resume);
           Duration worst = story.play(ofSeconds(6), ofMillis(50)).getLast();
           assertThat(worst).isLessThan(ofSeconds(3));
-          assertThat(story.dumps()).isZero();
-          assertThat(story.bed.served("chassis-1", false)).isZero();
+          assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
+          // The busy node says what it serves only once its drivers have worked off their queues.
+          BooleanSupplier handedBack = () -> story.bed.served("chassis-1", false) == 0;
+          assertThat(story.bed.world.runUntil(handedBack, ofSeconds(2))).isTrue();
         });
   }
 
@@ -100,6 +104,36 @@ class BusyTwinsTest {
       story.expectEachToServeItsOwn();
     }
     assertThat(story.overtaken()).isZero();
+  }
+
+  /** A tenth of the round trips take over 50 ms, and some over 100, on every path. */
+  @Test
+  void jitterChangesNoHands() {
+    Seeds.play(
+        3,
+        seed -> {
+          var story = new Story(seed, 40, 4);
+          var hosts = new ArrayList<>(story.bed.hosts.values());
+          story.bed.machines.forEach(machine -> hosts.add(machine.host()));
+          for (int at = 0; at < 13_000; at += 20) {
+            story.bed.world.after(
+                ofMillis(at),
+                () -> hosts.forEach(host -> host.delay(jitter(story.bed.world.random()))));
+          }
+          story.play(ofSeconds(5), ofMillis(50));
+          int overtaken = story.overtaken();
+          int dumps = story.dumps();
+          for (int look = 0; look < 16; look++) {
+            story.play(ofMillis(250), ofMillis(50));
+            story.expectEachToServeItsOwn();
+          }
+          assertThat(story.overtaken()).isEqualTo(overtaken);
+          assertThat(story.dumps()).isEqualTo(dumps);
+        });
+  }
+
+  private static Duration jitter(Random random) {
+    return ofMillis(random.nextInt(12) == 0 ? random.nextInt(20, 100) : random.nextInt(1, 5));
   }
 
   private static final class Story {

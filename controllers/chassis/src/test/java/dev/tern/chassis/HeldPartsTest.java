@@ -157,6 +157,9 @@ class HeldPartsTest {
     }
 
     @Override
+    public void frontier(int switchKey, long group) {}
+
+    @Override
     public void updated(int switchKey, Update update) {
       written.get(switchKey).addAll(update.edits());
     }

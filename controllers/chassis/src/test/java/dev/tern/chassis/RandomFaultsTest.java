@@ -38,12 +38,13 @@ class RandomFaultsTest {
     Seeds.play(30, seed -> new Story(seed, 5, Twist.UPGRADE).run());
   }
 
+  /** With no routine audits, only monitors and the checks after their gaps can find these. */
   @Test
   void everyEditByHandIsRepairedOnceFaultsStop() {
     Seeds.play(40, seed -> new Story(seed, 5, Twist.EDITS).run());
   }
 
-  /** With no routine audits, only monitors and the version read after their gaps can find these. */
+  /** The same, and no fill takes a flushed switch back to an older group. */
   @Test
   void everyFlushIsRepairedOnceFaultsStop() {
     Seeds.play(40, seed -> new Story(seed, 5, Twist.FLUSHES).run());
@@ -78,7 +79,7 @@ class RandomFaultsTest {
               5,
               Map.of(
                   "chassis_audit_period_ms",
-                  twist == Twist.FLUSHES ? 86_400_000L : 500L,
+                  twist.byHand() ? 86_400_000L : 500L,
                   "chassis_bundles",
                   places));
       random = bed.world.random();
@@ -97,7 +98,7 @@ class RandomFaultsTest {
         } else if (twist == Twist.EDITS && random.nextInt(8) == 0) {
           edit(pick(bed.cloud.liveSwitches()));
         } else if (twist == Twist.FLUSHES && random.nextInt(8) == 0) {
-          bed.flushByHand(pick(bed.cloud.liveSwitches()));
+          bed.machine(pick(bed.cloud.liveSwitches())).replaceByHand(List.of());
         } else {
           change();
         }

@@ -5,7 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.chassis.session.Version;
 import dev.tern.node.sim.SimHost;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -69,6 +72,58 @@ class TakeoverTest {
     assertThat(bed.status().lagging()).isEmpty();
     bed.world.heal();
     expectHandBackWithoutDelay();
+  }
+
+  @Test
+  void neitherALargeBundleNorALateAnswerBeforeItMakesTheStandbyWaitLong() {
+    bed.cloud.policies.put(1, 20_000);
+    Duration calm = bed.install(bed.commit(), 1);
+    bed.cloud.policies.put(1, 0);
+    bed.install(bed.commit(), 1);
+    bed.machine(2).host().pause();
+    long late = bed.plug(1, 2, 2);
+    bed.world.run(ofMillis(2500));
+    bed.machine(2).host().resume();
+    bed.install(late, 1);
+    assertThat(bed.served("chassis-1", false)).isZero();
+
+    bed.world.cut("chassis-0", "machine-2");
+    bed.cloud.policies.put(1, 20_000);
+    assertThat(bed.install(bed.commit(), 1)).isLessThan(calm.plusMillis(600));
+  }
+
+  @Test
+  void aLargeBundleOnASlowSwitchIsSentOnce() {
+    ModelSwitch machine = bed.machine(2);
+    int[] adds = {0};
+    machine.reject(_ -> ++adds[0] < 0);
+    machine.host().cost(Duration.ofNanos(200_000));
+    bed.cloud.policies.put(1, 20_000);
+    assertThat(bed.install(bed.commit(), 1)).isGreaterThan(ofSeconds(3));
+    assertThat(adds[0]).isLessThan(20_100);
+    assertThat(bed.served("chassis-1", false)).isZero();
+  }
+
+  @Test
+  void aFillThatWasLongOnItsWayDoesNotLandAfterALaterFillAndAFlush() {
+    ModelSwitch machine = bed.machine(2);
+    machine.replaceByHand(List.of());
+    machine.reject(
+        rule -> {
+          if (rule.table() != Version.TABLE) {
+            primary.pause();
+            machine.reject(_ -> false);
+          }
+          return false;
+        });
+    bed.until(primary::paused);
+    long newest = bed.plug(1, 2, 2);
+    bed.install(newest, 1);
+    bed.hosts.get("chassis-1").kill();
+    machine.replaceByHand(List.of());
+    primary.resume();
+    bed.converge();
+    assertThat(machine.failedCommits()).isOne();
   }
 
   @Test

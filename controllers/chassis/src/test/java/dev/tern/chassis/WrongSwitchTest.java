@@ -24,7 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Edits by hand to switch 2, which chassis-0 drives. Most have no routine audit to help. */
+/** Edits by hand to switch 2, which chassis-0 drives. There are no routine audits to find them. */
 class WrongSwitchTest {
   private static final EncodedRule STRAY = Rule.of(0, 9, Match.ANY, Action.output(1)).encode();
 
@@ -52,11 +52,7 @@ class WrongSwitchTest {
 
   @BeforeEach
   void plugIn() {
-    plugIn(Map.of("chassis_audit_rules_per_second", 0L));
-  }
-
-  private void plugIn(Map<String, Long> tuning) {
-    bed = new Bed(3, 4, tuning);
+    bed = new Bed(3, 4, Map.of("chassis_audit_rules_per_second", 0L));
     machine = bed.machine(2);
     bed.plug(1, 2, 1);
     bed.plug(2, 4, 1);
@@ -90,18 +86,10 @@ class WrongSwitchTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FLUSH", "RESTORE"})
+  @EnumSource
   void anEditThatOnlyAPausedPrimaryHearsIsRepairedByTheStandby(Edit edit) {
     bed.hosts.get("chassis-0").pause();
     expectRepair(edit, ofMillis(200));
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void anEditThatSparesTheVersionAsTheSwitchChangesHandsIsRepairedByTheNextAudit(Edit edit) {
-    plugIn(Map.of());
-    bed.hosts.get("chassis-0").pause();
-    expectRepair(edit, ofSeconds(10));
   }
 
   @ParameterizedTest
@@ -147,7 +135,7 @@ class WrongSwitchTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"FLUSH", "RESTORE"})
+  @EnumSource
   void anEditOfAnIdleSwitchThatThePrimaryCannotHearIsRepairedByTheStandby(Edit edit) {
     bed.world.cut("chassis-0", "machine-2");
     expectRepair(edit, ofSeconds(2));
@@ -283,7 +271,7 @@ class WrongSwitchTest {
   }
 
   @Test
-  void twinsThatTradeASwitchReadNoTableAndStillFindEveryEdit() {
+  void twinsThatTradeASwitchReadItOnceForEachGapAndFindEveryEdit() {
     bed.install(bed.plug(1, 2, 9), 1);
     bed.world.run(ofMillis(100));
     int dumps = machine.fullDumps();
@@ -295,16 +283,38 @@ class WrongSwitchTest {
       bed.world.run(ofSeconds(3));
       assertThat(bed.served("chassis-1", false)).isZero();
     }
-    assertThat(machine.fullDumps()).isEqualTo(dumps);
+    assertThat(machine.fullDumps()).isEqualTo(dumps + 3);
     for (int wait : new int[] {0, 11}) {
       bed.world.run(ofSeconds(wait));
       bed.install(bed.plug(1, 2, 10 + wait), 1);
       bed.hosts.get("chassis-0").pause();
-      expectRepair(Edit.FLUSH, ofMillis(200));
-      expectRepair(Edit.MODIFY, ofMillis(30));
+      expectRepair(Edit.MODIFY, ofMillis(200));
+      expectRepair(Edit.FLUSH, ofMillis(30));
       bed.hosts.get("chassis-0").resume();
       bed.world.run(ofSeconds(3));
     }
+  }
+
+  @Test
+  void inheritedTablesAreReadAtABoundedRateAndListedUntilThenWhileInstallsConfirm() {
+    bed = new Bed(3, 600, Map.of("chassis_audit_rules_per_second", 0L));
+    bed.cloud.liveSwitches().forEach(key -> bed.cloud.ports.put(new Cloud.Slot(key, 1), 1));
+    bed.cloud.policies.put(1, 1000);
+    bed.plug(2, 598, 2);
+    bed.converge();
+    bed.world.run(ofSeconds(2));
+    int before = bed.machines.stream().mapToInt(ModelSwitch::fullDumps).sum();
+    bed.hosts.get("chassis-0").kill();
+    bed.world.run(ofMillis(1200));
+    int read = bed.machines.stream().mapToInt(ModelSwitch::fullDumps).sum() - before;
+    assertThat(read).isBetween(100, 250);
+    assertThat(bed.status().lagging())
+        .hasSizeGreaterThanOrEqualTo(300 - read)
+        .allMatch(entry -> entry.reason().equals("its table is being checked"));
+    assertThat(bed.install(bed.plug(2, 598, 3), 2)).isLessThan(ofMillis(15));
+    bed.converge();
+    assertThat(bed.machines.stream().mapToInt(ModelSwitch::fullDumps).sum())
+        .isEqualTo(before + 300);
   }
 
   @Test

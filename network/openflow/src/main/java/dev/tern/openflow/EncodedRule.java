@@ -23,7 +23,9 @@ public final class EncodedRule {
 
   public static final int NO_SHAPE = -1;
 
-  static final int MATCH = 16;
+  /** Where the match begins. */
+  public static final int MATCH = 16;
+
   private static final int KEY = 12;
 
   /** The instruction to apply {@code group:0xffffff01}, which is past the last id of a group. */

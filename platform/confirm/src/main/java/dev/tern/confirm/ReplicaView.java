@@ -227,7 +227,7 @@ public final class ReplicaView {
         : Math.min(head(), entry.firstLacking() - 1);
   }
 
-  long promptFrontier() {
+  public long promptFrontier() {
     return promptFrontier;
   }
 

@@ -1,6 +1,6 @@
 package dev.tern.chassis.seat;
 
-import dev.tern.chassis.table.DesiredTable;
+import dev.tern.chassis.table.RuleEdit;
 import dev.tern.chassis.table.Update;
 import dev.tern.universal.Seat;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -23,9 +23,9 @@ public final class WantedSeats {
   private Sighting sighting = new Sighting(null, null);
   private @Nullable IntSet taken;
 
-  /** Starts from the table as it is at the group. */
-  public WantedSeats(DesiredTable table, long group) {
-    this.seats = SeatChanges.in(table.fill()).given();
+  /** Starts from the edits that fill the table as it is at the group. */
+  public WantedSeats(List<RuleEdit> fill, long group) {
+    this.seats = SeatChanges.in(fill).given();
     this.changedAt = group;
   }
 
@@ -60,11 +60,16 @@ public final class WantedSeats {
     if (!vouched) {
       confirmed = null;
       taken = null;
-    } else if ((unconfirmed || confirmed == null) && firstUnconfirmed > changedAt) {
+    } else if (unconfirmed() && firstUnconfirmed > changedAt) {
       confirmed = Set.copyOf(seats);
       unconfirmed = false;
       count();
     }
+  }
+
+  /** Whether the switch has yet to confirm some change of its seats. */
+  public boolean unconfirmed() {
+    return unconfirmed || confirmed == null;
   }
 
   private void count() {

@@ -10,7 +10,11 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.Messages;
 import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Sends one bundle up to its barrier or commit: the deletions and additions, within a {@link Swap}
@@ -19,79 +23,124 @@ import org.jspecify.annotations.Nullable;
  * would only cost the switch a reply.
  */
 final class BundleWriter {
-  enum Form {
-    /** A swap and a barrier. The monitors of older releases know only this as a replica's work. */
-    PLAIN,
-    /** Sealed too, to learn that the switch accepts a seal. */
-    SEALED,
-    /** Sealed, and committed in the same trip. */
-    COMMITTED
-  }
-
   /** A connection has one bundle at a time, so all have the same id. */
   static final int BUNDLE = 1;
 
-  static final int RULES_PER_CHUNK = 256;
+  /** Of all messages of all jobs, but those that discard. A job ends with nothing unanswered. */
+  static final int XID = 4;
 
   private static final int CHUNK_BYTES = 60 << 10;
   private static final int FIXED_BYTES = 1000;
   private static final int USUAL_RULE_BYTES = 224;
 
-  private final @Nullable EncodedRule from;
-  private final EncodedRule to;
+  private static final Version BLANK = new Version(0, 1, 0, 0, 0);
+  private static final Template SEALED_HEAD =
+      Template.of(
+          bundle -> {
+            BundleSeal.begin(bundle);
+            Swap.begin(BLANK.rule(), bundle);
+          });
+  private static final Template SEALED_TAIL =
+      Template.of(
+          bundle -> {
+            Swap.end(BLANK.rule(), bundle);
+            BundleSeal.end(bundle);
+          });
+
+  /** The messages at one end of a bundle. */
+  private interface End {
+    void write(ByteBuf out);
+  }
+
+  /** Such messages encoded once, with the places at which they name a version. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Template(byte[] bytes, int[] matches) {
+    static Template of(Consumer<BiConsumer<FlowCommand, EncodedRule>> flowMods) {
+      ByteBuf out = Unpooled.buffer();
+      var matches = new IntArrayList();
+      flowMods.accept(
+          (command, rule) -> {
+            if (rule.equals(BLANK.rule())) {
+              matches.add(out.writerIndex() + Messages.BUNDLED_MATCH);
+            }
+            add(out, command, rule);
+          });
+      return new Template(ByteBufUtil.getBytes(out), matches.toIntArray());
+    }
+
+    void write(ByteBuf out, Version version) {
+      int start = out.writerIndex();
+      out.writeBytes(bytes);
+      for (int match : matches) {
+        version.stamp(out, start + match);
+      }
+    }
+  }
+
+  private final End head;
+  private final End tail;
   private final Delta delta;
-  private final Form form;
-  private final int xid;
+  private final boolean commits;
   private int written;
   private boolean opened;
   private boolean finished;
 
-  BundleWriter(@Nullable EncodedRule from, EncodedRule to, Delta delta, Form form, int xid) {
-    this.from = from;
-    this.to = to;
+  private BundleWriter(End head, Delta delta, End tail, boolean commits) {
+    this.head = head;
+    this.tail = tail;
     this.delta = delta;
-    this.form = form;
-    this.xid = xid;
+    this.commits = commits;
   }
 
-  /** Sends the next chunk, if the link takes it. */
-  void pump(Link link) {
-    if (!finished && link.writable()) {
-      long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * (delta.size() - written);
-      ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
-      if (!opened) {
-        opened = true;
-        if (form != Form.PLAIN) {
-          BundleSeal.begin((command, rule) -> add(out, command, rule));
-        }
-        Swap.begin(from, (command, rule) -> add(out, command, rule));
-      }
-      int deletes = delta.deletes().size();
-      for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
-        if (written < deletes) {
-          add(out, DELETE_STRICT, delta.deletes().get(written));
-        } else {
-          add(out, ADD, delta.adds().get(written - deletes));
-        }
-      }
-      if (written == delta.size()) {
-        finished = true;
-        Swap.end(to, (command, rule) -> add(out, command, rule));
-        if (form != Form.PLAIN) {
-          BundleSeal.end((command, rule) -> add(out, command, rule));
-        }
-        if (form == Form.COMMITTED) {
-          Messages.bundleControl(out, xid, BUNDLE, BundleControl.COMMIT);
-        } else {
-          Messages.barrier(out, xid);
-        }
-      }
-      link.send(out);
+  /** A swap and a barrier. The monitors of older releases know only this as a replica's work. */
+  static BundleWriter plain(EncodedRule from, Version to, Delta delta) {
+    return new BundleWriter(
+        out -> Swap.begin(from, into(out)), delta, out -> Swap.end(to.rule(), into(out)), false);
+  }
+
+  /** A sealed swap, and then a barrier, or the commit in the same trip. */
+  static BundleWriter sealed(Version from, Version to, Delta delta, boolean commits) {
+    return new BundleWriter(
+        out -> SEALED_HEAD.write(out, from), delta, out -> SEALED_TAIL.write(out, to), commits);
+  }
+
+  static BundleWriter reserving(Reservation reservation) {
+    return new BundleWriter(
+        out -> Swap.reserve(reservation.rule(), into(out)), Delta.NOTHING, _ -> {}, false);
+  }
+
+  /** The next chunk. */
+  ByteBuf next(Link link) {
+    long expected = FIXED_BYTES + (long) USUAL_RULE_BYTES * (delta.size() - written);
+    ByteBuf out = link.buffer((int) Math.min(expected, CHUNK_BYTES + (4 << 10)));
+    if (!opened) {
+      opened = true;
+      head.write(out);
     }
+    int deletes = delta.deletes().size();
+    for (; written < delta.size() && out.writerIndex() < CHUNK_BYTES; written++) {
+      if (written < deletes) {
+        add(out, DELETE_STRICT, delta.deletes().get(written));
+      } else {
+        add(out, ADD, delta.adds().get(written - deletes));
+      }
+    }
+    if (written < delta.size()) {
+      return out;
+    }
+    finished = true;
+    tail.write(out);
+    return commits
+        ? Messages.bundleControl(out, XID, BUNDLE, BundleControl.COMMIT)
+        : Messages.barrier(out, XID);
   }
 
-  private void add(ByteBuf out, FlowCommand command, EncodedRule rule) {
-    Messages.bundleAdd(out, xid, BUNDLE, command, rule);
+  private static BiConsumer<FlowCommand, EncodedRule> into(ByteBuf out) {
+    return (command, rule) -> add(out, command, rule);
+  }
+
+  private static void add(ByteBuf out, FlowCommand command, EncodedRule rule) {
+    Messages.bundleAdd(out, XID, BUNDLE, command, rule);
   }
 
   /** Whether the barrier or commit has been sent. */

@@ -2,9 +2,7 @@ package dev.tern.chassis.session;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.tern.node.Link;
 import dev.tern.node.Loop;
-import dev.tern.openflow.Messages;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,15 +19,15 @@ final class Nudges {
 
   /** The waits of one connection, one at a time. */
   final class Wait {
-    private final Link link;
+    private final Session session;
     private long usualNanos;
     private long beganAt;
     private long patienceNanos;
     private boolean waiting;
     private boolean listed;
 
-    Wait(Link link) {
-      this.link = link;
+    Wait(Session session) {
+      this.session = session;
     }
 
     void begin() {
@@ -59,10 +57,10 @@ final class Nudges {
 
     /** Returns whether it needs another look. */
     private boolean nudgeIfLate(long now) {
-      if (waiting && now - beganAt >= patienceNanos && link.writable()) {
+      if (waiting && now - beganAt >= patienceNanos && session.link.writable()) {
         patienceNanos = 2 * (now - beganAt);
         SessionMetrics.NUDGES.inc();
-        link.send(Messages.echoRequest(link.buffer(8), 0));
+        session.echo(0);
       }
       listed = waiting && now - beganAt < TCP_TIMEOUT_NANOS;
       return listed;

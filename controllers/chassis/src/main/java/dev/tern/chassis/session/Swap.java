@@ -9,10 +9,10 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import java.util.List;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The flow-mods around a bundle's rules that make it a compare-and-swap on the {@link Version}.
@@ -23,6 +23,15 @@ public final class Swap {
   private static final Rule ALL = Rule.of(Version.TABLE, Version.PRIORITY, Match.ANY);
   private static final EncodedRule ANY_RULE = ALL.encode();
   private static final EncodedRule WITH_NO_COOKIE = ALL.withCookie(FlowCommand.NO_COOKIE).encode();
+
+  /** Every version names a group, which is not negative. A reservation names none. */
+  private static final EncodedRule ANY_VERSION =
+      Rule.of(
+              Version.TABLE,
+              Version.PRIORITY,
+              Match.ANY.with(MatchField.METADATA, 0, Long.MIN_VALUE))
+          .encode();
+
   private static final FlowEvent SEALED = new FlowEvent(FlowEvent.Kind.ADDED, BundleSeal.TABLE);
   private static final List<FlowEvent> FIRST_EVENTS =
       List.of(
@@ -31,20 +40,22 @@ public final class Swap {
 
   private Swap() {}
 
+  /** Expects a version, or a {@link Reservation}. */
+  public static void begin(EncodedRule from, BiConsumer<FlowCommand, EncodedRule> bundle) {
+    bundle.accept(ADD_KEEPING_COOKIE, from);
+    bundle.accept(ASSERT_ABSENT, WITH_NO_COOKIE);
+    bundle.accept(DELETE_STRICT, from);
+  }
+
   /**
-   * A null version stands for a switch that has none. Such a bundle adds and deletes a rule too, so
-   * that another replica knows it by how it {@link #begins}.
+   * A whole bundle, which adds a {@link Reservation} unless there is a version. It first adds and
+   * deletes a rule, so that another replica knows it by how it {@link #begins}.
    */
-  public static void begin(
-      @Nullable EncodedRule from, BiConsumer<FlowCommand, EncodedRule> bundle) {
-    if (from == null) {
-      bundle.accept(ADD, ANY_RULE);
-      bundle.accept(DELETE_STRICT, ANY_RULE);
-    } else {
-      bundle.accept(ADD_KEEPING_COOKIE, from);
-      bundle.accept(ASSERT_ABSENT, WITH_NO_COOKIE);
-      bundle.accept(DELETE_STRICT, from);
-    }
+  public static void reserve(EncodedRule reservation, BiConsumer<FlowCommand, EncodedRule> bundle) {
+    bundle.accept(ADD, ANY_RULE);
+    bundle.accept(DELETE_STRICT, ANY_RULE);
+    bundle.accept(ASSERT_ABSENT, ANY_VERSION);
+    bundle.accept(ADD, reservation);
   }
 
   public static void end(EncodedRule to, BiConsumer<FlowCommand, EncodedRule> bundle) {

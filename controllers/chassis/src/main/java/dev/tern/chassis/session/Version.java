@@ -4,7 +4,8 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
-import java.nio.ByteBuffer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,19 +30,26 @@ public record Version(long cluster, int rules, long group, long digest, long cre
 
   private static final byte[] TEMPLATE = new Version(0, 1, 0, 0, 0).spelledOut().encode().bytes();
 
-  // Where the values stand in it: a 64-bit field, and then 32-bit ones, each after a 4-byte header.
-  private static final int GROUP_AT = 24;
-  private static final int REGISTERS_AT = 36;
+  // Where the values stand in its match: a 64-bit field, and then 32-bit ones, each after a header.
+  private static final int GROUP_AT = 8;
+  private static final int REGISTERS_AT = 20;
 
-  /** Every bundle needs two of these, so they are stamped from a template. */
   public EncodedRule rule() {
-    ByteBuffer bytes = ByteBuffer.wrap(TEMPLATE.clone()).putLong(GROUP_AT, group);
-    int at = REGISTERS_AT;
-    for (long value : new long[] {digest, xreg1(), xreg2()}) {
-      bytes.putInt(at, (int) (value >>> 32)).putInt(at + 8, (int) value);
-      at += 16;
-    }
-    return EncodedRule.wrap(bytes.array());
+    byte[] bytes = TEMPLATE.clone();
+    stamp(Unpooled.wrappedBuffer(bytes), EncodedRule.MATCH);
+    return EncodedRule.wrap(bytes);
+  }
+
+  /** Turns the encoded match of any other version into this one's. */
+  void stamp(ByteBuf out, int match) {
+    out.setLong(match + GROUP_AT, group);
+    stamp(out, match + REGISTERS_AT, digest);
+    stamp(out, match + REGISTERS_AT + 16, xreg1());
+    stamp(out, match + REGISTERS_AT + 32, xreg2());
+  }
+
+  private static void stamp(ByteBuf out, int at, long value) {
+    out.setInt(at, (int) (value >>> 32)).setInt(at + 8, (int) value);
   }
 
   Rule spelledOut() {

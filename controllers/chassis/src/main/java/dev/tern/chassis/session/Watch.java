@@ -4,7 +4,6 @@ import dev.tern.node.Endpoint;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Reply;
 import dev.tern.universal.InterfaceMap;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,17 +19,14 @@ final class Watch {
 
   private final Endpoint address;
   private final Session.Listener listener;
-  private final Consumer<Runnable> toCompute;
   private final Runnable swapped;
   private boolean midCommit;
   private boolean paused;
   private boolean refused;
 
-  Watch(
-      Endpoint address, Session.Listener listener, Consumer<Runnable> toCompute, Runnable swapped) {
+  Watch(Endpoint address, Session.Listener listener, Runnable swapped) {
     this.address = address;
     this.listener = listener;
-    this.toCompute = toCompute;
     this.swapped = swapped;
   }
 
@@ -57,7 +53,7 @@ final class Watch {
       case OWN -> {}
       case PAUSED, RESUMED -> {
         paused = edits.events().getLast().kind() == FlowEvent.Kind.PAUSED;
-        toCompute.accept(listener::missedEdits);
+        listener.missedEdits();
       }
       case INITIAL, ADDED, REMOVED, MODIFIED -> {
         if (edits.events().stream().allMatch(event -> InterfaceMap.hasTable(event.table()))) {
@@ -68,7 +64,7 @@ final class Watch {
           if (Swap.begins(edits.events())) {
             swapped.run();
           } else {
-            toCompute.accept(listener::edited);
+            listener.edited();
           }
         }
       }

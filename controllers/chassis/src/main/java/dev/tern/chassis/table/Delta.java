@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The flow-mods that take one switch from one table to another. No key is in both lists. */
 public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
+  public static final Delta NOTHING = new Delta(List.of(), List.of());
+
   /**
    * Translates edits for one switch and merges them. Their order does not matter, so tenants may
    * trade a key (a reused port number) within a group.

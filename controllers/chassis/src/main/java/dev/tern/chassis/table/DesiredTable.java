@@ -35,7 +35,7 @@ public final class DesiredTable {
   }
 
   /** Moves on by the next change, in order of group. */
-  void take(long group, TableChange change, RuleStore.@Nullable Listener listener) {
+  void take(TableChange change, RuleStore.@Nullable Listener listener) {
     switch (change) {
       case TableChange.Registration(SwitchPut next) -> {
         record = next;
@@ -45,22 +45,18 @@ public final class DesiredTable {
           listener.dropped(key);
         }
       }
-      case TableChange.Rules(
-              int tenant,
-              long moved,
-              List<RuleEdit> edits,
-              int width,
-              boolean leaves) -> {
+      case Update update -> {
+        digest += update.moved();
         if (listener != null && record != null) {
-          int size = 0;
-          for (int i = 0; i < edits.size(); i++) {
-            size += edits.get(i).size();
-          }
-          listener.updated(key, new Update(group, tenant, digest, edits, size, width, leaves));
+          listener.updated(key, update);
         }
-        digest += moved;
       }
     }
+  }
+
+  /** Whether the switch is registered, and not deleted. */
+  public boolean live() {
+    return record != null && !record.deleted();
   }
 
   /** The last group before a waiting part that may write the switch, or {@link Long#MAX_VALUE}. */

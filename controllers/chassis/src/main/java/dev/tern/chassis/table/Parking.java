@@ -42,8 +42,8 @@ final class Parking {
   void addUndo(List<RuleEdit> edits) {
     for (List<TableChange> ofGroup : changes.values()) {
       for (TableChange change : ofGroup) {
-        if (change instanceof TableChange.Rules rules) {
-          rules.edits().forEach(edit -> edits.add(edit.reversed()));
+        if (change instanceof Update update) {
+          update.edits().forEach(edit -> edits.add(edit.reversed()));
         }
       }
     }

@@ -46,6 +46,9 @@ public final class RuleStore {
     void dropped(int switchKey);
 
     void updated(int switchKey, Update update);
+
+    /** The {@link DesiredTable#frontier} of a switch that has been put has moved. */
+    void frontier(int switchKey, long group);
   }
 
   private final IntPredicate holds;
@@ -86,7 +89,7 @@ public final class RuleStore {
     for (int i = 0; i < decoded.length; i++) {
       ChassisRecord record = ChassisRecord.decode(records.get(i));
       if (record instanceof Hold || waiting.has(record.tenant())) {
-        putOff(record, records.get(i), waiting.partOf(record.tenant(), at));
+        putOff(record, records.get(i), waiting.partOf(record.tenant(), at), listener);
       } else {
         decoded[i] = record;
       }
@@ -100,7 +103,7 @@ public final class RuleStore {
     flush(group);
   }
 
-  private void putOff(ChassisRecord record, byte[] bytes, WaitingPart part) {
+  private void putOff(ChassisRecord record, byte[] bytes, WaitingPart part, Listener listener) {
     if (record instanceof Hold) {
       part.announced = true;
     } else {
@@ -108,23 +111,30 @@ public final class RuleStore {
     }
     if (record.switchKey() != WHOLE_SPAN) {
       waiting.named(part.tenant).add(record.switchKey());
-      hold(table(record.switchKey()), part);
+      hold(table(record.switchKey()), part, listener);
     } else if (!part.holdsSpan) {
       part.holdsSpan = true;
-      waiting.named(part.tenant).forEach(switchKey -> hold(table(switchKey), part));
+      waiting.named(part.tenant).forEach(switchKey -> hold(table(switchKey), part, listener));
       TenantRules rules = tenants.get(part.tenant);
       if (rules != null) {
-        rules.forEachTable(table -> hold(table, part));
+        rules.forEachTable(table -> hold(table, part, listener));
       }
     }
   }
 
-  private static void hold(DesiredTable table, WaitingPart part) {
+  private static void hold(DesiredTable table, WaitingPart part, Listener listener) {
     if (part.tables.add(table)) {
       if (table.parking == null) {
         table.parking = new Parking();
       }
       table.parking.hold(part);
+      tellFrontier(table, listener);
+    }
+  }
+
+  private static void tellFrontier(DesiredTable table, Listener listener) {
+    if (table.record != null) {
+      listener.frontier(table.key, table.frontier());
     }
   }
 
@@ -185,9 +195,10 @@ public final class RuleStore {
     for (var whole = parking.takeWhole(); whole != null; whole = parking.takeWhole()) {
       for (TableChange change : whole.getValue()) {
         waiting.count(change.tenant(), whole.getKey(), -1);
-        table.take(whole.getKey(), change, listener);
+        table.take(change, listener);
       }
     }
+    tellFrontier(table, listener);
     if (parking.frontier() == Long.MAX_VALUE) {
       table.parking = null;
       forgetIfUnused(table);
@@ -220,7 +231,8 @@ public final class RuleStore {
   private void put(SwitchPut record, Group group) {
     DesiredTable table = table(record.key());
     group.change(table, new TableChange.Registration(record));
-    group.change(table, new TableChange.Rules(SYSTEM_TENANT, 0, List.of(), 1, false));
+    group.change(
+        table, new Update(group.number, SYSTEM_TENANT, 0, List.of(), 1, Update.Span.STAYS));
     boolean live = table.tenants.containsKey(SYSTEM_TENANT);
     if (live && record.deleted()) {
       leave(SYSTEM_TENANT, table, group);
@@ -278,6 +290,11 @@ public final class RuleStore {
     }
 
     @Override
+    public long number() {
+      return number;
+    }
+
+    @Override
     public boolean wanted() {
       return listener != null;
     }
@@ -288,7 +305,7 @@ public final class RuleStore {
         throw new IllegalStateException("group " + number + " did not hold switch " + table.key);
       }
       if (table.parking == null) {
-        table.take(number, change, listener);
+        table.take(change, listener);
       } else {
         table.parking.park(number, change);
         waiting.count(change.tenant(), number, 1);

@@ -18,7 +18,7 @@ final class Share {
   /** By how much the located rules that are at home here move the shared digest. */
   long homeDigest;
 
-  /** The tenant's share of the table's digest, at the last flush. */
+  /** The sum of those two, at the last flush. */
   long flushedDigest;
 
   @Nullable DesiredTable table;

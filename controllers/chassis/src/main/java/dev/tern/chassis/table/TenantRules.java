@@ -2,6 +2,7 @@ package dev.tern.chassis.table;
 
 import static dev.tern.chassis.table.DesiredTable.digestOf;
 
+import dev.tern.chassis.table.Update.Span;
 import dev.tern.universal.ChassisRecord;
 import dev.tern.universal.UniversalRule;
 import dev.tern.universal.UniversalRule.Local;
@@ -23,6 +24,8 @@ import java.util.function.IntPredicate;
 final class TenantRules {
   /** Takes the updates of the group being computed. */
   interface Output {
+    long number();
+
     /** False while loading, when only the digests matter. */
     boolean wanted();
 
@@ -37,6 +40,10 @@ final class TenantRules {
   private final List<Share> changedShares = new ArrayList<>();
   private final List<GroupRules> changedGroups = new ArrayList<>();
   private long sharedDigest;
+
+  /** The shared digest at the last flush. */
+  private long flushedDigest;
+
   private int span;
 
   TenantRules(int key, IntPredicate holds) {
@@ -124,7 +131,10 @@ final class TenantRules {
     flush(output);
     Share share = shares.remove(table.key);
     List<RuleEdit> edits = whole(share, RuleSet::removing, output);
-    output.change(table, new TableChange.Rules(key, -share.flushedDigest, edits, span, true));
+    output.change(
+        table,
+        new Update(
+            output.number(), key, -flushedDigest - share.flushedDigest, edits, span, Span.LEAVES));
     for (GroupRules group : share.groups) {
       group.forget(share);
       forgetIfUnused(group);
@@ -143,12 +153,20 @@ final class TenantRules {
     changedGroups.clear();
     boolean everywhere = shared.edited();
     RuleEdit edit = shared.takeEdit();
-    List<RuleEdit> alone = List.of(edit);
-    for (Share share : everywhere ? shares.values() : changedShares) {
-      List<RuleEdit> edits = share.changed ? share.takeEdits(edit) : alone;
-      flush(share, edits, everywhere ? span : changedShares.size(), output);
+    if (sharedDigest != flushedDigest) {
+      long moved = sharedDigest - flushedDigest;
+      var common = new Update(output.number(), key, moved, List.of(edit), span, Span.STAYS);
+      for (Share share : shares.values()) {
+        if (!share.changed && share.table != null) {
+          output.change(share.table, common);
+        }
+      }
+    }
+    for (Share share : changedShares) {
+      flush(share, share.takeEdits(edit), everywhere ? span : changedShares.size(), output);
     }
     changedShares.clear();
+    flushedDigest = sharedDigest;
     if (shares.size() > span) {
       shares.values().removeIf(s -> s.table == null && s.homeDigest == 0 && s.local.size() == 0);
     }
@@ -156,13 +174,22 @@ final class TenantRules {
 
   private void flush(Share share, List<RuleEdit> edits, int width, Output output) {
     DesiredTable table = share.table;
-    long moved = sharedDigest + share.homeDigest + share.localDigest - share.flushedDigest;
-    if (table != null && (moved != 0 || share.joining)) {
-      List<RuleEdit> all = share.joining ? whole(share, RuleSet::adding, output) : edits;
-      output.change(table, new TableChange.Rules(key, moved, all, width, false));
-      share.flushedDigest += moved;
-      share.joining = false;
+    if (table == null) {
+      return;
     }
+    long own = share.homeDigest + share.localDigest;
+    if (share.joining) {
+      List<RuleEdit> all = whole(share, RuleSet::adding, output);
+      output.change(
+          table, new Update(output.number(), key, sharedDigest + own, all, width, Span.JOINS));
+    } else {
+      long moved = sharedDigest - flushedDigest + own - share.flushedDigest;
+      if (moved != 0) {
+        output.change(table, new Update(output.number(), key, moved, edits, width, Span.STAYS));
+      }
+    }
+    share.flushedDigest = own;
+    share.joining = false;
   }
 
   private List<RuleEdit> whole(Share share, Function<RuleSet, RuleEdit> as, Output output) {

@@ -1,27 +1,102 @@
 package dev.tern.chassis.table;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What one group does to one tenant's rules on one switch.
- *
- * @param digestBefore the digest of the whole table that this applies to
- * @param edits that of the span-wide rules, then that of the switch's local rules, then those of
- *     security groups. Any may be left out from the end, and other switches may share them
- * @param size the rules in all edits, noted while their lists are still in the cache
- * @param width about how many of the node's switches get an update for this tenant and group
- * @param leaves whether the switch no longer carries the tenant after this
+ * What one group does to one tenant's rules on a switch. All switches for which that is the same
+ * share one update, so it is translated once.
  */
-public record Update(
-    long group,
-    int tenant,
-    long digestBefore,
-    List<RuleEdit> edits,
-    int size,
-    int width,
-    boolean leaves) {
+public final class Update implements TableChange {
+  /** What becomes of the switch's place in the tenant's span. */
+  public enum Span {
+    JOINS,
+    STAYS,
+    LEAVES
+  }
+
+  private final long group;
+  private final int tenant;
+  private final long moved;
+  private final List<RuleEdit> edits;
+  private final int width;
+  private final Span span;
+  private final int added;
+  private final int removed;
+
+  /** Threads that race work out the same. */
+  private @Nullable Delta delta;
+
+  Update(long group, int tenant, long moved, List<RuleEdit> edits, int width, Span span) {
+    this.group = group;
+    this.tenant = tenant;
+    this.moved = moved;
+    this.edits = edits;
+    this.width = width;
+    this.span = span;
+    int adds = 0;
+    int removals = 0;
+    for (int i = 0; i < edits.size(); i++) {
+      adds += edits.get(i).added().size();
+      removals += edits.get(i).removed().size();
+    }
+    this.added = adds;
+    this.removed = removals;
+  }
+
+  public long group() {
+    return group;
+  }
+
+  @Override
+  public int tenant() {
+    return tenant;
+  }
+
+  /** By how much it moves the table's digest. */
+  public long moved() {
+    return moved;
+  }
+
+  /**
+   * The edit of the span-wide rules, then that of the switch's local rules, then those of security
+   * groups. Any may be left out from the end.
+   */
+  public List<RuleEdit> edits() {
+    return edits;
+  }
+
   /** The edit of the switch's local rules. */
   public RuleEdit local() {
     return edits.size() > 1 ? edits.get(1) : RuleEdit.NONE;
+  }
+
+  /** The rules in all edits. */
+  public int size() {
+    return added + removed;
+  }
+
+  /** By how many rules the table grows. */
+  public int growth() {
+    return added - removed;
+  }
+
+  /** About how many of the node's switches get an update for this tenant and group. */
+  public int width() {
+    return width;
+  }
+
+  public Span span() {
+    return span;
+  }
+
+  /** The flow-mods for one of the switches that got this update. Any thread may call this. */
+  public Delta delta(int switchKey) {
+    Delta known = delta;
+    if (known == null) {
+      known = Delta.of(edits, switchKey);
+      delta = known;
+    }
+    return known;
   }
 }

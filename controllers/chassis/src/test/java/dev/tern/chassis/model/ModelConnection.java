@@ -32,7 +32,6 @@ final class ModelConnection implements LinkHandler {
   private static final int FEATURES = 5;
   private static final int MULTIPART = 18;
   private static final int BARRIER = 20;
-  private static final int METER_MOD = 29;
   private static final int BUNDLE_CONTROL = 33;
   private static final int BUNDLE_ADD = 34;
   private static final int COMMIT = 4;
@@ -73,7 +72,7 @@ final class ModelConnection implements LinkHandler {
     model.barriers += type == BARRIER ? 1 : 0;
     model.echoes += type == ECHO && xid == 0 ? 1 : 0; // The others are pings.
     switch (type) {
-      case HELLO, METER_MOD -> {}
+      case HELLO -> {}
       case ECHO, BARRIER -> send(type + 1, xid, _ -> {});
       case FEATURES -> send(type + 1, xid, out -> out.writeLong(model.datapathId()).writeZero(16));
       case MULTIPART -> {
@@ -154,6 +153,7 @@ final class ModelConnection implements LinkHandler {
         };
     int timeouts = in.readInt();
     int priority = in.readUnsignedShort();
+    int action = command == FlowCommand.ASSERT_ABSENT ? 16 : 0; // It names no real group.
     byte[] rule =
         Wire.toBytes(
             out ->
@@ -161,7 +161,7 @@ final class ModelConnection implements LinkHandler {
                     .writeInt(timeouts)
                     .writeShort(table)
                     .writeShort(priority)
-                    .writeBytes(in.skipBytes(16)));
+                    .writeBytes(in.skipBytes(16), in.readableBytes() - action));
     return new FlowMod(command, EncodedRule.wrap(rule));
   }
 

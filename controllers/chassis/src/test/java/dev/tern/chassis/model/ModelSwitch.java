@@ -11,6 +11,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.FlowEvent.Kind;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -105,7 +106,10 @@ public final class ModelSwitch {
     boot();
   }
 
-  /** Called after each commit, when {@link #rules} shows its result. */
+  /**
+   * Called after each commit, when {@link #rules} shows its result. One that changes no rule, on a
+   * switch that has no version before or after, is left out.
+   */
   public void afterCommit(Consumer<Commit> listener) {
     afterCommit = listener;
   }
@@ -218,7 +222,8 @@ public final class ModelSwitch {
       var table = mod.rule.table() == BundleSeal.TABLE ? seals : versions;
       if (mod.command == FlowCommand.ASSERT_ABSENT) {
         long cookie = cookie(mod.rule);
-        if (table.values().stream().anyMatch(held -> cookie == 0 || cookie(held) == cookie)) {
+        if (table.values().stream()
+            .anyMatch(held -> (cookie == 0 || cookie(held) == cookie) && within(held, mod.rule))) {
           return false;
         }
         continue;
@@ -239,7 +244,23 @@ public final class ModelSwitch {
     others.forEach(mod -> apply(mod, rules));
     if (!events.isEmpty()) {
       announce(writer, events);
+    }
+    if (!events.isEmpty() && (from != null || version() != null || !others.isEmpty())) {
       afterCommit.accept(new Commit(from, version(), others.size()));
+    }
+    return true;
+  }
+
+  /** Whether the rule matches only packets that the filter does. */
+  private static boolean within(EncodedRule rule, EncodedRule filter) {
+    Match match = rule.decode().orElseThrow().match();
+    for (Match.Term wanted : filter.decode().orElseThrow().match().terms()) {
+      Match.Term term = match.term(wanted.field());
+      if (term == null
+          || (term.mask() & wanted.mask()) != wanted.mask()
+          || (term.value() & wanted.mask()) != wanted.value()) {
+        return false;
+      }
     }
     return true;
   }

@@ -98,9 +98,19 @@ class FidelityTest {
     return Rule.of(250, 1, Match.ANY.with(MatchField.METADATA, group)).encode();
   }
 
-  /** Opens a bundle that applies only to a switch with no version. */
+  private static EncodedRule reservation(int serial) {
+    return Rule.of(250, 1, Match.ANY.with(MatchField.XREG1, serial)).encode();
+  }
+
+  private static RawController reserve(RawController controller, int serial) {
+    controller.bundle(OPEN);
+    Swap.reserve(reservation(serial), controller::bundled);
+    return controller.bundle(COMMIT);
+  }
+
+  /** Reserves a switch that has no version, and opens the bundle that fills it. */
   private static RawController fill(RawController controller, int group) {
-    return open(controller, null, group);
+    return open(reserve(controller, group), reservation(group), group);
   }
 
   /** Opens a bundle that applies only to a switch at the first version. */
@@ -128,6 +138,21 @@ class FidelityTest {
   }
 
   @Test
+  void onlyASwitchWithNoVersionIsReservedAndAFillNeedsItsOwnReservation() throws IOException {
+    Outcome twice = onBoth(c -> reserve(reserve(c, 1), 2));
+    assertThat(twice.errors()).isEmpty();
+    assertThat(twice.table).containsExactlyInAnyOrder(reservation(1), reservation(2));
+
+    Outcome filled = onBoth(c -> reserve(fill(c, 1).bundle(COMMIT), 2));
+    assertThat(filled.errors()).isEqualTo(SWAP_REFUSED);
+    assertThat(filled.table).containsExactly(version(1));
+
+    Outcome anothers = onBoth(c -> open(reserve(c, 1), reservation(2), 2).bundle(COMMIT));
+    assertThat(anothers.errors()).isEqualTo(SWAP_REFUSED);
+    assertThat(anothers.table).containsExactly(reservation(1));
+  }
+
+  @Test
   void aBundleOnAStaleBaseIsRefusedWhole() throws IOException {
     Outcome outcome =
         onBoth(
@@ -145,7 +170,7 @@ class FidelityTest {
     assertThat(empty.errors()).isEqualTo(SWAP_REFUSED);
     assertThat(empty.table).isEmpty();
 
-    Outcome full = onBoth(c -> fill(fill(c, 1).bundle(COMMIT), 2).bundle(COMMIT));
+    Outcome full = onBoth(c -> open(fill(c, 1).bundle(COMMIT), reservation(1), 2).bundle(COMMIT));
     assertThat(full.errors()).isEqualTo(SWAP_REFUSED);
     assertThat(full.table).containsExactly(version(1));
   }
@@ -209,7 +234,10 @@ class FidelityTest {
       String address = BareSwitches.address(node);
       try (var watcher = new RawController(node);
           var rival = new RawController(node)) {
-        fill(watcher.monitor(true), 1).bundled(ADD, FIRST).bundle(COMMIT).sync();
+        open(reserve(watcher, 1).monitor(true), reservation(1), 1)
+            .bundled(ADD, FIRST)
+            .bundle(COMMIT)
+            .sync();
         swap(rival, 1, 2).bundled(ADD, SECOND).bundle(COMMIT).sync();
         swap(rival, 1, 3).bundle(COMMIT).sync();
         BareSwitches.ofctl("add-flow", address, "table=3,actions=drop");

@@ -1,4 +1,4 @@
-package dev.tern.chassis;
+package dev.tern.chassis.drive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.tern.chassis.session;
+package dev.tern.chassis.drive;
 
 import dev.tern.node.Loop;
 import java.util.PriorityQueue;
@@ -37,7 +37,7 @@ final class BundleWindow {
 
     void giveBack() {
       cohort.held -= parts;
-      call();
+      callSoon.run();
     }
   }
 
@@ -56,6 +56,10 @@ final class BundleWindow {
       return Long.signum(dueAt - other.dueAt);
     }
 
+    long dueAt() {
+      return dueAt;
+    }
+
     void cancel() {
       holder = null;
     }
@@ -72,12 +76,17 @@ final class BundleWindow {
   private final Loop loop;
   private final int parts;
   private final long periodNanos;
+
+  /** Leads to a {@link #call}, once the driver has decided all that is pending. */
+  private final Runnable callSoon;
+
   private final PriorityQueue<Ticket> line = new PriorityQueue<>();
   private Cohort current = new Cohort();
   private Cohort previous = new Cohort();
   private boolean timing;
 
-  BundleWindow(Loop loop, int places, long periodNanos) {
+  BundleWindow(Loop loop, int places, long periodNanos, Runnable callSoon) {
+    this.callSoon = callSoon;
     this.loop = loop;
     this.parts = places * PARTS_PER_PLACE;
     this.periodNanos = periodNanos;
@@ -109,6 +118,6 @@ final class BundleWindow {
     timing = false;
     previous = current;
     current = new Cohort();
-    call();
+    callSoon.run();
   }
 }

@@ -1,4 +1,4 @@
-package dev.tern.chassis;
+package dev.tern.chassis.drive;
 
 import dev.tern.chassis.session.Version;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +14,11 @@ enum Author {
   NEWER_RELEASE,
   ANOTHER_CLUSTER;
 
-  static Author of(@Nullable Version version, long cluster, int rules, long adopted) {
+  static Author of(@Nullable Version version, Driver.Writer writer, long adopted) {
+    int rules = writer.rulesVersion();
     if (version == null) {
       return NOBODY;
-    } else if (version.cluster() != cluster) {
+    } else if (version.cluster() != writer.cluster()) {
       return version.cluster() == adopted ? NOBODY : ANOTHER_CLUSTER;
     }
     return version.rules() == rules ? US : version.rules() < rules ? OLDER_RELEASE : NEWER_RELEASE;

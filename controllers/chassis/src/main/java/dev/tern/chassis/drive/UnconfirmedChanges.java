@@ -1,4 +1,4 @@
-package dev.tern.chassis;
+package dev.tern.chassis.drive;
 
 import dev.tern.confirm.Lack;
 import dev.tern.universal.UniversalRule;

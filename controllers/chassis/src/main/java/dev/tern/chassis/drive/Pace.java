@@ -1,4 +1,4 @@
-package dev.tern.chassis;
+package dev.tern.chassis.drive;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -17,15 +17,16 @@ import dev.tern.node.Tuning;
  * @param gatherNanos how long a driver may hold an outcome, to pass it on with others
  * @param reportNanos the least time between two reports to the input controllers
  */
-record Pace(
+public record Pace(
     int takeoverTicks,
+    int drivers,
     int bundles,
     int resyncs,
     long auditPeriodNanos,
     long auditRulesPerSecond,
     long gatherNanos,
     long reportNanos) {
-  static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+  public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   /** An update this old makes its switch lagging. */
   static final long LAGGING_NANOS = MILLISECONDS.toNanos(250);
@@ -33,10 +34,16 @@ record Pace(
   /** How long updates are kept for a switch that does not take them. */
   static final long HISTORY_NANOS = SECONDS.toNanos(15);
 
-  static Pace of(Tuning tuning, int nodes) {
+  /** How long a switch may owe an answer before the twin tries it. The rest is the twin's. */
+  public int stallTicks() {
+    return Math.max(2, takeoverTicks - 2);
+  }
+
+  public static Pace of(Tuning tuning, int nodes) {
     long takeoverNanos = MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_TAKEOVER_MS));
     return new Pace(
         (int) (takeoverNanos / TICK_NANOS),
+        tuning.getInt(Tunable.CHASSIS_DRIVERS),
         tuning.getInt(Tunable.CHASSIS_BUNDLES),
         tuning.getInt(Tunable.CHASSIS_RESYNCS),
         MILLISECONDS.toNanos(tuning.get(Tunable.CHASSIS_AUDIT_PERIOD_MS)),

@@ -1,0 +1,189 @@
+package dev.tern.chassis.drive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rations one driver's work that competes with live updates: resyncs, checks, audits, hand-backs
+ * and chores. It goes by how long those updates take.
+ */
+final class Allowance {
+  /** Chores are the reads and version-only bundles that no update is waiting for. */
+  private static final int CHORES_PER_TICK = 128;
+
+  private static final int HAND_BACKS_PER_TICK = 16;
+
+  /** What a node reads of the tables that it has inherited, as when its twin has failed. */
+  private static final int CHECKED_RULES_PER_TICK = 2000;
+
+  /** Reading a table costs at least as much as this many of its rules. */
+  private static final int RULES_PER_TABLE = 200;
+
+  /** While small bundles take this much longer than their path, audits wait and the rest yields. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(10);
+
+  private static final int YIELDING_SHARE = 4;
+  private static final long SLOWEST_COUNTED_NANOS = MILLISECONDS.toNanos(200);
+
+  /** Why a whole table is read, from the most pressing. */
+  enum Need {
+    /** Updates wait for it. */
+    RESYNC,
+    /** Nobody watched it for a moment. */
+    CHECK,
+    /** An older release holds the switch, and goes on serving it meanwhile. */
+    TAKEOVER
+  }
+
+  private final Pace pace;
+  private final Map<Need, SequencedSet<SwitchControl>> lines = new EnumMap<>(Need.class);
+
+  private int reading;
+  private int resyncs;
+  private int inLine;
+  private long newestClaim;
+  private int chores;
+  private int handBacks;
+  private double auditRules;
+  private int checkRules;
+  private long pathNanos;
+  private long usualNanos;
+  private int slowBundles;
+  private int promptBundles;
+  private boolean yielding;
+
+  Allowance(Pace pace) {
+    this.pace = pace;
+    for (Need need : Need.values()) {
+      lines.put(need, new LinkedHashSet<>());
+    }
+  }
+
+  void tick(long path) {
+    pathNanos = path;
+    yielding = slowBundles * 50 > promptBundles;
+    slowBundles = 0;
+    promptBundles = 0;
+    chores = Math.ceilDiv(CHORES_PER_TICK, pace.drivers());
+    handBacks = Math.ceilDiv(HAND_BACKS_PER_TICK, pace.drivers());
+    double earned =
+        (double) pace.auditRulesPerSecond() * Pace.TICK_NANOS / SECONDS.toNanos(pace.drivers());
+    auditRules = Math.min(auditRules + earned, earned);
+    int checks = Math.ceilDiv(CHECKED_RULES_PER_TICK, pace.drivers() * share());
+    checkRules = Math.min(checkRules + checks, checks);
+  }
+
+  private int share() {
+    return yielding ? YIELDING_SHARE : 1;
+  }
+
+  void liveBundleTook(long nanos) {
+    took(nanos);
+    if (nanos > SLOW_NANOS + 2 * pathNanos) {
+      slowBundles++;
+    } else {
+      promptBundles++;
+    }
+  }
+
+  void took(long nanos) {
+    usualNanos += (Math.min(nanos, SLOWEST_COUNTED_NANOS) - usualNanos) / 128;
+  }
+
+  /** A moving average over the last few hundred small bundles and pings, queue and all. */
+  long usualNanos() {
+    return usualNanos;
+  }
+
+  boolean takeChore() {
+    return chores-- > 0;
+  }
+
+  boolean takeHandBack() {
+    return handBacks-- > 0;
+  }
+
+  boolean mayAudit() {
+    return auditRules > 0 && !yielding && reading == 0 && inLine == 0;
+  }
+
+  /** Takes room for a routine audit. */
+  void takeAudit(int rules) {
+    auditRules -= rules + 1;
+    reading++;
+  }
+
+  /** Takes room to read the table, or puts the switch in line for it. */
+  boolean take(Need need, SwitchControl control) {
+    if (!hasRoom(need)) {
+      inLine += line(need).add(control) ? 1 : 0;
+      return false;
+    }
+    inLine -= line(need).remove(control) ? 1 : 0;
+    checkRules -= need == Need.CHECK ? Math.max(control.table.rules, RULES_PER_TABLE) : 0;
+    resyncs += need == Need.RESYNC ? 1 : 0;
+    reading++;
+    return true;
+  }
+
+  /** Takes room for the resync of a switch that has had its turn with its claim. */
+  void takeAfterClaim() {
+    reading++;
+  }
+
+  void giveBack(boolean forResync) {
+    resyncs -= forResync ? 1 : 0;
+    reading--;
+  }
+
+  /**
+   * A claim stops the switch's changes until this replica has come as far, so a replica that is
+   * behind one of its claims makes no more.
+   */
+  boolean mayClaim(long head) {
+    return head >= newestClaim;
+  }
+
+  void claimed(long group) {
+    newestClaim = Math.max(newestClaim, group);
+  }
+
+  void forget(SwitchControl control) {
+    lines.values().forEach(line -> inLine -= line.remove(control) ? 1 : 0);
+  }
+
+  /** A switch that waits for room, if there is some for it now. */
+  @Nullable SwitchControl nextInLine() {
+    if (inLine > 0) {
+      for (Need need : Need.values()) {
+        if (!line(need).isEmpty() && hasRoom(need)) {
+          inLine--;
+          return line(need).removeFirst();
+        }
+      }
+    }
+    return null;
+  }
+
+  private SequencedSet<SwitchControl> line(Need need) {
+    return Objects.requireNonNull(lines.get(need));
+  }
+
+  /** A quarter is kept for the resyncs that changes wait for, and always one. */
+  private boolean hasRoom(Need need) {
+    int room = Math.ceilDiv(pace.resyncs(), pace.drivers() * share());
+    if (need == Need.RESYNC) {
+      return reading < room || resyncs == 0;
+    }
+    return line(Need.RESYNC).isEmpty()
+        && reading < Math.max(1, room * 3 / 4)
+        && (need == Need.TAKEOVER || checkRules > 0);
+  }
+}

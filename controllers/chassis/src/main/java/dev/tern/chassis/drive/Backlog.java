@@ -1,0 +1,197 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Lack;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one switch has yet to confirm. It is empty only once the switch's version has passed every
+ * group that touched it, even groups that cancel out: until then a paused peer could still commit a
+ * bundle that stops between them.
+ *
+ * <p>Each unconfirmed update is reported in exactly one way: by its {@link Delivery} while the
+ * switch is prompt, or in its {@link UnconfirmedChanges} once it lags. Past its bounds the backlog
+ * drops the updates and remembers only how far they went, and the switch will need a resync.
+ */
+final class Backlog {
+  private static final int MAX_UPDATES = 2048;
+
+  /** A resync reads and compares the whole table, so it pays only for edits of several tables. */
+  private static final int MAX_TABLES = 6;
+
+  private static final int LEAST_RULES_TO_DROP = 100_000;
+
+  private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>(3);
+  private @Nullable UnconfirmedChanges lacks;
+  private boolean lacksChanged;
+  private int rules;
+  private long moved;
+
+  // Of the first delivery, so that a look at an idle or waiting switch touches nothing else.
+  private long firstGroup = Long.MAX_VALUE;
+  private long firstTakenAt;
+
+  /** The last group that may have touched the switch and has no delivery here, or 0. */
+  private long unlistedThrough;
+
+  /** While there are such groups, the first of them; after a cold start, the group loaded. */
+  private long unlistedFrom;
+
+  private long lastConfirmed;
+
+  boolean isEmpty() {
+    return !hasUpdates() && unlistedThrough == 0;
+  }
+
+  boolean hasUpdates() {
+    return firstGroup != Long.MAX_VALUE;
+  }
+
+  /** Whether every update that the switch may lack is here, so that it needs no resync. */
+  boolean complete() {
+    return unlistedThrough == 0;
+  }
+
+  boolean lagging() {
+    return lacks != null;
+  }
+
+  int rules() {
+    return rules;
+  }
+
+  /** By how much the updates move the table's digest. */
+  long moved() {
+    return moved;
+  }
+
+  /** The oldest group that waits here, or {@link Long#MAX_VALUE}. */
+  long oldestGroup() {
+    return unlistedThrough != 0 ? unlistedFrom : firstGroup;
+  }
+
+  long age(long now) {
+    return hasUpdates() ? now - firstTakenAt : 0;
+  }
+
+  /** The switch's version is known to have reached this group. */
+  long lastConfirmed() {
+    return lastConfirmed;
+  }
+
+  List<Update> updates() {
+    if (deliveries.size() == 1) {
+      return List.of(deliveries.getFirst().update);
+    }
+    var updates = new ArrayList<Update>(deliveries.size());
+    deliveries.forEach(delivery -> updates.add(delivery.update));
+    return updates;
+  }
+
+  /** The oldest update, which there must be. */
+  Update first() {
+    return deliveries.getFirst().update;
+  }
+
+  /** A replica that loaded a snapshot cannot know which earlier groups touched the switch. */
+  void startCold(long group, Iterable<Integer> carriedTenants) {
+    unlistedFrom = group;
+    unlistedThrough = group;
+    lag().anythingThrough(group, carriedTenants);
+  }
+
+  void add(Delivery delivery, int tableRules) {
+    if (deliveries.size() >= MAX_UPDATES || outweighsResync(delivery.takenAt, tableRules)) {
+      dropUpdates();
+    }
+    deliveries.add(delivery);
+    rules += delivery.update.size();
+    moved += delivery.update.moved();
+    if (!hasUpdates()) {
+      noteFirst();
+    }
+    if (lacks != null) {
+      list(delivery, lacks);
+    }
+  }
+
+  private void list(Delivery delivery, UnconfirmedChanges list) {
+    Update update = delivery.update;
+    lacksChanged |= list.add(update.tenant(), update.group(), update.span() == Update.Span.LEAVES);
+    delivery.release();
+  }
+
+  private boolean outweighsResync(long now, int tableRules) {
+    return rules - LEAST_RULES_TO_DROP > (long) MAX_TABLES * tableRules
+        && age(now) > Pace.LAGGING_NANOS;
+  }
+
+  private void noteFirst() {
+    Delivery first = deliveries.peekFirst();
+    firstGroup = first == null ? Long.MAX_VALUE : first.update.group();
+    firstTakenAt = first == null ? 0 : first.takenAt;
+  }
+
+  /** Moves the switch's updates from the count in flight to its own list. */
+  UnconfirmedChanges lag() {
+    if (lacks == null) {
+      lacks = new UnconfirmedChanges();
+      lacksChanged = true;
+      for (Delivery delivery : deliveries) {
+        list(delivery, lacks);
+      }
+    }
+    return lacks;
+  }
+
+  void dropUpdates() {
+    lag();
+    if (!deliveries.isEmpty()) {
+      unlistedFrom = oldestGroup();
+      unlistedThrough = deliveries.getLast().update.group();
+      deliveries.clear();
+      noteFirst();
+      rules = 0;
+      moved = 0;
+    }
+  }
+
+  /** The switch has every update through the group, which the replica has computed. */
+  void confirm(long group) {
+    long before = lastConfirmed;
+    if (unlistedThrough != 0 && unlistedThrough <= group) {
+      lastConfirmed = unlistedThrough;
+      unlistedThrough = 0;
+    }
+    while (hasUpdates() && firstGroup <= group) {
+      Delivery delivery = deliveries.removeFirst();
+      lastConfirmed = firstGroup;
+      noteFirst();
+      rules -= delivery.update.size();
+      moved -= delivery.update.moved();
+      if (lacks == null) {
+        delivery.release();
+      }
+    }
+    if (lacks != null && (lastConfirmed != before || isEmpty())) {
+      lacks.confirm(group);
+      lacksChanged = true;
+      if (isEmpty()) {
+        lacks = null;
+      }
+    }
+  }
+
+  /** Whether {@link #takeLacks} would give something new. */
+  boolean lacksChanged() {
+    return lacksChanged;
+  }
+
+  List<Lack> takeLacks() {
+    lacksChanged = false;
+    return lacks == null ? List.of() : lacks.list();
+  }
+}

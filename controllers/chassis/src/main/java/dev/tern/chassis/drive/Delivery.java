@@ -1,0 +1,61 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.chassis.table.Update;
+import java.util.Arrays;
+
+/**
+ * An update, and those of its switches that are in one {@link Sector}. The compute loop counts it
+ * as in flight until each of them has confirmed it, or is reported as lagging.
+ */
+public final class Delivery implements Runnable {
+  final Update update;
+  private final Sector sector;
+
+  // The compute loop fills these in before it hands the delivery over.
+  private int[] keys = new int[2];
+  private int count;
+
+  // The driver's.
+  long takenAt;
+  private int waitingFor;
+
+  /** The compute loop's. */
+  boolean finished;
+
+  Delivery(Sector sector, Update update) {
+    this.sector = sector;
+    this.update = update;
+  }
+
+  public Update update() {
+    return update;
+  }
+
+  public boolean finished() {
+    return finished;
+  }
+
+  void addSwitch(int key) {
+    if (count == keys.length) {
+      keys = Arrays.copyOf(keys, 8 * count);
+    }
+    keys[count++] = key;
+  }
+
+  /** Gives the update to its switches, on the driver's loop. */
+  @Override
+  public void run() {
+    takenAt = sector.driver.now;
+    waitingFor = count;
+    for (int i = 0; i < count; i++) {
+      sector.control(keys[i]).add(this);
+    }
+  }
+
+  /** One of its switches has confirmed it, or has begun to lag. */
+  void release() {
+    if (--waitingFor == 0) {
+      sector.finished(this);
+    }
+  }
+}

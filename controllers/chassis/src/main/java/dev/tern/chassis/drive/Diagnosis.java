@@ -1,0 +1,107 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.confirm.Lack;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Says what {@link Trouble} one switch has, and remembers what was last reported. */
+final class Diagnosis {
+  /** All of a report but its lacks. */
+  private record Finding(Trouble trouble, String detail, boolean speaks, boolean spoiled) {}
+
+  private final SwitchControl control;
+  private @Nullable Finding reported;
+
+  Diagnosis(SwitchControl control) {
+    this.control = control;
+  }
+
+  boolean changed() {
+    return !Objects.equals(finding(), reported);
+  }
+
+  /** Whether nothing but the writing stands between the switch and its updates. */
+  boolean writable() {
+    Trouble trouble = reported == null ? Trouble.NONE : reported.trouble;
+    return trouble.harmless() || trouble == Trouble.SILENT;
+  }
+
+  Trouble trouble() {
+    if (control.session == null) {
+      return control.settled()
+          ? Trouble.NONE
+          : control.dialer.foundAnother() && control.record.deleted()
+              ? Trouble.GONE
+              : Trouble.DISCONNECTED;
+    } else if (control.silent()) {
+      return Trouble.SILENT;
+    } else if (!control.duty.driving()) {
+      return Trouble.NONE;
+    } else if (control.jobs.refused()) {
+      return Trouble.REFUSING;
+    }
+    return switch (control.author) {
+      case ANOTHER_CLUSTER -> Trouble.FOREIGN;
+      case NOBODY -> control.floor.known() ? Trouble.EMPTY : Trouble.EMPTY_WITHOUT_LEADER;
+      case OLDER_RELEASE -> Trouble.OLDER_RULES;
+      case NEWER_RELEASE -> Trouble.NEWER_RULES;
+      case UNKNOWN, US -> tableTrouble();
+    };
+  }
+
+  private Trouble tableTrouble() {
+    if (control.trust.wrong() && control.author == Author.US) {
+      return Trouble.EDITED;
+    } else if (!control.trust.vouches() || control.jobs.checkOverdue()) {
+      return Trouble.UNCHECKED;
+    }
+    return control.seats.bridgeTrouble() != null ? Trouble.BRIDGE : Trouble.NONE;
+  }
+
+  private @Nullable Finding finding() {
+    Trouble trouble = trouble();
+    if (trouble == Trouble.NONE && !control.backlog.lagging()) {
+      return null;
+    }
+    String detail =
+        switch (trouble) {
+          case DISCONNECTED -> control.dialer.disconnection();
+          case REFUSING -> control.jobs.refusal();
+          case BRIDGE -> Objects.toString(control.seats.bridgeTrouble());
+          case FOREIGN -> "%016x".formatted(foreignCluster());
+          default -> "";
+        };
+    boolean speaks = control.speaks();
+    return new Finding(trouble, detail, speaks, speaks && control.trust.wrong());
+  }
+
+  private long foreignCluster() {
+    return control.author == Author.ANOTHER_CLUSTER
+        ? Objects.requireNonNull(control.version).cluster()
+        : 0;
+  }
+
+  /** What input controllers and the twin should now hear of this switch, if anything. */
+  @Nullable LaggingSwitch report() {
+    List<Lack> lacks = control.backlog.takeLacks();
+    reported = finding();
+    if (reported == null || (reported.trouble == Trouble.NONE && lacks.isEmpty())) {
+      return null;
+    }
+    SwitchPut record = control.record;
+    String reason = reported.trouble.describe(reported.detail);
+    return new LaggingSwitch(
+        record.key(),
+        record.name(),
+        record.deleted() ? "deleted, but " + reason : reason,
+        lacks,
+        foreignCluster(),
+        record.deleted(),
+        reported.speaks,
+        reported.spoiled ? List.copyOf(control.table.tenants) : List.of(),
+        reported.trouble.condition());
+  }
+}

@@ -1,0 +1,96 @@
+package dev.tern.chassis.drive;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.chassis.session.Session;
+import dev.tern.node.Expiries;
+import dev.tern.node.Loop;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one switch dialed, and knows why it is not connected. */
+final class Dialer {
+  private static final long FIRST_REDIAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final long LAST_REDIAL_NANOS = MILLISECONDS.toNanos(800);
+  private static final String CONNECTING = "connecting";
+
+  private final SwitchControl control;
+  private @Nullable Session session;
+  private Loop.@Nullable Handle redial;
+  private long redialNanos = FIRST_REDIAL_NANOS;
+  private String disconnection = CONNECTING;
+  private boolean displaced;
+
+  Dialer(SwitchControl control) {
+    this.control = control;
+  }
+
+  boolean active() {
+    return session != null || redial != null;
+  }
+
+  /** Does nothing if it is at it already. */
+  void dial() {
+    if (!active()) {
+      session = control.driver.sessions.open(control.record, control);
+    }
+  }
+
+  Session connected() {
+    displaced = false;
+    return Objects.requireNonNull(session);
+  }
+
+  void displaced() {
+    displaced = true;
+  }
+
+  /** The connection has seen a job through. */
+  void worked() {
+    redialNanos = FIRST_REDIAL_NANOS;
+  }
+
+  void redial(String reason) {
+    session = null;
+    disconnection = reason;
+    // The key spreads the dials of switches that failed together.
+    redial =
+        control.driver.loop.schedule(
+            redialNanos + redialNanos * (control.key % 61) / 256,
+            () -> {
+              redial = null;
+              dial();
+            });
+    redialNanos = Math.min(2 * redialNanos, LAST_REDIAL_NANOS);
+  }
+
+  void sweep() {
+    if (session != null) {
+      session.sweep();
+    }
+  }
+
+  void hangUp() {
+    if (session != null) {
+      session.close();
+    }
+    if (redial != null) {
+      redial.cancel();
+    }
+    session = null;
+    redial = null;
+    redialNanos = FIRST_REDIAL_NANOS;
+    disconnection = CONNECTING;
+    displaced = false;
+    Expiries.forget("switch " + control.record.name());
+  }
+
+  String disconnection() {
+    return disconnection;
+  }
+
+  /** Whether another datapath has answered at the address since the switch last did. */
+  boolean foundAnother() {
+    return displaced;
+  }
+}

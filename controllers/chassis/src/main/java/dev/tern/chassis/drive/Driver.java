@@ -1,0 +1,315 @@
+package dev.tern.chassis.drive;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.tern.chassis.session.Sessions;
+import dev.tern.chassis.session.Stage;
+import dev.tern.node.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One loop, and the switches that it owns, for as long as the node stays loaded. The public methods
+ * are for the compute loop. Work crosses between the two in batches, so a change that touches many
+ * switches costs one wake-up each way.
+ *
+ * <p>Updates, replies and timers only note what has happened. The driver then {@linkplain #settle
+ * settles}: it decides for the switches concerned, sends, and last of all does its books. So no
+ * switch is ever written between two updates of one group.
+ */
+public final class Driver {
+  /** Hears from a driver, on the compute loop. */
+  public interface Listener {
+    /** The last group that the compute loop has taken. */
+    long head();
+
+    /** Answers with the leader's commit point, as of some time after this call. */
+    void askCommitPoint(LongConsumer answer);
+
+    void pinged();
+
+    void pingAnswered(long tookNanos);
+
+    /**
+     * The sectors have been surveyed.
+     *
+     * @param usualNanos how long a small bundle takes, queue and all
+     */
+    void ticked(long usualNanos);
+
+    /** Follows each batch of news, and must {@link #flush}. */
+    void afterNews();
+  }
+
+  /**
+   * Whom the drivers write for.
+   *
+   * @param node tells this node's reservations from those of others
+   */
+  public record Writer(long cluster, int rulesVersion, long node) {}
+
+  /**
+   * What the compute loop says with each tick.
+   *
+   * @param whole the group through which it has handed over every update
+   * @param pathNanos the node's best round trip to a switch
+   * @param leaderless whether a question about the commit point has long been open
+   * @param pings whether it is this driver's turn to ping a switch
+   */
+  public record Tick(long whole, long pathNanos, boolean leaderless, boolean pings) {}
+
+  /** Few bulky bundles are out at once, so that one that others wait for can pass the rest. */
+  private static final int PLACES_PER_BULKY_PLACE = 2;
+
+  private static final long SMALL_PERIOD_NANOS = MICROSECONDS.toNanos(2500);
+  private static final long BULKY_PERIOD_NANOS = MILLISECONDS.toNanos(10);
+
+  /** With fewer switches than this on the node, not every tick has a ping. */
+  private static final int FEW_SWITCHES = 10;
+
+  private final Listener listener;
+  private final List<Sector> sectors = new ArrayList<>();
+  private final Outlet outlet;
+
+  final Loop loop;
+  final Writer writer;
+  final Pace pace;
+  final Sessions sessions;
+  final Allowance allowance;
+  final Rounds rounds = new Rounds();
+  final Mailbox news;
+  private final BundleWindow smallBundles;
+  private final BundleWindow bulkyBundles;
+  private final List<SwitchControl> toDecide = new ArrayList<>();
+  private final Runnable settle = this::settle;
+
+  /** The last group of which it has been given the prompt updates. */
+  long head;
+
+  /** When the current batch of work began. */
+  long now;
+
+  boolean leaderless;
+  private @Nullable Tick tick;
+  private boolean settleQueued;
+  private boolean hasNews;
+  private boolean newsUrgent;
+  private Loop.@Nullable Handle gathering;
+
+  /** The compute loop's end, apart from the fields that the driver writes. */
+  private static final class Outlet {
+    final Mailbox work;
+    boolean urgent;
+    boolean ticking;
+
+    Outlet(Loop loop) {
+      work = new Mailbox(loop);
+    }
+  }
+
+  public Driver(Sessions.Loops loops, Loop compute, Writer writer, Pace pace, Listener listener) {
+    this.loop = loops.main();
+    this.writer = writer;
+    this.pace = pace;
+    this.listener = listener;
+    outlet = new Outlet(loop);
+    news = new Mailbox(compute);
+    sessions = new Sessions(loops);
+    allowance = new Allowance(pace);
+    int places = Math.ceilDiv(pace.bundles(), pace.drivers());
+    smallBundles = new BundleWindow(loop, places, SMALL_PERIOD_NANOS, this::settleSoon);
+    bulkyBundles =
+        new BundleWindow(
+            loop,
+            Math.ceilDiv(places, PLACES_PER_BULKY_PLACE),
+            BULKY_PERIOD_NANOS,
+            this::settleSoon);
+  }
+
+  /** Adds a replica's sector, before the first flush. */
+  public Sector addSector(Sector.Listener hearer) {
+    sectors.add(new Sector(this, hearer));
+    return sectors.getLast();
+  }
+
+  /** Has the next flush wake the driver. What only a standby needs can wait for a tick. */
+  public void hurry() {
+    outlet.urgent = true;
+  }
+
+  /** Hands over the batch, if it is urgent. Call it only between groups. */
+  public void flush() {
+    if (outlet.urgent) {
+      outlet.urgent = false;
+      sectors.forEach(Sector::seal);
+      long group = listener.head();
+      long handedAt = loop.nanoTime();
+      outlet.work.send(this::beginBatch, () -> took(group, handedAt));
+    }
+  }
+
+  /** Skipped while the last is unanswered, so a driver that was held up blames no switch. */
+  public void tick(Tick next) {
+    if (!outlet.ticking) {
+      outlet.ticking = true;
+      post(() -> tick = next);
+      hurry();
+    }
+  }
+
+  /** Lets go of every switch. */
+  public void close() {
+    post(() -> sectors.forEach(Sector::close));
+    hurry();
+    flush();
+  }
+
+  void post(Runnable task) {
+    outlet.work.add(task);
+  }
+
+  long computedHead() {
+    return listener.head();
+  }
+
+  // What follows runs on the driver's loop.
+
+  private void beginBatch() {
+    now = loop.nanoTime();
+    settleQueued = true;
+  }
+
+  private void took(long group, long handedAt) {
+    head = group;
+    boolean timed = tick == null && group % Stage.TIMED_ONE_IN == 0;
+    settle();
+    if (timed) {
+      Stage.DISPATCH.observe(loop.nanoTime() - handedAt);
+    }
+  }
+
+  void toDecide(SwitchControl control) {
+    toDecide.add(control);
+    settleSoon();
+  }
+
+  /** After whatever else the loop has at hand, such as other replies. */
+  void settleSoon() {
+    if (!settleQueued) {
+      settleQueued = true;
+      loop.execute(settle);
+    }
+  }
+
+  private void settle() {
+    settleQueued = true;
+    now = loop.nanoTime();
+    decideAndSend();
+    Tick due = tick;
+    tick = null;
+    if (due != null) {
+      runTick(due);
+    } else if (newsUrgent || (hasNews && (sessions.idle() || pace.gatherNanos() == 0))) {
+      sendNews(null);
+    } else if (hasNews && gathering == null) {
+      gathering = loop.schedule(pace.gatherNanos(), this::gathered);
+    }
+    settleQueued = false;
+  }
+
+  private void decideAndSend() {
+    do {
+      for (int i = 0; i < toDecide.size(); i++) {
+        toDecide.get(i).decide();
+      }
+      toDecide.clear();
+      smallBundles.call();
+      bulkyBundles.call();
+      SwitchControl next = allowance.nextInLine();
+      if (next != null) {
+        next.stir();
+      }
+    } while (!toDecide.isEmpty());
+  }
+
+  private void runTick(Tick due) {
+    leaderless = due.leaderless;
+    allowance.tick(due.pathNanos);
+    rounds.sweep();
+    SwitchControl pinged =
+        due.pings ? rounds.pick(Math.ceilDiv(FEW_SWITCHES, pace.drivers())) : null;
+    if (pinged != null && pinged.ping()) {
+      news.add(listener::pinged);
+    }
+    sectors.forEach(Sector::tick);
+    if (allowance.mayAudit()) {
+      rounds.offerAudit();
+    }
+    decideAndSend();
+    sendNews(due);
+  }
+
+  /** Waking the compute loop costs about as much as a bundle, so news waits for running jobs. */
+  void hasNews() {
+    hasNews = true;
+  }
+
+  void tell(Runnable task) {
+    news.add(task);
+    hasNews = true;
+  }
+
+  /** The same for a question that a switch waits for. */
+  void ask(Runnable task) {
+    news.add(task);
+    newsUrgent = true;
+  }
+
+  void askCommitPoint(LongConsumer then) {
+    ask(
+        () ->
+            listener.askCommitPoint(
+                group -> {
+                  post(() -> then.accept(group));
+                  hurry();
+                }));
+  }
+
+  void pingAnswered(long tookNanos) {
+    allowance.took(tookNanos);
+    news.add(() -> listener.pingAnswered(tookNanos));
+  }
+
+  private void gathered() {
+    gathering = null;
+    newsUrgent = true;
+    settle();
+  }
+
+  private void sendNews(@Nullable Tick ended) {
+    if (gathering != null) {
+      gathering.cancel();
+      gathering = null;
+    }
+    sectors.forEach(Sector::gatherNews);
+    hasNews = false;
+    newsUrgent = false;
+    if (ended != null) {
+      sectors.forEach(sector -> sector.survey(ended.whole));
+      long usualNanos = allowance.usualNanos();
+      news.add(
+          () -> {
+            outlet.ticking = false;
+            listener.ticked(usualNanos);
+          });
+    }
+    news.send(() -> {}, listener::afterNews);
+  }
+
+  BundleWindow window(boolean bulky) {
+    return bulky ? bulkyBundles : smallBundles;
+  }
+}

@@ -1,0 +1,52 @@
+package dev.tern.chassis.drive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** All switches of one driver, for the work that goes round them a few at a time. */
+final class Rounds {
+  /** Each switch is swept twice a second. */
+  private static final int TICKS_PER_SWEEP = 50;
+
+  private final List<SwitchControl> switches = new ArrayList<>();
+  private final SplittableRandom random = new SplittableRandom(0);
+  private int sweepPhase;
+  private int nextAudit;
+
+  void add(SwitchControl control) {
+    control.place = switches.size();
+    switches.add(control);
+  }
+
+  void remove(SwitchControl control) {
+    SwitchControl last = switches.removeLast();
+    if (control.place < switches.size()) {
+      switches.set(control.place, last);
+      last.place = control.place;
+    }
+  }
+
+  /** Sweeps this tick's share, so that probes never come in a burst. */
+  void sweep() {
+    sweepPhase = (sweepPhase + 1) % TICKS_PER_SWEEP;
+    for (int i = sweepPhase; i < switches.size(); i += TICKS_PER_SWEEP) {
+      switches.get(i).sweep();
+    }
+  }
+
+  /** Offers an audit to the switch whose turn it is. */
+  void offerAudit() {
+    if (!switches.isEmpty()) {
+      nextAudit %= switches.size();
+      nextAudit += switches.get(nextAudit).jobs.offerAudit() ? 1 : 0;
+    }
+  }
+
+  /** One at random, as if there were at least so many. */
+  @Nullable SwitchControl pick(int atLeast) {
+    int pick = random.nextInt(Math.max(atLeast, switches.size()));
+    return pick < switches.size() ? switches.get(pick) : null;
+  }
+}

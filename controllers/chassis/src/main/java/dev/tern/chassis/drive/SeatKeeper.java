@@ -1,0 +1,93 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.chassis.seat.Sighting;
+import dev.tern.chassis.seat.WantedSeats;
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.SeatReport;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a real switch's {@link WantedSeats}, and tells input controllers which are taken. */
+final class SeatKeeper {
+  private final SwitchControl control;
+
+  /** Null unless a real switch is connected. */
+  private @Nullable Sighting sighting;
+
+  /** Null also until its table has been fetched. */
+  private @Nullable WantedSeats wanted;
+
+  private @Nullable SeatReport reported;
+
+  SeatKeeper(SwitchControl control) {
+    this.control = control;
+  }
+
+  /** Returns whether the update changes a seat. */
+  boolean add(Update update) {
+    return wanted != null && wanted.add(update);
+  }
+
+  /** Whether a confirmation may change what is reported. */
+  boolean unconfirmed() {
+    return wanted != null && wanted.unconfirmed();
+  }
+
+  void sighted(Sighting next) {
+    if (wanted != null) {
+      wanted.sighted(next);
+    } else if (sighting == null) {
+      control.sector.fetch(control.key, this::fetched);
+    }
+    sighting = next;
+  }
+
+  private void fetched(Fill fill) {
+    if (sighting != null && wanted == null) {
+      wanted = new WantedSeats(fill.edits(), fill.group());
+      wanted.sighted(sighting);
+      control.stir();
+    }
+  }
+
+  void disconnected() {
+    sighting = null;
+    wanted = null;
+    report(null);
+  }
+
+  void review() {
+    if (wanted == null) {
+      return;
+    }
+    Author author = control.author;
+    boolean vouched =
+        !control.silent()
+            && !control.record.deleted()
+            && control.trust.vouches()
+            && (author == Author.US || author == Author.UNKNOWN);
+    wanted.review(vouched, control.backlog.oldestGroup());
+    // A table that is only unread, or is changing releases, still forwards.
+    boolean dark =
+        control.silent()
+            || control.trust.wrong()
+            || author == Author.NOBODY
+            || author == Author.ANOTHER_CLUSTER;
+    boolean overrulesTwin = (control.serving() || author == Author.NOBODY) && !vouched && dark;
+    report(overrulesTwin ? IntSet.of() : wanted.taken());
+  }
+
+  private void report(@Nullable IntSet taken) {
+    long cluster = control.driver.writer.cluster();
+    var report = taken == null ? null : new SeatReport(cluster, control.serving(), taken);
+    if (!Objects.equals(report, reported)) {
+      reported = report;
+      control.sector.seats(control.key, report);
+    }
+  }
+
+  @Nullable String bridgeTrouble() {
+    return sighting == null ? null : sighting.trouble();
+  }
+}

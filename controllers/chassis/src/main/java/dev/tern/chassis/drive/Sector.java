@@ -1,0 +1,246 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.chassis.session.Stage;
+import dev.tern.chassis.table.DesiredTable;
+import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Adoption;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.SeatReport;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Those switches of one replica that are on one {@link Driver}. The public methods are for the
+ * compute loop, and take effect in order with the driver's next batch. The rest runs on the driver.
+ */
+public final class Sector {
+  /** Hears from a sector, on the compute loop. */
+  public interface Listener {
+    /** Comes before the end of any delivery that the entry stands in for. Null if all is well. */
+    void lagging(int switchKey, @Nullable LaggingSwitch entry);
+
+    /** Some deliveries have been {@linkplain Delivery#finished finished}. */
+    void progressed();
+
+    void surveyed(Survey survey);
+
+    void seats(int switchKey, @Nullable SeatReport report);
+
+    void answer(Adoption question, Adoption.Effect effect);
+
+    /** The table, unless the switch has been dropped. */
+    @Nullable DesiredTable table(int switchKey);
+  }
+
+  final Driver driver;
+  private final Listener listener;
+
+  private final Outlet outlet;
+
+  TwinWord twin = TwinWord.NONE;
+  int connected;
+  private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectOpenHashMap<>();
+  private final List<SwitchControl> toTick = new ArrayList<>();
+  private final List<SwitchControl> toReport = new ArrayList<>();
+  private List<Delivery> finished = new ArrayList<>();
+  private Int2ObjectMap<Cover> covers = new Int2ObjectOpenHashMap<>();
+
+  /** The compute loop's end, apart from the fields that the driver writes. */
+  private final class Outlet {
+    /** The delivery that further switches may join, until anything else is posted. */
+    @Nullable Delivery open;
+
+    void post(Runnable task) {
+      open = null;
+      driver.post(task);
+    }
+  }
+
+  Sector(Driver driver, Listener listener) {
+    this.driver = driver;
+    this.listener = listener;
+    this.outlet = new Outlet();
+  }
+
+  /**
+   * The switch is new, or has a new record.
+   *
+   * @param loadedAt the group of the snapshot that named it, or -1
+   */
+  public void put(SwitchPut record, DesiredTable table, long loadedAt) {
+    var start = new SwitchTable(table);
+    outlet.post(
+        () -> {
+          SwitchControl control = switches.get(record.key());
+          if (control == null) {
+            control = new SwitchControl(this, record, start);
+            switches.put(record.key(), control);
+            driver.rounds.add(control);
+          }
+          control.put(record);
+          if (loadedAt >= 0) {
+            control.startCold(loadedAt);
+          }
+        });
+  }
+
+  public void drop(int switchKey) {
+    outlet.post(() -> remove(switches.remove(switchKey)));
+  }
+
+  private void remove(SwitchControl control) {
+    driver.rounds.remove(control);
+    control.drop();
+  }
+
+  /** Returns the delivery that the switch has begun, or null if it has joined the last one. */
+  public @Nullable Delivery update(int switchKey, Update update) {
+    Delivery delivery = outlet.open;
+    if (delivery != null && delivery.update.equals(update)) {
+      delivery.addSwitch(switchKey);
+      return null;
+    }
+    delivery = new Delivery(this, update);
+    delivery.addSwitch(switchKey);
+    outlet.post(delivery);
+    outlet.open = delivery;
+    return delivery;
+  }
+
+  /** The batch is about to leave, so no delivery of it may grow. */
+  void seal() {
+    outlet.open = null;
+  }
+
+  public void frontier(int switchKey, long group) {
+    outlet.post(() -> control(switchKey).frontier(group));
+  }
+
+  public void twinSays(TwinWord word) {
+    outlet.post(
+        () -> {
+          if (!word.sameLeadAs(twin)) {
+            switches.values().forEach(SwitchControl::stir);
+          }
+          twin = word;
+        });
+  }
+
+  public void twinSays(int switchKey, Cover cover, @Nullable LaggingSwitch entry) {
+    outlet.post(() -> control(switchKey).twinSays(cover, entry));
+  }
+
+  public void consider(Adoption question) {
+    outlet.post(() -> control(question.switchKey()).jobs.consider(question));
+  }
+
+  SwitchControl control(int switchKey) {
+    return switches.get(switchKey);
+  }
+
+  void close() {
+    switches.values().forEach(this::remove);
+  }
+
+  /** Gets the table in its place among the updates, unless the switch is dropped first. */
+  void fetch(int switchKey, Consumer<Fill> then) {
+    driver.ask(
+        () -> {
+          DesiredTable table = listener.table(switchKey);
+          if (table != null) {
+            Fill fill = Fill.of(table, driver.computedHead());
+            outlet.post(() -> then.accept(fill));
+            driver.hurry();
+          }
+        });
+  }
+
+  void seats(int switchKey, @Nullable SeatReport report) {
+    driver.tell(() -> listener.seats(switchKey, report));
+  }
+
+  void answer(Adoption question, Adoption.Effect effect) {
+    driver.tell(() -> listener.answer(question, effect));
+  }
+
+  void cover(int switchKey, Cover cover) {
+    covers.put(switchKey, cover);
+  }
+
+  void finished(Delivery delivery) {
+    finished.add(delivery);
+    driver.hasNews();
+    if (delivery.update.group() % Stage.TIMED_ONE_IN == 0 && (twin.follows() || !twin.fit())) {
+      Stage.INSTALL.observe(driver.loop.nanoTime() - delivery.takenAt);
+    }
+  }
+
+  void toTick(SwitchControl control) {
+    toTick.add(control);
+  }
+
+  void toReport(SwitchControl control) {
+    toReport.add(control);
+    driver.hasNews();
+  }
+
+  /** Visits only the switches that have something going on. */
+  void tick() {
+    toTick.removeIf(control -> !control.tick());
+  }
+
+  /**
+   * Posts the lagging entries that have changed, and then the deliveries that they may stand in
+   * for.
+   */
+  void gatherNews() {
+    for (SwitchControl control : toReport) {
+      LaggingSwitch entry = control.report();
+      driver.news.add(() -> listener.lagging(control.key, entry));
+    }
+    toReport.clear();
+    if (!finished.isEmpty()) {
+      List<Delivery> deliveries = finished;
+      finished = new ArrayList<>();
+      driver.news.add(
+          () -> {
+            deliveries.forEach(delivery -> delivery.finished = true);
+            listener.progressed();
+          });
+    }
+  }
+
+  /** Follows {@link #gatherNews}, with nothing in between. */
+  void survey(long whole) {
+    long drivenThrough = whole;
+    long oldestInLine = Long.MAX_VALUE;
+    var unwritten = new LongArrayList();
+    for (SwitchControl control : toTick) {
+      if (control.backlog.isEmpty()) {
+        continue;
+      }
+      long oldest = control.backlog.oldestGroup();
+      if (control.diagnosis.writable()) {
+        unwritten.add(oldest);
+        oldestInLine = oldest < oldestInLine && control.waitsForItsTurn() ? oldest : oldestInLine;
+      }
+      if (control.duty.cover().drives() && !control.backlog.lagging()) {
+        drivenThrough = Math.min(drivenThrough, oldest - 1);
+      }
+    }
+    Int2ObjectMap<Cover> changed = Int2ObjectMaps.emptyMap();
+    if (!covers.isEmpty()) {
+      changed = covers;
+      covers = new Int2ObjectOpenHashMap<>();
+    }
+    var survey = new Survey(whole, drivenThrough, changed, oldestInLine, unwritten, connected);
+    driver.news.add(() -> listener.surveyed(survey));
+  }
+}

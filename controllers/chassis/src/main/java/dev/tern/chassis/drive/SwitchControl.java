@@ -1,0 +1,570 @@
+package dev.tern.chassis.drive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.tern.chassis.seat.Sighting;
+import dev.tern.chassis.session.Job;
+import dev.tern.chassis.session.Session;
+import dev.tern.chassis.session.Version;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.universal.ChassisRecord.SwitchPut;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner of one switch on this replica. It takes the switch's events, and between groups decides
+ * what follows from them. It is always in one {@link Mode}; {@link Duty} says who drives, {@link
+ * Trust} what is known of the table, and {@link Jobs} what to send.
+ */
+final class SwitchControl implements Session.Listener {
+  /**
+   * In the first two, an update and its confirmation need no decision, and nearly all come there.
+   *
+   * <pre>
+   * any          -> UNSETTLED    any other event, a late answer, or an old update
+   * UNSETTLED    -> WRITING      it drives and watches a trusted table, whose version fits
+   * UNSETTLED    -> STANDING_BY  the twin leads and serves the switch
+   * UNSETTLED    -> IDLE         it is not connected, or deleted and emptied
+   * any          -> DROPPED
+   * </pre>
+   */
+  private enum Mode {
+    WRITING,
+    STANDING_BY,
+    IDLE,
+    /** It is decided for after each event, and on each tick. */
+    UNSETTLED,
+    DROPPED
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(SwitchControl.class);
+
+  /** A switch that is out of reach for this long, with no monitor in place, is read afresh. */
+  private static final long BLIND_NANOS = SECONDS.toNanos(1);
+
+  /** A switch with so many rules to write is slow by its own tenants' doing. */
+  private static final int HEAVY_RULES = 1000;
+
+  /** A chunk of a bundle or dump may take this long on a slow line, with no answer in between. */
+  private static final int STREAMING_TICKS = 25;
+
+  private static final int MOST_SILENT_TICKS = 80;
+
+  final int key;
+  final Sector sector;
+  final Driver driver;
+  final SwitchTable table;
+  final Backlog backlog = new Backlog();
+  final Jobs jobs;
+  final Dialer dialer;
+  final Duty duty = new Duty();
+  final Trust trust = new Trust();
+  final FlowMonitor monitor = new FlowMonitor();
+  final FillFloor floor = new FillFloor();
+  final SeatKeeper seats;
+  final Diagnosis diagnosis;
+
+  SwitchPut record;
+
+  /** Null unless the switch is connected. */
+  @Nullable Session session;
+
+  Author author = Author.UNKNOWN;
+  @Nullable Version version;
+
+  /** Its place in the {@link Rounds}. */
+  int place;
+
+  private Mode mode = Mode.UNSETTLED;
+  private boolean toDecide;
+  private boolean toTick;
+  private boolean toReport;
+  private long inSightAt;
+
+  /** For how many ticks in a row it has had updates to write, and no job at the switch. */
+  private int ticksInLine;
+
+  SwitchControl(Sector sector, SwitchPut record, SwitchTable table) {
+    this.key = record.key();
+    this.sector = sector;
+    this.driver = sector.driver;
+    this.record = record;
+    this.table = table;
+    jobs = new Jobs(this);
+    dialer = new Dialer(this);
+    seats = new SeatKeeper(this);
+    diagnosis = new Diagnosis(this);
+  }
+
+  /** The group that the switch's table stands for. */
+  long head() {
+    return Math.min(driver.head, table.frontier);
+  }
+
+  /** The version, if it is known and this cluster wrote it with these rules. */
+  @Nullable Version ours() {
+    return author == Author.US ? version : null;
+  }
+
+  /** Whether the switch is gone, and nothing more is owed to it. */
+  boolean settled() {
+    return mode == Mode.DROPPED || (record.deleted() && backlog.isEmpty());
+  }
+
+  /** Whether an answer is so late that the twin should see if it does better. */
+  private boolean stalled() {
+    return session != null && session.quietTicks() >= stallTicks(session);
+  }
+
+  private int stallTicks(Session open) {
+    return Math.max(driver.pace.stallTicks(), open.streaming() ? STREAMING_TICKS : 0);
+  }
+
+  /** Whether it is so late, for this switch and this load, that operators should hear of it. */
+  boolean silent() {
+    if (session == null || !stalled()) {
+      return false;
+    }
+    long usual = 3L * session.lateTicks() + 8 * driver.allowance.usualNanos() / Pace.TICK_NANOS;
+    return session.quietTicks() >= stallTicks(session) + 3 + Math.min(usual, MOST_SILENT_TICKS);
+  }
+
+  /** Whether this replica drives the switch, and can move it forward. */
+  boolean serving() {
+    return speaks() && !waitsForLeader();
+  }
+
+  /** Whether this replica's word on the switch counts, even if it cannot move it forward. */
+  boolean speaks() {
+    return duty.driving() && session != null && !silent();
+  }
+
+  /** The twin may have more luck with the question. */
+  private boolean waitsForLeader() {
+    return floor.open() && driver.leaderless;
+  }
+
+  /** Whether it holds just what it should, and nothing is going on. */
+  boolean level() {
+    return mode == Mode.WRITING && backlog.isEmpty() && jobs.idle();
+  }
+
+  /**
+   * Whether only a controller's own load keeps its updates waiting: the switch answers, takes its
+   * bundles, has little to write, and has no bundle out.
+   */
+  boolean waitsForItsTurn() {
+    LaggingSwitch twins = duty.twinsEntry();
+    boolean well =
+        duty.driving()
+            ? duty.cover().drives() && trust.vouches() && !stalled() && ticksInLine > 1
+            : duty.standsBy(sector.twin)
+                && duty.twinsCover(sector.twin).vouches()
+                && (twins == null || twins.condition() == LaggingSwitch.Condition.SOUND);
+    return well && backlog.complete() && backlog.rules() < HEAVY_RULES;
+  }
+
+  // From the compute loop.
+
+  void put(SwitchPut next) {
+    boolean moved =
+        !next.address().equals(record.address()) || next.datapathId() != record.datapathId();
+    record = next;
+    if (moved) {
+      hangUp();
+    } else if (author != Author.UNKNOWN) {
+      author = Author.of(version, driver.writer, record.adoptFrom());
+    }
+    stir();
+  }
+
+  void startCold(long group) {
+    backlog.startCold(group, table.tenants);
+  }
+
+  void add(Delivery delivery) {
+    table.add(delivery.update);
+    backlog.add(delivery, table.rules);
+    jobs.added(delivery.update);
+    needTicks();
+    if (seats.add(delivery.update) || backlog.lagging() || mode == Mode.IDLE) {
+      stir();
+    } else if (mode != Mode.STANDING_BY) {
+      queue();
+    }
+  }
+
+  void frontier(long group) {
+    table.frontier = group;
+  }
+
+  void twinSays(Cover cover, @Nullable LaggingSwitch entry) {
+    duty.twinSays(cover, entry);
+    if (cover.kind() == Cover.Kind.HANDED_OVER
+        && monitor.inPlace()
+        && cover.monitor() == monitor.run()) {
+      trust.handedOver();
+    }
+    stir();
+  }
+
+  /** Stops for good. */
+  void drop() {
+    mode = Mode.DROPPED;
+    hangUp();
+    backlog.confirm(Long.MAX_VALUE);
+    driver.allowance.forget(this);
+    tell(Cover.NONE);
+    needReport();
+  }
+
+  private void hangUp() {
+    dialer.hangUp();
+    lostConnection();
+  }
+
+  // From the session.
+
+  @Override
+  public void connected() {
+    session = dialer.connected();
+    sector.connected++;
+    stir();
+  }
+
+  @Override
+  public void displaced() {
+    dialer.displaced();
+  }
+
+  @Override
+  public void disconnected(String reason) {
+    dialer.redial(reason);
+    lostConnection();
+  }
+
+  private void lostConnection() {
+    sector.connected -= session == null ? 0 : 1;
+    session = null;
+    author = Author.UNKNOWN;
+    version = null;
+    monitor.disconnected();
+    trust.lostSight();
+    floor.forget();
+    jobs.abandon();
+    seats.disconnected();
+    stir();
+  }
+
+  @Override
+  public void edited() {
+    monitor.heardEdit();
+    if (!monitor.wanted()) {
+      return;
+    } else if (author == Author.UNKNOWN && !trust.vouches()) {
+      trust.lostSight(); // Until the version is read, the writer may be another release.
+    } else {
+      if (!trust.wrong()) {
+        LOG.warn("something else has written to switch {}", record.name());
+      }
+      trust.foundWrong();
+    }
+    stir();
+  }
+
+  @Override
+  public void missedEdits() {
+    monitor.missedEdits();
+    trust.missedEdits();
+    author = Author.UNKNOWN;
+    stir();
+  }
+
+  @Override
+  public void sighted(Sighting sighting) {
+    seats.sighted(sighting);
+    stir();
+  }
+
+  @Override
+  public void echoed(int stamp) {
+    if (stamp == FlowMonitor.END_STAMP) {
+      Cover handedOver = monitor.ended();
+      if (handedOver != null && !duty.driving()) {
+        tell(handedOver);
+      }
+    } else if (stamp == Duty.PROBE_STAMP) {
+      duty.probeAnswered();
+    } else {
+      driver.pingAnswered(1000L * Math.max(0, stamp(driver.loop.nanoTime()) - stamp));
+    }
+  }
+
+  @Override
+  public void advanced(Job.Advance job) {
+    jobs.advanced(job);
+    if (mode == Mode.WRITING) {
+      version = job.to();
+      backlog.confirm(job.to().group());
+      if (backlog.hasUpdates()) {
+        queue();
+      }
+      driver.settleSoon();
+    } else {
+      holds(job.to());
+    }
+  }
+
+  @Override
+  public void done(Job.Outcome outcome) {
+    dialer.worked();
+    monitor.answered();
+    Version before = ours();
+    boolean previewed = jobs.done(outcome);
+    floor.read(outcome.versionTable());
+    holds(outcome.held());
+    Version after = ours();
+    if (previewed) {
+      return;
+    } else if (outcome.checked()) {
+      trust.endCheck();
+      if (outcome.difference() != null) {
+        LOG.warn("an audit repaired switch {}: {}", record.name(), outcome.difference().summary());
+      }
+    } else if (outcome.difference() != null) {
+      trust.foundWrong();
+    } else if (before != null && after != null && after.group() > before.group()) {
+      trust.overtaken();
+    }
+  }
+
+  private void holds(@Nullable Version held) {
+    author = Author.of(held, driver.writer, record.adoptFrom());
+    version = held;
+    if (author != Author.NOBODY) {
+      floor.forget();
+    }
+    if (author.anotherRelease()) {
+      trust.leftToOthers(false);
+    } else if (author != Author.US) {
+      trust.foundWrong();
+    }
+    stir();
+  }
+
+  // From the driver.
+
+  /** Returns false if the switch does not answer, or its answer would say nothing of the path. */
+  boolean ping() {
+    if (session == null || stalled() || session.streaming()) {
+      return false;
+    }
+    session.echo(stamp(driver.loop.nanoTime()));
+    needTicks();
+    return true;
+  }
+
+  private static int stamp(long now) {
+    return (int) (now / 1000) | 1;
+  }
+
+  /** Twice a second. */
+  void sweep() {
+    dialer.sweep();
+    if (session != null && session.awaiting()) {
+      needTicks();
+    }
+    if (mode == Mode.WRITING && !trust.checked()) {
+      stir();
+    }
+  }
+
+  /** Returns whether it needs the next tick too. */
+  boolean tick() {
+    boolean awaiting = false;
+    if (session != null) {
+      session.tick();
+      awaiting = session.awaiting();
+    }
+    ticksInLine = mode == Mode.STANDING_BY || awaiting || backlog.isEmpty() ? 0 : ticksInLine + 1;
+    if (mode != Mode.WRITING && !backlog.isEmpty()) {
+      backlog.confirm(Math.min(duty.confirmedByTwin(sector.twin), head()));
+    }
+    if (mode == Mode.UNSETTLED
+        || (awaiting && stalled())
+        || backlog.age(driver.now) > Pace.LAGGING_NANOS) {
+      duty.tick();
+      if (session != null && !awaiting && duty.probes(sector.twin)) {
+        session.echo(Duty.PROBE_STAMP);
+      }
+      age();
+      stir();
+    }
+    toTick = mode == Mode.UNSETTLED || (mode != Mode.DROPPED && (awaiting || !backlog.isEmpty()));
+    return toTick;
+  }
+
+  private void age() {
+    long age = backlog.age(driver.now);
+    // Listing every switch would only add to a load. And a standby hears of confirmations only as
+    // fast as the twin's slowest prompt switch.
+    boolean late =
+        duty.driving()
+            ? age > Math.max(Pace.LAGGING_NANOS, 16 * driver.allowance.usualNanos())
+            : age > 4 * Pace.LAGGING_NANOS
+                && (!duty.standsBy(sector.twin) || duty.twinsEntry() != null);
+    if (age > Pace.HISTORY_NANOS) {
+      backlog.dropUpdates();
+    } else if (!backlog.isEmpty() && (late || !diagnosis.trouble().harmless())) {
+      backlog.lag();
+    }
+  }
+
+  /** Has it decided for afresh. */
+  void stir() {
+    if (mode != Mode.DROPPED) {
+      mode = Mode.UNSETTLED;
+      queue();
+    }
+  }
+
+  private void queue() {
+    if (!toDecide) {
+      toDecide = true;
+      driver.toDecide(this);
+    }
+  }
+
+  void needTicks() {
+    if (!toTick) {
+      toTick = true;
+      sector.toTick(this);
+    }
+  }
+
+  private void needReport() {
+    if (!toReport) {
+      toReport = true;
+      sector.toReport(this);
+    }
+  }
+
+  @Nullable LaggingSwitch report() {
+    toReport = false;
+    return diagnosis.report();
+  }
+
+  void decide() {
+    toDecide = false;
+    if (mode == Mode.WRITING) {
+      jobs.advanceIfFree();
+    } else if (mode == Mode.UNSETTLED) {
+      mode = decideAfresh();
+      if (mode == Mode.UNSETTLED) {
+        needTicks();
+      }
+    }
+  }
+
+  private Mode decideAfresh() {
+    reviewDuty();
+    reviewTrust();
+    Version held = ours();
+    if (held != null && trust.vouches() && !backlog.isEmpty()) {
+      backlog.confirm(Math.min(held.group(), head()));
+    }
+    if (!settled()) {
+      dialer.dial();
+      jobs.choose();
+    } else if (dialer.active()) {
+      hangUp();
+    }
+    tell(cover());
+    seats.review();
+    if (backlog.lacksChanged() || diagnosis.changed()) {
+      needReport();
+    }
+    return modeNow();
+  }
+
+  private void reviewDuty() {
+    boolean drove = duty.driving();
+    boolean planned = duty.twinsCover(sector.twin).vouches();
+    duty.review(session != null && !stalled() && !waitsForLeader(), sector.twin, backlog, driver);
+    if (duty.driving() != drove) {
+      author = Author.UNKNOWN; // The twin has written since, or will.
+      jobs.changedHands(planned);
+      LaggingSwitch twins = duty.twinsEntry();
+      if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {
+        trust.foundWrong();
+      }
+    }
+  }
+
+  private void reviewTrust() {
+    Cover twins = duty.twinsCover(sector.twin);
+    boolean answers = session != null && !stalled();
+    if (session != null && monitor.wanted()) {
+      if (author.anotherRelease()) {
+        monitor.stop(session, null);
+      } else if (!duty.driving() && answers && twins.vouches()) {
+        monitor.stop(session, monitor.inPlace() && trust.checked() ? twins : null);
+        needTicks();
+      }
+    }
+    if (monitor.inPlace() || answers) {
+      inSightAt = driver.now;
+    } else if (driver.now - inSightAt > BLIND_NANOS) {
+      trust.lostSight();
+    }
+    boolean vouched = twins.vouches() && session != null;
+    if (duty.driving() || monitor.wanted()) {
+      if (vouched && !trust.vouches() && !trust.wrong()) {
+        trust.leftToOthers(true);
+      }
+    } else if (twins.vouches() || twins.kind() == Cover.Kind.SERVES) {
+      trust.leftToOthers(vouched);
+    }
+  }
+
+  private Cover cover() {
+    if (!duty.driving() || session == null || waitsForLeader()) {
+      return duty.cover().drives() ? Cover.NONE : duty.cover();
+    } else if (stalled()) {
+      return Cover.STALLED;
+    }
+    return trust.vouches() && monitor.inPlace()
+        ? new Cover(Cover.Kind.VOUCHES, monitor.run())
+        : Cover.SERVES;
+  }
+
+  private void tell(Cover cover) {
+    if (duty.tell(cover)) {
+      sector.cover(key, cover);
+    }
+  }
+
+  private Mode modeNow() {
+    if (toDecide || backlog.lagging() || stalled() || seats.unconfirmed()) {
+      return Mode.UNSETTLED;
+    } else if (session == null) {
+      return backlog.isEmpty() ? Mode.IDLE : Mode.UNSETTLED;
+    } else if (record.deleted()) {
+      return Mode.UNSETTLED;
+    } else if (duty.standsBy(sector.twin)) {
+      return jobs.idle() ? Mode.STANDING_BY : Mode.UNSETTLED;
+    }
+    return duty.driving() && monitor.inPlace() && trust.vouches() && fits() && jobs.routine()
+        ? Mode.WRITING
+        : Mode.UNSETTLED;
+  }
+
+  /** Whether the backlog is just what the version that was last seen lacks. */
+  boolean fits() {
+    Version held = ours();
+    return held != null
+        && held.group() <= head()
+        && held.digest() == table.digest - backlog.moved();
+  }
+}

@@ -1,0 +1,44 @@
+package dev.tern.chassis.drive;
+
+import dev.tern.confirm.LaggingSwitch.Condition;
+
+/** Why a replica cannot bring a switch up to date just now. */
+enum Trouble {
+  NONE("catching up"),
+  DISCONNECTED("not connected: %s"),
+  GONE("another datapath has its address"),
+  SILENT("not answering"),
+  REFUSING("refused a bundle: %s"),
+  FOREIGN("holds the rules of cluster %s; adopt it to replace them"),
+  OLDER_RULES("holds the rules of an older release; being taken over"),
+  NEWER_RULES("holds the rules of a newer release"),
+  EDITED("its table was edited; being repaired"),
+  UNCHECKED("its table is being checked"),
+  BRIDGE("%s"),
+  EMPTY("being filled"),
+  EMPTY_WITHOUT_LEADER("empty; waiting for the leader's commit point");
+
+  private final String format;
+
+  Trouble(String format) {
+    this.format = format;
+  }
+
+  /** Whether updates are still expected to reach the switch promptly. */
+  boolean harmless() {
+    return this == NONE || this == UNCHECKED || this == BRIDGE;
+  }
+
+  String describe(String detail) {
+    return detail.isEmpty() ? format : format.formatted(detail);
+  }
+
+  Condition condition() {
+    return switch (this) {
+      case NONE, BRIDGE -> Condition.SOUND;
+      case UNCHECKED, EDITED, EMPTY, OLDER_RULES -> Condition.MENDING;
+      case GONE -> Condition.GONE;
+      default -> Condition.DOUBTFUL;
+    };
+  }
+}

@@ -1,0 +1,88 @@
+package dev.tern.chassis.drive;
+
+/**
+ * Whether a switch's table is what its version says. That is known from the moment when the whole
+ * table is read, and for as long as one flow monitor or another has been on it, and quiet.
+ *
+ * <pre>
+ * any               -> WRONG      an edit, a difference, or no version of ours
+ * all but WRONG     -> BLIND      the connection closed, or nobody watched for a second
+ * BLIND, or standby -> INHERITED  another replica vouches for it, or keeps writing
+ * CHECKED           -> INHERITED  the monitor may have left something out
+ * INHERITED         -> CHECKED    the twin watched it until this replica did
+ * any               -> CHECKED    it was read and made right, with no news meanwhile
+ * </pre>
+ */
+final class Trust {
+  private enum Level {
+    /** It was edited, emptied, or found to differ. */
+    WRONG,
+    /** Perhaps no replica was watching, for any length of time. It is read before it is written. */
+    BLIND,
+    /** Another replica watched it until a moment ago. It is written first, and read soon. */
+    INHERITED,
+    CHECKED
+  }
+
+  private Level level = Level.BLIND;
+  private boolean checking;
+  private boolean overtakenOnce;
+
+  boolean wrong() {
+    return level == Level.WRONG;
+  }
+
+  /** Whether the version may confirm groups, and be the base of a bundle of differences. */
+  boolean vouches() {
+    return level == Level.INHERITED || level == Level.CHECKED;
+  }
+
+  boolean checked() {
+    return level == Level.CHECKED;
+  }
+
+  void foundWrong() {
+    set(Level.WRONG);
+  }
+
+  void lostSight() {
+    set(wrong() ? Level.WRONG : Level.BLIND);
+  }
+
+  void missedEdits() {
+    set(checked() ? Level.INHERITED : level);
+  }
+
+  /** Another replica answers for the table, and may vouch for it. */
+  void leftToOthers(boolean vouched) {
+    set(vouched ? Level.INHERITED : Level.BLIND);
+  }
+
+  void handedOver() {
+    level = level == Level.INHERITED ? Level.CHECKED : level;
+  }
+
+  private void set(Level next) {
+    level = next;
+    checking = false;
+    overtakenOnce = false;
+  }
+
+  /**
+   * Another replica has written. One bundle may have been on its way for any length of time, but
+   * whoever goes on writing trusts the table, and watches it.
+   */
+  void overtaken() {
+    level = overtakenOnce && !vouches() ? Level.INHERITED : level;
+    overtakenOnce = true;
+  }
+
+  void beginCheck() {
+    checking = true;
+  }
+
+  /** The table has been made right, which counts unless there was news since the check began. */
+  void endCheck() {
+    level = checking ? Level.CHECKED : level;
+  }
+}
