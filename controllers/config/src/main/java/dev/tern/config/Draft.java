@@ -42,6 +42,15 @@ final class Draft {
   int key = Resource.NO_KEY;
   @Nullable Resource after;
 
+  /** {@link #after} as the record of a put, if the store had to encode it anyway. */
+  byte @Nullable [] encoded;
+
+  /** If it is new, how many of its kind its tenant had before the change. */
+  int countBefore;
+
+  /** What its references have resolved to, by the id of their field. */
+  final SmallMap resolved = new SmallMap();
+
   Draft(ResourceName name, @Nullable Resource before, Store store) {
     this.name = name;
     this.before = before;

@@ -11,7 +11,6 @@ import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -28,20 +27,30 @@ final class Drafts {
   /** Past this many names of a kind, a missing one gets no suggestion: finding it scans them. */
   private static final int MOST_NAMES_SEARCHED = 1000;
 
+  private static final int MOST_SCANNED = 8;
+
+  /** Of the same class as the other lists, so that loops over them compile to less. */
+  private static final ArrayList<Draft> NONE = new ArrayList<>(0);
+
   private final Store store;
   private final Access access;
   private final long revision;
 
   private final int level;
-  private final Map<ResourceName, Draft> byName = new HashMap<>(4);
+
+  /** Null while there are so few that a scan is quicker. */
+  private @Nullable Map<ResourceName, Draft> byName;
+
   private final List<Draft> all = new ArrayList<>(2);
-  private final Map<Kind, List<Draft>> byKind = new EnumMap<>(Kind.class);
+
+  @SuppressWarnings({"unchecked", "rawtypes"})
+  private final @Nullable ArrayList<Draft>[] byKind = new ArrayList[Operation.KINDS.size()];
 
   /**
    * For each tenant, subnet and switch, the drafts that have named it at some point. A change of
    * one operation keeps none, since it takes another operation to ask.
    */
-  private final Map<ResourceName, List<Draft>> mentions = new HashMap<>();
+  private Map<ResourceName, List<Draft>> mentions = Map.of();
 
   private final Function<Draft, @Nullable SubnetMove> planner;
   private @Nullable SubnetMove move;
@@ -71,6 +80,7 @@ final class Drafts {
     tab = account;
     account.reach(ops.size());
     lone = ops.size() == 1;
+    mentions = lone ? mentions : new HashMap<>();
     List<Operation> taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
@@ -98,7 +108,8 @@ final class Drafts {
   }
 
   List<Draft> of(Kind kind) {
-    return byKind.getOrDefault(kind, List.of());
+    ArrayList<Draft> some = byKind[Store.index(kind)];
+    return some == null ? NONE : some;
   }
 
   /** What carries the ports that have no drafts, if the change is a plain move of a subnet. */
@@ -107,7 +118,16 @@ final class Drafts {
   }
 
   @Nullable Draft find(ResourceName name) {
-    return byKind.containsKey(name.kind()) ? byName.get(name) : null;
+    List<Draft> some = of(name.kind());
+    if (byName != null && !some.isEmpty()) {
+      return byName.get(name);
+    }
+    for (int i = 0; i < some.size(); i++) {
+      if (some.get(i).name.equals(name)) {
+        return some.get(i);
+      }
+    }
+    return null;
   }
 
   /** The refusal for a name that stands for nothing. */
@@ -252,11 +272,12 @@ final class Drafts {
     Fields given = op.fields();
     draft.set((op.verb() == Verb.PUT ? Fields.EMPTY : old).patched(given));
     draft.live = true;
-    for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
-      if ((field.kept || (field.operatorsOnly && level >= FeatureLevel.GUESTS))
-          && op.verb() == Verb.PUT
-          && !given.mentions(field)) {
-        draft.set(draft.fields().orFrom(old, field));
+    if (op.verb() == Verb.PUT && !old.isEmpty()) {
+      for (Field<?> field : Schema.of(op.target().kind()).fields.members()) {
+        if ((field.kept || (field.operatorsOnly && level >= FeatureLevel.GUESTS))
+            && !given.mentions(field)) {
+          draft.set(draft.fields().orFrom(old, field));
+        }
       }
     }
     if (op.target().kind() == Kind.PORT) {
@@ -394,7 +415,8 @@ final class Drafts {
 
   /** Drafts the unnamed resources that hold a key or address which the change makes stale. */
   private void reachDependants() {
-    for (Kind kind : Operation.KINDS) {
+    for (int index = 0; index < byKind.length; index++) {
+      Kind kind = Operation.KINDS.get(index);
       List<Draft> drafts = of(kind);
       for (int i = 0, count = drafts.size(); i < count; i++) {
         Draft draft = drafts.get(i);
@@ -467,9 +489,17 @@ final class Drafts {
 
   private Draft add(ResourceName name, @Nullable Resource saved) {
     Draft draft = new Draft(name, saved, store);
-    byName.put(name, draft);
     all.add(draft);
-    byKind.computeIfAbsent(name.kind(), _ -> new ArrayList<>(2)).add(draft);
+    if (all.size() > MOST_SCANNED) {
+      byName = byName == null ? new HashMap<>() : byName;
+      for (int i = byName.size(); i < all.size(); i++) {
+        byName.put(all.get(i).name, all.get(i));
+      }
+    }
+    ArrayList<Draft> some = byKind[Store.index(name.kind())];
+    some = some == null ? new ArrayList<>(2) : some;
+    some.add(draft);
+    byKind[Store.index(name.kind())] = some;
     if (saved == null && name.kind().inTenant()) {
       mention(ResourceName.ofTenant(name.tenant()), draft);
     }

@@ -2,6 +2,9 @@ package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Resource;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,12 +15,14 @@ final class NetEffect implements Transaction.Effects {
   private static final int NONE = -1;
 
   private final List<@Nullable ConfigRecord> records = new ArrayList<>();
+  private final List<byte @Nullable []> bytes = new ArrayList<>();
   private final SmallMap places = new SmallMap();
   private final BitSet created = new BitSet();
 
   @Override
-  public void saved(Resource resource, boolean isNew) {
+  public void saved(Resource resource, byte @Nullable [] encoded, boolean isNew) {
     int place = placeOf(resource);
+    bytes.set(place, encoded);
     records.set(place, new ConfigRecord.Put(resource));
     if (isNew) {
       created.set(place);
@@ -27,6 +32,7 @@ final class NetEffect implements Transaction.Effects {
   @Override
   public void deleted(Resource resource) {
     int place = placeOf(resource);
+    bytes.set(place, null);
     if (created.get(place)) {
       records.set(place, null);
       places.put(Store.id(resource), NONE);
@@ -44,7 +50,25 @@ final class NetEffect implements Transaction.Effects {
     }
     places.put(id, records.size());
     records.add(null);
+    bytes.add(null);
     return records.size() - 1;
+  }
+
+  /** Each of the {@link #records} as bytes. */
+  List<byte[]> encoded() {
+    List<byte[]> encoded = new ArrayList<>(records.size());
+    ByteBuf scratch = Unpooled.buffer(16);
+    for (int place = 0; place < records.size(); place++) {
+      ConfigRecord record = records.get(place);
+      byte[] known = bytes.get(place);
+      if (known != null) {
+        encoded.add(known);
+      } else if (record != null) {
+        record.writeTo(scratch.clear());
+        encoded.add(ByteBufUtil.getBytes(scratch));
+      }
+    }
+    return encoded;
   }
 
   List<ConfigRecord> records() {

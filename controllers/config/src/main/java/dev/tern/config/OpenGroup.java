@@ -10,9 +10,6 @@ import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -144,14 +141,14 @@ final class OpenGroup implements Transaction.Effects {
       if (!port.equals(old)) {
         state.store.remove(old);
         state.store.add(port);
-        effect.saved(port, false);
+        effect.saved(port, null, false);
         kept = true;
       }
     }
   }
 
   @Override
-  public void saved(Resource resource, boolean created) {
+  public void saved(Resource resource, byte @Nullable [] encoded, boolean created) {
     if (created && resource instanceof Switch node) {
       Switch tombstone = state.tombstones.remove(node.datapathId());
       if (tombstone != null) {
@@ -164,7 +161,7 @@ final class OpenGroup implements Transaction.Effects {
         state.successions.add(tombstone, node, IntStream.concat(left, carried));
       }
     }
-    effect.saved(resource, created);
+    effect.saved(resource, encoded, created);
   }
 
   @Override
@@ -172,7 +169,7 @@ final class OpenGroup implements Transaction.Effects {
     if (resource instanceof Switch node) {
       Switch tombstone = node.tombstone(state.revision);
       state.tombstones.add(tombstone, state.position.group() + 1);
-      effect.saved(tombstone, false);
+      effect.saved(tombstone, null, false);
       return;
     }
     if (resource instanceof Tenant) {
@@ -188,14 +185,11 @@ final class OpenGroup implements Transaction.Effects {
     }
     state.tombstones.removeSettled().forEach(effect::deleted);
     List<ConfigRecord> records = effect.records();
-    List<byte[]> encoded = new ArrayList<>(records.size());
-    ByteBuf scratch = Unpooled.buffer(128);
+    List<byte[]> encoded = effect.encoded();
     Position last = state.position;
     long chain = Digests.HASH.hashLongLongToLong(last.chain(), last.group());
-    for (ConfigRecord record : records) {
-      record.writeTo(scratch.clear());
-      encoded.add(ByteBufUtil.getBytes(scratch));
-      chain = Digests.chain(chain, encoded.getLast());
+    for (byte[] record : encoded) {
+      chain = Digests.chain(chain, record);
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
     return new Group(

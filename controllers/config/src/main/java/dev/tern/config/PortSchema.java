@@ -178,13 +178,16 @@ final class PortSchema extends Schema<Port> {
     if (at != null) {
       claims.add(OFPORTS.claim(at.switchKey(), at.ofport()));
     }
-    for (Binding each : port.bindings()) {
+    List<Binding> bindings = port.bindings();
+    for (int i = 0; i < bindings.size(); i++) {
+      Binding each = bindings.get(i);
       claims.add(SEATS.claim(each.switchKey(), each.seat()));
       if (each.zone() != each.seat()) {
         claims.add(SEATS.claim(each.switchKey(), each.zone()));
       }
     }
-    for (AddressPair pair : port.pairs()) {
+    for (int i = 0; i < port.pairs().size(); i++) {
+      AddressPair pair = port.pairs().get(i);
       if (pair.slot() != AddressPair.NO_SLOT) {
         claims.add(AddressPairs.claim(port.subnet(), pair.range(), pair.slot()));
       }

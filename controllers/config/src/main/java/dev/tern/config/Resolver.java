@@ -23,7 +23,12 @@ record Resolver(
   }
 
   int tenantOf(Draft draft) {
-    int key = key(draft, "tenant", Kind.TENANT, draft.name.tenant());
+    int key = draft.resolved.getOrDefault(Field.IDS, Resource.NO_KEY);
+    if (key != Resource.NO_KEY) {
+      return key;
+    }
+    key = key(draft, "tenant", Kind.TENANT, draft.name.tenant());
+    draft.resolved.put(Field.IDS, key);
     Resource continued = draft.continued();
     if (continued != null && continued.tenant() != key) {
       throw inUse(drafts.find(ResourceName.ofTenant(draft.name.tenant())), draft.name);
@@ -77,7 +82,12 @@ record Resolver(
   /** The key of what the draft's reference names, or {@link Resource#NO_KEY}. */
   int key(Draft from, Field<String> reference) {
     String name = from.fields().get(reference);
-    return name == null ? Resource.NO_KEY : key(from, reference.name(), reference, name);
+    int key = from.resolved.getOrDefault(reference.id(), Resource.NO_KEY);
+    if (name != null && key == Resource.NO_KEY) {
+      key = key(from, reference.name(), reference, name);
+      from.resolved.put(reference.id(), key);
+    }
+    return name == null ? Resource.NO_KEY : key;
   }
 
   /** The key of a name that the draft has at this path. */

@@ -8,16 +8,13 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
-import dev.tern.node.Wire;
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +33,17 @@ final class RewriteEstimate {
   /** Up to this many rules for one switch are not worth keeping track of. */
   private static final int FEW = 100;
 
+  private static final int SHORT_LIST = 8;
+
   /** A tenant's shared rules or a security group's, which lie on the switches of some ports. */
   private static final class Spread {
     final int tenant;
 
+    /** Or {@link RuleEstimate#ANY_GROUP} for the shared rules. */
+    final int group;
+
     /** By switch, the ports that it gains. */
-    final Int2IntMap ports = new Int2IntOpenHashMap(2);
+    final SmallMap ports = new SmallMap();
 
     /** The rules that it gains, and those that it adds or removes. */
     long gained;
@@ -51,7 +53,8 @@ final class RewriteEstimate {
     /** The part of that which a security group had before and still has. */
     long unchanged;
 
-    Spread(int tenant) {
+    Spread(int tenant, int group) {
+      this.group = group;
       this.tenant = tenant;
     }
 
@@ -71,11 +74,13 @@ final class RewriteEstimate {
   }
 
   private final Store store;
-  private final Map<Integer, Spread> tenants = new HashMap<>(2);
-  private final Map<Integer, Spread> groups = new HashMap<>(2);
+  private final List<Spread> spreads = new ArrayList<>(2);
+
+  /** Numbers them by tenant and group. */
+  private final SmallMap places = new SmallMap();
 
   /** By the key of each drafted subnet, the network that it was on. */
-  private final Map<Integer, Integer> networksBefore = new HashMap<>(2);
+  private final SmallMap networksBefore = new SmallMap();
 
   private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
   private long work;
@@ -102,8 +107,13 @@ final class RewriteEstimate {
     if (move != null) {
       move.forEach((before, after) -> estimate.count(before, after, before));
     }
-    estimate.tenants.values().forEach(estimate::addTenant);
-    estimate.groups.forEach(estimate::addGroup);
+    for (Spread spread : estimate.spreads) {
+      if (spread.group == RuleEstimate.ANY_GROUP) {
+        estimate.addTenant(spread);
+      } else {
+        estimate.addGroup(spread.group, spread);
+      }
+    }
     return estimate;
   }
 
@@ -130,50 +140,75 @@ final class RewriteEstimate {
       if (continued instanceof Port old && after instanceof Port now) {
         kept = sameAddress(old, now) || sameLocation(old, now) ? 1 : 0;
       } else if (continued instanceof SecurityGroup old && after instanceof SecurityGroup now) {
-        var had = Set.copyOf(old.rules());
-        var both = now.rules().stream().distinct().filter(had::contains).toList();
-        spread(groups, now.key(), now).unchanged =
-            2L * RuleEstimate.filters(new SecurityGroup(0, 0, "", 0, both));
+        spread(now.tenant(), now.key()).unchanged = 2L * RuleEstimate.filters(shared(old, now));
       }
     }
     count(before, -1, kept);
     count(after, 1, kept);
   }
 
+  /** A group of the rules that both have, each once. Hashing pays only for long lists. */
+  private static SecurityGroup shared(SecurityGroup old, SecurityGroup now) {
+    Collection<SecurityGroup.Rule> had =
+        old.rules().size() > SHORT_LIST ? new HashSet<>(old.rules()) : old.rules();
+    Collection<SecurityGroup.Rule> both =
+        had.size() > SHORT_LIST ? new HashSet<>() : new ArrayList<>();
+    for (SecurityGroup.Rule rule : now.rules()) {
+      if (had.contains(rule) && !both.contains(rule)) {
+        both.add(rule);
+      }
+    }
+    return new SecurityGroup(0, 0, "", 0, List.copyOf(both));
+  }
+
   private void count(@Nullable Resource resource, int sign, int kept) {
     if (resource instanceof SecurityGroup group) {
-      spread(groups, group.key(), group).count(RuleEstimate.filters(group), sign, 0);
-    } else if (resource != null && sharedRules(resource) + localRules(resource) > 0) {
-      Spread tenant = spread(tenants, resource.tenant(), resource);
-      tenant.count(sharedRules(resource), sign, kept);
-      work += (1L + DISTINCT_WEIGHT) * localRules(resource);
-      for (Port.Binding binding : resource.bindings()) {
+      spread(group.tenant(), group.key()).count(RuleEstimate.filters(group), sign, 0);
+    } else if (resource != null) {
+      int shared = sharedRules(resource);
+      int local = localRules(resource);
+      if (shared + local == 0) {
+        return;
+      }
+      Spread tenant = spread(resource.tenant(), RuleEstimate.ANY_GROUP);
+      tenant.count(shared, sign, kept);
+      work += (1L + DISTINCT_WEIGHT) * local;
+      List<Port.Binding> bindings = resource.bindings();
+      for (int i = 0; i < bindings.size(); i++) {
+        Port.Binding binding = bindings.get(i);
         int at = binding.switchKey();
-        tenant.ports.mergeInt(at, sign, Integer::sum);
+        tenant.ports.addTo(at, sign);
         if (resource instanceof Port port && port.enabled() && port.filtered()) {
-          for (int group : port.securityGroups()) {
-            spread(groups, group, port).ports.mergeInt(at, sign, Integer::sum);
+          for (int k = 0; k < port.securityGroups().size(); k++) {
+            int group = port.securityGroups().get(k);
+            spread(port.tenant(), group).ports.addTo(at, sign);
           }
         }
       }
     }
   }
 
-  private static Spread spread(Map<Integer, Spread> all, int key, Resource owned) {
-    return all.computeIfAbsent(key, _ -> new Spread(owned.tenant()));
+  private Spread spread(int tenant, int group) {
+    int place = places.enter((long) tenant << Integer.SIZE | group);
+    if (place == spreads.size()) {
+      spreads.add(new Spread(tenant, group));
+    }
+    return spreads.get(place);
   }
 
   private void addTenant(Spread tenant) {
     RuleEstimate after = store.holdings(tenant.tenant).estimate();
     int joined = 0;
     int left = 0;
-    for (Int2IntMap.Entry gain : tenant.ports.int2IntEntrySet()) {
-      if (gain.getIntValue() != 0) {
-        int ports = after.portsOn(gain.getIntKey());
-        joined += ports == gain.getIntValue() ? 1 : 0;
+    for (int i = 0; i < tenant.ports.size(); i++) {
+      int at = (int) tenant.ports.key(i);
+      int gain = tenant.ports.value(i);
+      if (gain != 0) {
+        int ports = after.portsOn(at);
+        joined += ports == gain ? 1 : 0;
         left += ports == 0 ? 1 : 0;
-        if (ports == 0 || ports == gain.getIntValue()) {
-          load(gain.getIntKey(), after.shared() - (ports == 0 ? tenant.gained : tenant.rewritten));
+        if (ports == 0 || ports == gain) {
+          load(at, after.shared() - (ports == 0 ? tenant.gained : tenant.rewritten));
         }
       }
     }
@@ -191,11 +226,11 @@ final class RewriteEstimate {
     int switches = after.switchesOf(key);
     int joined = 0;
     int left = 0;
-    for (Int2IntMap.Entry entry : group.ports.int2IntEntrySet()) {
-      int gain = entry.getIntValue();
+    for (int i = 0; i < group.ports.size(); i++) {
+      int gain = group.ports.value(i);
       joined += gain > 0 ? 1 : 0;
       left += gain < 0 ? 1 : 0;
-      load(entry.getIntKey(), gain == 0 ? 0 : rules - (gain < 0 ? group.gained : 0));
+      load((int) group.ports.key(i), gain == 0 ? 0 : rules - (gain < 0 ? group.gained : 0));
     }
     // New rules count on every switch with a member, so those that join are among them.
     int others = group.rewritten > 0 ? 0 : joined;
@@ -225,7 +260,7 @@ final class RewriteEstimate {
   private boolean sameRules(Resource before, Resource after) {
     return before instanceof Port(_, _, _, _, _, _, _, _, _, _, _, _, _, _, _)
         ? sameAddress((Port) before, (Port) after) && sameLocation((Port) before, (Port) after)
-        : Arrays.equals(Wire.toBytes(before::writeFields), Wire.toBytes(after::writeFields));
+        : store.sameFields(before, after);
   }
 
   /** Of a port's two shared rules, one gives its address and the other its location. */
@@ -243,12 +278,12 @@ final class RewriteEstimate {
 
   /** What both rules depend on. */
   private boolean sameInterface(Port old, Port now) {
-    Integer networkBefore = networksBefore.get(old.subnet());
+    int networkBefore = networksBefore.getOrDefault(old.subnet(), Resource.NO_KEY);
     return (old.binding() == null) == (now.binding() == null)
         && old.enabled() == now.enabled()
         && old.mac() == now.mac()
         && old.pairs().equals(now.pairs())
-        && (networkBefore == null ? network(old) : networkBefore) == network(now);
+        && (networkBefore == Resource.NO_KEY ? network(old) : networkBefore) == network(now);
   }
 
   private int network(Port port) {

@@ -134,7 +134,8 @@ public final class RuleEstimate {
   /** What a security group puts on each switch with a member. */
   static int filters(SecurityGroup group) {
     int rules = 0;
-    for (SecurityGroup.Rule rule : group.rules()) {
+    for (int i = 0; i < group.rules().size(); i++) {
+      SecurityGroup.Rule rule = group.rules().get(i);
       rules += masks(rule);
     }
     return rules;
@@ -178,7 +179,9 @@ public final class RuleEstimate {
       filters += rules;
       placedFilters += (long) rules * switchesOf(group.key());
     }
-    for (Port.Binding binding : resource.bindings()) {
+    List<Port.Binding> bindings = resource.bindings();
+    for (int i = 0; i < bindings.size(); i++) {
+      Port.Binding binding = bindings.get(i);
       count(binding, groups(resource), sign);
     }
   }
@@ -187,7 +190,8 @@ public final class RuleEstimate {
     if (add(ANY_GROUP, binding.switchKey(), sign)) {
       switches += sign;
     }
-    for (int group : groups) {
+    for (int k = 0; k < groups.size(); k++) {
+      int group = groups.get(k);
       if (add(group, binding.switchKey(), sign)) {
         add(group, SWITCHES, sign);
         placedFilters += (long) sign * filtersOf(group);

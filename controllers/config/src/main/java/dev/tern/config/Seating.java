@@ -43,7 +43,9 @@ final class Seating {
   void vacate(List<Draft> drafts) {
     for (Draft draft : drafts) {
       if (draft.before != null) {
-        for (Binding old : draft.before.bindings()) {
+        List<Binding> bindings = draft.before.bindings();
+        for (int i = 0; i < bindings.size(); i++) {
+          Binding old = bindings.get(i);
           Switch node = switchOf(old);
           vacated.put(slot(node, old.seat()), draft.before.tenant());
           vacated.put(slot(node, old.zone()), draft.before.tenant());

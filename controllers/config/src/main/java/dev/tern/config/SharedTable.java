@@ -105,7 +105,7 @@ final class SharedTable<V> {
     int page = page(hash);
     int slot = (int) hash & mask;
     return objects == null
-        ? pages[page][HEAD + 2 * slot]
+        ? pages[page][HEAD + 2 * slot] + pages[page][HEAD + 2 * ((slot + 4) & mask)]
         : pages[page][HEAD + slot] + (objects[page][slot] == null ? 0 : 1);
   }
 

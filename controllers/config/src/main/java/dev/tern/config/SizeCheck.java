@@ -5,19 +5,14 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Holds a change's end state to quotas and limits. Only growth is refused, so a tenant whose quota
  * was lowered can still edit and shrink.
  */
 final class SizeCheck {
-  private record Counted(String tenant, Kind kind) {}
-
   private final Store store;
   private final Collection<Draft> drafts;
-  private final Map<Counted, Integer> countsBefore = new HashMap<>(2);
 
   /** Made before the store is touched. */
   SizeCheck(Store store, Collection<Draft> drafts) {
@@ -25,7 +20,7 @@ final class SizeCheck {
     this.drafts = drafts;
     for (Draft draft : drafts) {
       if (isNew(draft)) {
-        countsBefore.computeIfAbsent(counted(draft), _ -> store.countAround(draft.name));
+        draft.countBefore = store.countAround(draft.name);
       }
     }
   }
@@ -80,7 +75,7 @@ final class SizeCheck {
     }
     if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
         && count > tenant.quota().of(kind)
-        && count > countsBefore.getOrDefault(counted(draft), 0)) {
+        && count > draft.countBefore) {
       throw new Refusal(
           Code.QUOTA, having(draft, count) + ", and its quota is " + tenant.quota().of(kind));
     }
@@ -127,9 +122,5 @@ final class SizeCheck {
 
   private static boolean isNew(Draft draft) {
     return draft.live && draft.before == null;
-  }
-
-  private static Counted counted(Draft draft) {
-    return new Counted(draft.name.tenant(), draft.name.kind());
   }
 }

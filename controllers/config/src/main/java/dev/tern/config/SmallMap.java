@@ -54,7 +54,7 @@ final class SmallMap {
       return place;
     }
     if (2 * size == pairs.length) {
-      pairs = size == 0 ? new long[4] : Arrays.copyOf(pairs, 4 * size);
+      pairs = size == 0 ? new long[6] : Arrays.copyOf(pairs, 4 * size);
     }
     pairs[2 * size++] = key;
     if (size > MOST_SCANNED) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
@@ -40,8 +41,6 @@ final class Store implements Resources {
 
   private static final int RECENT_BITS = 8;
 
-  private record Known(long id, Resource resource) {}
-
   final Directory<Holdings> tenants;
   final Directory<Host> switches;
 
@@ -64,7 +63,10 @@ final class Store implements Resources {
   private long recordsEdition = SharedTable.newEdition();
 
   /** Resources that were decoded or added lately, by {@link #slot}. Readers may race to set it. */
-  private final @Nullable Known[] recent = new Known[1 << RECENT_BITS];
+  private final @Nullable Resource[] recent = new Resource[1 << RECENT_BITS];
+
+  /** Their keys, so that a miss need not fetch the resource that it finds. */
+  private final int[] recentKeys = new int[recent.length];
 
   /** The tenant that was used last, where a key is looked for first. */
   private int current;
@@ -237,12 +239,13 @@ final class Store implements Resources {
   }
 
   private @Nullable Resource known(long id) {
-    Known known = recent[slot(id)];
-    return known != null && known.id == id ? known.resource : null;
+    Resource known = recentKeys[slot(id)] == (int) id ? recent[slot(id)] : null;
+    return known != null && id(known) == id ? known : null;
   }
 
   private Resource keep(long id, Resource resource) {
-    recent[slot(id)] = new Known(id, resource);
+    recentKeys[slot(id)] = (int) id;
+    recent[slot(id)] = resource;
     return resource;
   }
 
@@ -393,14 +396,18 @@ final class Store implements Resources {
     add(resource, claimsOf(resource));
   }
 
-  /** For a caller that has the {@link #claimsOf} the resource at hand. */
-  void add(Resource resource, List<Claim> claimed) {
+  /**
+   * For a caller that has the {@link #claimsOf} the resource at hand.
+   *
+   * @return the record that puts it, if it is held as bytes
+   */
+  byte @Nullable [] add(Resource resource, List<Claim> claimed) {
     long id = id(resource);
     Directory<?> directory = directory(kindOf(id));
     if (directory != null) {
       enter(resource);
       directory.sort(resource);
-      return;
+      return null;
     }
     Holdings holdings = toWrite(resource.tenant());
     ResourceCodec.write(scratch.clear(), resource);
@@ -409,6 +416,7 @@ final class Store implements Resources {
     key(id, holdings.key, true);
     link(holdings, row, id, resource, claimed, true);
     var _ = keep(id, resource);
+    return ConfigRecord.Put.encode(scratch.array(), 0, scratch.writerIndex());
   }
 
   /** Adds a switch or a tenant, but for {@link Directory#sort}. */

@@ -99,7 +99,8 @@ final class TaggedIndex {
 
   /** Starts to fetch the memory that the tag needs. See {@link LookAhead}. */
   long touch(long tag) {
-    return slots[home(tag)];
+    int slot = home(tag);
+    return slots[slot] + slots[Math.min(slot + 8, slots.length - 1)];
   }
 
   /** The same for all of it, if it is small. */

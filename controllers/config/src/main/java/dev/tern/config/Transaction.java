@@ -11,12 +11,8 @@ import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
-import dev.tern.node.Wire;
-import it.unimi.dsi.fastutil.objects.Object2ObjectArrayMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -45,7 +41,9 @@ final class Transaction {
   /** Null below {@link FeatureLevel#IDENTITY}. */
   private final @Nullable Seating seating;
 
-  private final Map<KeySpace, Integer> lastKeys = new Object2ObjectArrayMap<>();
+  /** By the {@link Store#index} of a kind, or of the one whose keys it shares. */
+  private final SmallMap lastKeys = new SmallMap();
+
   private final List<Resource> removed = new ArrayList<>(2);
   private final List<Resource> added = new ArrayList<>(2);
   private @Nullable SubnetMove carried;
@@ -105,8 +103,8 @@ final class Transaction {
               revision,
               levels.current(),
               new Outlets(store, drafts, seating));
-      for (Kind kind : Operation.KINDS) {
-        putIn(kind, resolver);
+      for (int kind = 0; kind < Operation.KINDS.size(); kind++) {
+        putIn(Operation.KINDS.get(kind), resolver);
       }
       for (Draft draft : drafts.all()) {
         checkUnreferenced(draft);
@@ -154,7 +152,9 @@ final class Transaction {
 
   /** Records the allocations and releases, and passes on each resource that changed. */
   void commit(Effects effects) {
-    lastKeys.forEach(KeySpace::advanceTo);
+    for (int i = 0; i < lastKeys.size(); i++) {
+      numbers.keys(Operation.KINDS.get((int) lastKeys.key(i))).advanceTo(lastKeys.value(i));
+    }
     ports.commit(drafts.of(Kind.PORT), group, revision);
     if (seating != null) {
       seating.commit(group, revision);
@@ -177,11 +177,11 @@ final class Transaction {
     }
     for (Draft draft : drafts.all()) {
       if (draft.after != null && !draft.after.equals(draft.before)) {
-        effects.saved(draft.after, draft.continued() == null);
+        effects.saved(draft.after, draft.encoded, draft.continued() == null);
       }
     }
     if (carried != null) {
-      carried.rewritten().forEach(port -> effects.saved(port, false));
+      carried.rewritten().forEach(port -> effects.saved(port, null, false));
     }
   }
 
@@ -189,7 +189,8 @@ final class Transaction {
   interface Effects {
     void deleted(Resource resource);
 
-    void saved(Resource resource, boolean created);
+    /** Takes the bytes of its record too, if they are at hand. */
+    void saved(Resource resource, byte @Nullable [] encoded, boolean created);
   }
 
   /** The answer, while the store holds the change. */
@@ -274,11 +275,12 @@ final class Transaction {
       Kind kind = draft.name.kind();
       Kind sharing = kind == Kind.NETWORK ? Kind.ROUTER : kind == Kind.ROUTER ? Kind.NETWORK : kind;
       KeySpace space = numbers.keys(kind);
+      int index = Math.min(Store.index(kind), Store.index(sharing));
       draft.key =
           space.next(
-              lastKeys.getOrDefault(space, space.last()),
+              lastKeys.getOrDefault(index, space.last()),
               key -> store.has(kind, key) || (sharing != kind && store.has(sharing, key)));
-      lastKeys.put(space, draft.key);
+      lastKeys.put(index, draft.key);
     }
   }
 
@@ -317,7 +319,8 @@ final class Transaction {
       }
       resource = unlessSame(draft, resource);
       List<Claim> claims = store.claimsOf(resource);
-      for (Claim claim : claims) {
+      for (int i = 0; i < claims.size(); i++) {
+        Claim claim = claims.get(i);
         Resource owner = store.owner(claim);
         if (owner != null) {
           String holder =
@@ -343,7 +346,7 @@ final class Transaction {
         checkOverlap(subnet, Kind.ROUTER, subnet.router());
       }
       long filtersBefore = store.placedFilters(resource.tenant());
-      store.add(resource, claims);
+      draft.encoded = store.add(resource, claims);
       added.add(resource);
       filtersPlaced += store.placedFilters(resource.tenant()) - filtersBefore;
       SizeCheck.checkFiltersPlaced(filtersPlaced);
@@ -359,8 +362,7 @@ final class Transaction {
     if (old == null || !draft.revised || levels.current() < FeatureLevel.GUESTS) {
       return written;
     }
-    if (Arrays.equals(Wire.toBytes(old::writeFields), Wire.toBytes(written::writeFields))
-        && Notes.of(draft).equals(store.notes(old))) {
+    if (store.sameFields(old, written) && Notes.of(draft).equals(store.notes(old))) {
       return old;
     }
     if (draft.staleRead != 0) {
