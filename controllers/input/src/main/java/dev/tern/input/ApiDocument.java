@@ -18,7 +18,14 @@ import tools.jackson.databind.node.ObjectNode;
 final class ApiDocument {
   private static final List<String> WRITE_PARAMETERS =
       List.of(
-          "changeWait", "timeout", "dry_run", "key", "if_match", "if_none_match", "if_revision");
+          "changeWait",
+          "timeout",
+          "dry_run",
+          "spare_running",
+          "key",
+          "if_match",
+          "if_none_match",
+          "if_revision");
 
   private final ObjectNode paths;
   private final ObjectNode schemas;

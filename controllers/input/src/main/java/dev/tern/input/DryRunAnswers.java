@@ -5,7 +5,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.config.Catalog;
 import dev.tern.config.DryRun;
 import dev.tern.config.Operation;
+import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
+import dev.tern.config.UpPorts;
 import dev.tern.config.View;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.Installs;
@@ -32,6 +34,34 @@ record DryRunAnswers(
         .caughtUp()
         .thenCompose(_ -> Workers.ifWanted(call, workers.compiler(call), () -> tryOut(call, ops)))
         .thenCompose(answer -> answer);
+  }
+
+  /**
+   * Fails if the change would cut off a running guest. One that is refused anyway passes, since the
+   * log may know it for a retry.
+   */
+  CompletableFuture<Boolean> spare(Call call, List<Operation> ops) {
+    return configuration
+        .caughtUp()
+        .thenCompose(
+            _ ->
+                Workers.ifWanted(
+                    call,
+                    workers.bulk(call),
+                    () -> {
+                      UpPorts up = configuration.upPorts();
+                      try {
+                        Cutoff.refuseAny(
+                            up.switches().isEmpty()
+                                ? List.of()
+                                : Cutoff.of(configuration.dryRun(call, ops), up));
+                      } catch (Refusal refusal) {
+                        if (refusal.problem().temporary()) {
+                          throw refusal;
+                        }
+                      }
+                      return true;
+                    }));
   }
 
   private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {

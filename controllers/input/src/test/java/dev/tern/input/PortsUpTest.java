@@ -109,6 +109,39 @@ class PortsUpTest {
   }
 
   @Test
+  void aChangeThatWouldCutOffARunningGuestSaysSoAndCanBeRefused() {
+    addSwitches(2);
+    api.addTenant("acme");
+    api.change("", put("port", "acme/runs", ON_0)).ok();
+    chassis.plugAll();
+    String port = "/v1/tenants/acme/ports/runs";
+    assertThat(api.get(port + "?wait=up&timeout=60s").ok().get("up").asBoolean()).isTrue();
+    api.change("?spare_running", put("port", "acme/stopped", ON_0)).ok();
+    for (String call :
+        List.of(
+            "DELETE /v1/tenants/acme?cascade& ",
+            "DELETE /v1/switches/hv-0?cascade& ",
+            "DELETE " + port + "? ",
+            "PATCH /v1/tenants/acme/subnets/web? {'cidr':'10.9.0.0/16'}",
+            "PATCH /v1/switches/hv-0? {'datapath_id':'00000000000fffff'}",
+            "PATCH " + port + "? {'switch':'hv-1'}",
+            "PATCH " + port + "? {'enabled':false}",
+            "PATCH " + port + "? {'iface_id':'x'}",
+            "PATCH " + port + "? {'mac':'02:00:00:00:00:01'}")) {
+      String[] parts = call.split(" ", 3);
+      JsonNode cut =
+          api.send(parts[0], parts[1] + "spare_running", parts[2]).expect(409).get("cuts_off");
+      assertThat(cut.findValuesAsString("name")).as(call).containsExactly("runs");
+      assertThat(api.send(parts[0], parts[1] + "dry_run", parts[2]).ok().at("/dry_run/cuts_off"))
+          .isEqualTo(cut);
+    }
+    for (String harmless :
+        List.of("{'description': 'x'}", "{'migrating_to': 'hv-1'}", "{'switch': 'hv-1'}")) {
+      api.send("PATCH", port + "?spare_running", harmless).ok();
+    }
+  }
+
+  @Test
   void oneControllerThatHearsIsEnoughForAll() {
     addSwitches(1);
     api.addTenant("acme");
