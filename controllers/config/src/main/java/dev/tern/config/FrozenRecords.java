@@ -14,9 +14,9 @@ import java.util.stream.IntStream;
 /** A store's resources at one moment, as bytes. Any thread may read them. */
 final class FrozenRecords {
   private final Directory<Holdings> tenants;
-  private final Directory<Host> switches;
+  private final Directory<SwitchHoldings> switches;
 
-  FrozenRecords(Directory<Holdings> tenants, Directory<Host> switches) {
+  FrozenRecords(Directory<Holdings> tenants, Directory<SwitchHoldings> switches) {
     this.tenants = tenants;
     this.switches = switches;
   }

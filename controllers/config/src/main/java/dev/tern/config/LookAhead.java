@@ -34,8 +34,8 @@ final class LookAhead {
     final long tenantName;
     final long switchName;
     @Nullable Holdings holdings;
-    @Nullable Host to;
-    @Nullable Host from;
+    @Nullable SwitchHoldings to;
+    @Nullable SwitchHoldings from;
     @Nullable Port old;
     int subnet;
     @Nullable Claim ifaceId;
@@ -123,7 +123,7 @@ final class LookAhead {
     for (int step = 0; step < STEPS; step++) {
       for (int i = 0; i < count; i++) {
         Holdings holdings = guesses[i].holdings;
-        Host to = guesses[i].to;
+        SwitchHoldings to = guesses[i].to;
         sum += (holdings == null ? 0 : holdings.touch(step)) + (to == null ? 0 : to.touch(step));
       }
     }
@@ -180,7 +180,7 @@ final class LookAhead {
     }
     for (int step = 0; step < STEPS; step++) {
       for (int i = 0; i < count; i++) {
-        Host from = guesses[i].from;
+        SwitchHoldings from = guesses[i].from;
         sum += from == null ? 0 : from.touch(step);
       }
     }

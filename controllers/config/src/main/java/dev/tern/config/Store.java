@@ -31,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * checks nothing, but a port's subnet must be present when the port is added or removed.
  *
  * <p>A look-up in a large store costs what its cache misses cost. So each tenant is in one piece,
- * its {@link Holdings}, and so is each switch, its {@link Host}. What a tenant owns is held as
- * bytes and decoded on demand: equal resources need not be the same object.
+ * its {@link Holdings}, and so is each switch, its {@link SwitchHoldings}. What a tenant owns is
+ * held as bytes and decoded on demand: equal resources need not be the same object.
  *
  * <p>Threads may share a store that nobody writes to, and {@link #referrers} counts as writing.
  */
@@ -42,7 +42,7 @@ final class Store implements Resources {
   private static final int RECENT_BITS = 8;
 
   final Directory<Holdings> tenants;
-  final Directory<Host> switches;
+  final Directory<SwitchHoldings> switches;
 
   /** By kind and key, one more than the tenant's key. */
   private final List<SharedTable<Void>> tenantByKey;
@@ -75,7 +75,7 @@ final class Store implements Resources {
 
   Store() {
     tenants = new Directory<>(Holdings::new);
-    switches = new Directory<>(Host::new);
+    switches = new Directory<>(SwitchHoldings::new);
     tenantByKey =
         new ArrayList<>(Collections.nCopies(Operation.KINDS.size(), SharedTable.ofNumbers()));
     claims = Stream.generate(Claims::new).limit(Unique.all().size()).toArray(Claims[]::new);
@@ -356,7 +356,7 @@ final class Store implements Resources {
       }
       return ids;
     }
-    Host host = to.kind() == Kind.SWITCH ? switches.find(to.key()) : null;
+    SwitchHoldings host = to.kind() == Kind.SWITCH ? switches.find(to.key()) : null;
     for (Unique unique : Unique.all()) {
       if (host != null && unique.isReference) {
         host.forEachOwner(unique, ids::add);
@@ -384,7 +384,7 @@ final class Store implements Resources {
     if (!claim.unique().onSwitch) {
       return claims[claim.unique().index].owner(claim.scope(), claim.value());
     }
-    Host host = switches.find(claim.scope());
+    SwitchHoldings host = switches.find(claim.scope());
     return host == null ? Resource.NO_KEY : host.owner(claim);
   }
 
@@ -475,7 +475,7 @@ final class Store implements Resources {
   /** For a claim that is not in a tenant. */
   void hold(Claim claim, long owner) {
     if (claim.unique().onSwitch) {
-      Host host = switches.toWrite(claim.scope(), recordsEdition);
+      SwitchHoldings host = switches.toWrite(claim.scope(), recordsEdition);
       host.set(edition, claim, owner);
       switches.dropIfUnused(host, recordsEdition);
     } else {

@@ -5,14 +5,14 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A switch, and who has each of its numbers. An owner is a {@link Store#id}. */
-final class Host extends Holder {
+final class SwitchHoldings extends Holder {
   private static final int OWNER_BITS = 40;
   private static final int UNIQUE_BITS = 8;
   private static final TaggedIndex NO_OWNERS = new TaggedIndex(OWNER_BITS);
 
   private TaggedIndex owners;
 
-  Host(int key, @Nullable Host other, long writer) {
+  SwitchHoldings(int key, @Nullable SwitchHoldings other, long writer) {
     super(key, other == null ? null : other.owner, writer);
     owners = other == null ? NO_OWNERS : other.owners;
   }
