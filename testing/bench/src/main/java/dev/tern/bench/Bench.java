@@ -96,10 +96,7 @@ public record Bench(
     var chaos = new Chaos(cluster, disturbance.severity(), progress);
     try (var generator = new Load(cluster.access(), load, record, progress);
         var bullies = bullies(cluster, record);
-        var bystanders =
-            bullies == null
-                ? null
-                : new HonestTenants(cluster.access(), switches(cluster), bullies.crowded());
+        var bystanders = bystanders(cluster, bullies);
         var heavy =
             disturbance.scenario() == Scenario.HEAVY
                 ? new HeavyWork(cluster.access(), load, generator.switches())
@@ -113,7 +110,7 @@ public record Bench(
               Thread.ofPlatform().daemon()::start);
       var bullied =
           meter.thenApplyAsync(
-              _ -> bullies == null || bystanders == null ? null : bully(bullies, bystanders),
+              _ -> bystanders == null ? null : bully(bullies, bystanders),
               Thread.ofPlatform().daemon()::start);
       var worked =
           meter.thenApplyAsync(
@@ -145,19 +142,19 @@ public record Bench(
   }
 
   private @Nullable Bullies bullies(LocalCluster cluster, Path record) throws IOException {
-    if (disturbance.scenario() != Scenario.BULLY) {
-      return null;
-    }
-    progress.accept("Loading bullies");
-    return new Bullies(cluster.access(), load, switches(cluster), record);
-  }
+    if (disturbance.scenario() != Scenario.BULLY && disturbance.scenario() != Scenario.CROWD) { return null; } progress.accept("Loading bullies"); return disturbance.scenario() == Scenario.BULLY ? Bullies.ofAllKinds(cluster.access(), load, switches(cluster), record) : Bullies.crowd(cluster.access(), load, switches(cluster), record); }
+
+private @Nullable HonestTenants bystanders(LocalCluster cluster, @Nullable Bullies bullies) {
+ return bullies == null && disturbance.scenario() != Scenario.OVERLOAD ? null : new HonestTenants(cluster.access(), switches(cluster), bullies == null ? 0 : bullies.crowded());
+}
 
   private static List<String> switches(LocalCluster cluster) {
     return cluster.nodes(Role.SWITCH).stream().map(Node::name).toList();
   }
 
   /** The first quarter stays calm, for comparison. */
-  private Map<String, Map<Integer, Long>> bully(Bullies bullies, HonestTenants bystanders) {
+  private @Nullable Map<String, Map<Integer, Long>> bully(@Nullable Bullies bullies, HonestTenants bystanders) {
+if (bullies == null) { var _ = bystanders.beside(() -> { Pause.sleep(load.duration); return true; }); return null; }
     Duration calm = load.duration.dividedBy(4);
     Pause.sleep(calm);
     progress.accept("The bullies begin");

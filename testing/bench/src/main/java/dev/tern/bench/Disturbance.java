@@ -1,5 +1,6 @@
 package dev.tern.bench;
 
+import java.util.concurrent.CompletableFuture;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;
@@ -29,16 +30,14 @@ public record Disturbance(
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
-      case BULLY, TIGHT -> {
-        if (scenario == Scenario.TIGHT) {
-          chaos.squeeze(cluster.nodes(Role.CHASSIS));
-        }
-        if (!targets.isEmpty()) {
-          Pause.sleep(measured.dividedBy(2));
-          List<Node> nodes = choose(cluster);
-          chaos.inflict(Fault.KILL, nodes, hold);
-        }
-      }
+      case BULLY, CROWD -> killAnyTargetsHalfway(cluster, chaos, measured);
+case TIGHT -> { chaos.squeeze(cluster.nodes(Role.CHASSIS)); killAnyTargetsHalfway(cluster, chaos, measured); }
+case OVERLOAD -> {
+ List<Node> logical = cluster.nodes(Role.LOGICAL);
+ var slowed = CompletableFuture.runAsync(() -> chaos.inflict(Fault.SLOW, logical, measured), Thread.ofPlatform().daemon()::start);
+ killAnyTargetsHalfway(cluster, chaos, measured);
+ Bench.await(slowed);
+}
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
@@ -59,7 +58,11 @@ public record Disturbance(
     }
   }
 
-  List<Node> choose(LocalCluster cluster) {
+  private void killAnyTargetsHalfway(LocalCluster cluster, Chaos chaos, Duration measured) {
+ if (!targets.isEmpty()) { Pause.sleep(measured.dividedBy(2)); chaos.inflict(Fault.KILL, choose(cluster), hold); }
+}
+
+List<Node> choose(LocalCluster cluster) {
     return new Targets(cluster, new Random(seed))
         .select(targets.isEmpty() ? scenario.defaultTargets() : targets);
   }

@@ -35,7 +35,11 @@ public enum Scenario {
   WIDE(null),
   /** Other tenants do their worst. Nodes are killed only if some are named. */
   BULLY(null),
-  /** Honest heavy work: subnet moves, a drain and an import. */
+  /** Hundreds of tenants write to one switch. Nodes are killed only if some are named. */
+CROWD(null),
+/** The logical layer is slowed, and offered far more than it can take. So too for kills. */
+OVERLOAD(null),
+/** Honest heavy work: subnet moves, a drain and an import. */
   HEAVY(null),
   /** After the load, all controllers restart at once. */
   RESTART_ALL(null),

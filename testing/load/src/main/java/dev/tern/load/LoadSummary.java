@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param answer until the first 200; with {@code --wait}, that is the install time on one clock
  * @param sendLag until the first sending: the generator's own delay, and waits for an earlier
  *     change to the same resource
+ * @param refusal from each sending until its 429
  */
 public record LoadSummary(
     long changes,
@@ -20,7 +21,7 @@ public record LoadSummary(
     long reads,
     Map<String, Long> statuses,
     Latency answer,
-    Latency sendLag,
+    Latency sendLag, Latency refusal,
     @Nullable String firstFailure) {
 
   public String text() {
@@ -33,6 +34,6 @@ public record LoadSummary(
             retried,
             statuses)
         + (firstFailure == null ? "" : "first change not saved: " + firstFailure + "\n")
-        + String.join("\n", Latency.HEADING, answer.row("answer"), sendLag.row("send lag"), "");
+        + String.join("\n", Latency.HEADING, answer.row("answer"), sendLag.row("send lag"), "") + (refusal.count() == 0 ? "" : refusal.row("refusal") + "\n");
   }
 }

@@ -27,6 +27,7 @@ final class Recorder {
 
   private final Histogram answerUs = new Histogram(3);
   private final Histogram sendLagUs = new Histogram(3);
+private final Histogram refusalUs = new Histogram(3);
   private final Map<String, Long> statuses = new TreeMap<>();
   private long changes;
   private long retried;
@@ -55,7 +56,7 @@ final class Recorder {
         reads,
         statuses,
         Latency.of(answerUs),
-        Latency.of(sendLagUs),
+        Latency.of(sendLagUs), Latency.of(refusalUs),
         firstFailure);
   }
 
@@ -92,7 +93,8 @@ final class Recorder {
     }
     changes++;
     retried += exchange.attempts().size() > 1 ? 1 : 0;
-    exchange.attempts().forEach(a -> statuses.merge(label(a), 1L, Long::sum));
+    for (Attempt attempt : exchange.attempts()) { statuses.merge(label(attempt), 1L, Long::sum);
+if (attempt.status() == 429) { refusalUs.recordValue(Math.max(0, attempt.answeredUs() - attempt.sentUs())); } }
     exchange.attempts().stream()
         .mapToLong(Attempt::sentUs)
         .min()
