@@ -52,9 +52,9 @@ import picocli.CommandLine.Option;
       "  bully           other tenants do their worst within the limits; with --targets, those",
       "                  nodes are also killed halfway",
       "  crowd           600 tenants each write 2,000 rules a second to one switch; the same",
-"  overload        the logical layer is slowed, and offered ten times the usual rate, with",
-"                  no retries; the same",
-"  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
+      "  overload        the logical layer is slowed, and offered ten times the usual rate, with",
+      "                  no retries; the same",
+      "  heavy           ten subnet moves at once, a drain of 40 switches and an import of",
       "                  3,000 tenants, with revocations beside them",
       "  restart-all     after the load, all controllers restart: time, and rules rewritten",
       "  refill          after the load, all switches restart empty: time to fill them",
@@ -106,7 +106,10 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     load.surges |= scenario == Scenario.WIDE;
-if (scenario == Scenario.OVERLOAD) { load.rate = load.rate == 0 ? 10 * load.rate() : load.rate; load.retryFor = Duration.ZERO; }
+    if (scenario == Scenario.OVERLOAD) {
+      load.rate = load.rate == 0 ? 10 * load.rate() : load.rate;
+      load.retryFor = Duration.ZERO;
+    }
     if (scenario == Scenario.RATE) {
       return climb();
     }

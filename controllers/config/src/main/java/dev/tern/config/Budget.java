@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What large changes may still spend, as one input controller has worked it out. {@link Spending}
  * counts against the latest. Every number is in here, so none is frozen into the replay of a log.
  *
- * @param seen the last {@link Demand#number} that it accounts for
+ * @param seen the last {@link Footprint#number} that it accounts for
  * @param resources how many the later changes may reach together, before the next is deferred
  * @param full a switch that owes this many rules takes no large change
  * @param owed the rules that switches have yet to write, where those are many

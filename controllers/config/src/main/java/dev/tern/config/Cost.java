@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ticket the one that it came with, or 0
  * @param rules weighted as for {@link Limits#RULES_PER_CHANGE}; 0 unless it was accepted
  * @param span how many switches its first tenant is on, if it was accepted
- * @param demand null if the change is small
+ * @param footprint null if the change is small
  */
 public record Cost(
     String tenant,
@@ -20,7 +20,7 @@ public record Cost(
     long ticket,
     long rules,
     int span,
-    @Nullable Demand demand,
+    @Nullable Footprint footprint,
     Result result) {
   public static String tenantOf(Access caller, List<Operation> ops) {
     return caller.isOperator() && !ops.isEmpty()

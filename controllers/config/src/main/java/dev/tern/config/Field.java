@@ -5,6 +5,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -18,6 +19,10 @@ final class Field<T> {
   final FieldSet<?> set;
   private final int id;
   private final String name;
+
+  /** The name, encoded once for all answers. */
+  final SerializedString printedName;
+
   private final ValueType<T> type;
 
   /** The kind of resource that it names, if any. */
@@ -48,6 +53,7 @@ final class Field<T> {
     this.set = set;
     this.id = Objects.checkIndex(id, IDS);
     this.name = name;
+    printedName = new SerializedString(name);
     this.type = type;
   }
 

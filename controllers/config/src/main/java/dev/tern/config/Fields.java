@@ -114,7 +114,7 @@ public final class Fields {
       if (clears(field)) {
         json.writeNullProperty(field.name());
       } else if (mentions(field)) {
-        print(json.writeName(field.name()), field);
+        print(json.writeName(field.printedName), field);
       }
     }
   }

@@ -39,6 +39,9 @@ public final class Literals {
               + " characters, and this has "
               + text.length());
     }
+    if (isPlainName(text)) {
+      return text;
+    }
     String name = Normalizer.normalize(text, Normalizer.Form.NFC);
     if (!NAME.matcher(name).matches()) {
       throw invalid(
@@ -46,6 +49,17 @@ public final class Literals {
               + " is not a name: use letters, digits, '_', '.' and '-', and do not start with '.' or '-'");
     }
     return name;
+  }
+
+  /** Nearly all names are such, and need neither normalizing nor a pattern. */
+  private static boolean isPlainName(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (!((c >= 'a' && c <= 'z') || (c >= '0' && c <= '9') || (c == '-' && i > 0))) {
+        return false;
+      }
+    }
+    return !text.isEmpty();
   }
 
   static String description(String text) {

@@ -41,7 +41,9 @@ public final class OperationParser {
           }
           List<Operation> ops = null;
           for (String name = body.nextName(); name != null; name = body.nextName()) {
-            Fields.parse(Json.MAPPER.createObjectNode().putNull(name), List.of(), List.of("ops"));
+            if (!name.equals("ops")) {
+              Fields.parse(Json.MAPPER.createObjectNode().putNull(name), List.of(), List.of("ops"));
+            }
             ops =
                 body.nextToken() == JsonToken.START_ARRAY
                     ? operations(() -> body.nextToken() == JsonToken.END_ARRAY ? null : body.tree())

@@ -35,8 +35,8 @@ final class Spending implements Section {
   private @Nullable Budget budget;
   private long lastNumber;
 
-  /** The demands that were met since those that the budget accounts for. */
-  private final List<Demand> since = new ArrayList<>();
+  /** The footprints that were met since those that the budget accounts for. */
+  private final List<Footprint> since = new ArrayList<>();
 
   private final Int2LongOpenHashMap owed = new Int2LongOpenHashMap();
   private long owedInAll;
@@ -44,7 +44,7 @@ final class Spending implements Section {
 
   void follow(Budget next) {
     budget = next;
-    since.removeIf(demand -> demand.number() <= next.seen());
+    since.removeIf(footprint -> footprint.number() <= next.seen());
     owed.clear();
     owed.putAll(next.owed());
     owedInAll = next.owedInAll();
@@ -52,9 +52,9 @@ final class Spending implements Section {
     since.forEach(this::count);
   }
 
-  private void count(Demand demand) {
-    reached += demand.resources();
-    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(demand.bySwitch())) {
+  private void count(Footprint footprint) {
+    reached += footprint.resources();
+    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(footprint.bySwitch())) {
       owed.addTo(at.getIntKey(), at.getLongValue());
       owedInAll += at.getLongValue();
     }
@@ -69,7 +69,7 @@ final class Spending implements Section {
     private int resources;
     private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
 
-    private @Nullable Demand demand;
+    private @Nullable Footprint footprint;
 
     Tab(Store store, List<Operation> ops, long ticket) {
       this.store = store;
@@ -111,18 +111,18 @@ final class Spending implements Section {
     }
 
     /** Counts the change, unless it was deferred. Gives null if it is small. */
-    @Nullable Demand close() {
-      if (demand == null && (resources > 0 || !bySwitch.isEmpty())) {
-        Demand met = new Demand(++lastNumber, resources, bySwitch);
+    @Nullable Footprint close() {
+      if (footprint == null && (resources > 0 || !bySwitch.isEmpty())) {
+        Footprint met = new Footprint(++lastNumber, resources, bySwitch);
         since.add(met);
         count(met);
-        demand = met;
+        footprint = met;
       }
-      return demand;
+      return footprint;
     }
 
     private Deferral defer(Int2LongMap needs) {
-      demand = new Demand(++lastNumber, resources, needs);
+      footprint = new Footprint(++lastNumber, resources, needs);
       return new Deferral(lastNumber);
     }
 
@@ -144,12 +144,12 @@ final class Spending implements Section {
   public Consumer<ByteBuf> capture() {
     Budget latest = budget;
     long number = lastNumber;
-    List<Demand> demands = List.copyOf(since);
+    List<Footprint> footprints = List.copyOf(since);
     return out -> {
       if (latest != null) {
         Wire.writeList(
             out.writeLong(number),
-            demands,
+            footprints,
             (to, each) ->
                 Budget.writeRules(
                     to.writeLong(each.number()).writeInt(each.resources()), each.bySwitch()));
@@ -162,12 +162,12 @@ final class Spending implements Section {
   public void read(ByteBuf in) {
     if (in.isReadable()) {
       lastNumber = in.readLong();
-      List<Demand> demands =
+      List<Footprint> footprints =
           Wire.readList(
-              in, from -> new Demand(from.readLong(), from.readInt(), Budget.readRules(from)));
+              in, from -> new Footprint(from.readLong(), from.readInt(), Budget.readRules(from)));
       follow(Budget.read(in));
-      since.addAll(demands);
-      demands.forEach(this::count);
+      since.addAll(footprints);
+      footprints.forEach(this::count);
     }
   }
 }

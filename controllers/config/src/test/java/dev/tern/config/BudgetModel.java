@@ -9,9 +9,9 @@ public final class BudgetModel {
    * How a change fared.
    *
    * @param drafted whether it got past the count of resources
-   * @param demand null if it is small
+   * @param footprint null if it is small
    */
-  public record Tried(boolean drafted, boolean deferred, Demand demand) {}
+  public record Tried(boolean drafted, boolean deferred, Footprint footprint) {}
 
   private final Spending spending = new Spending();
   private final Store store = new Store();

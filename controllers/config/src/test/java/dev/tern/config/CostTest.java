@@ -43,19 +43,19 @@ class CostTest {
   @Test
   void aMoveIsLaidOnItsTenantsSwitches() {
     Cost move = cost("patch subnet big/s {cidr: '10.1.0.0/16'}");
-    assertThat(move.demand().bySwitch().values()).containsExactly(2010L, 2010L);
-    assertThat(cost("patch port big/p0 {enabled: false}").demand()).isNull();
-    assertThat(cost("patch port big/p0 {switch: 'hv-2'}").demand().bySwitch()).hasSize(1);
+    assertThat(move.footprint().bySwitch().values()).containsExactly(2010L, 2010L);
+    assertThat(cost("patch port big/p0 {enabled: false}").footprint()).isNull();
+    assertThat(cost("patch port big/p0 {switch: 'hv-2'}").footprint().bySwitch()).hasSize(1);
   }
 
   @Test
   void takingOneRuleFromALargeGroupIsLittleForItsSwitches() {
     driver.accept(group(700));
-    assertThat(cost("patch port big/p0 {security_groups: ['g']}").demand().bySwitch().values())
+    assertThat(cost("patch port big/p0 {security_groups: ['g']}").footprint().bySwitch().values())
         .singleElement()
         .matches(rules -> rules > 10_000);
-    assertThat(cost(group(699)).demand()).isNull();
-    assertThat(cost(group(0)).demand().bySwitch()).hasSize(1);
+    assertThat(cost(group(699)).footprint()).isNull();
+    assertThat(cost(group(0)).footprint().bySwitch()).hasSize(1);
   }
 
   @Test
@@ -109,7 +109,7 @@ class CostTest {
     String leave = "patch port big/p0 {security_groups: []}";
     driver.accept(join);
     allow(Long.MAX_VALUE, false, Map.of());
-    long number = cost(leave).demand().number();
+    long number = cost(leave).footprint().number();
     allow(number - 1, false, Map.of(switchKey("hv-0"), 24_000L));
     var image = new ByteArrayOutputStream();
     driver.machine.capture().writeTo(image);

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.config.Budget;
 import dev.tern.config.Cost;
-import dev.tern.config.Demand;
+import dev.tern.config.Footprint;
 import dev.tern.config.Result;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
@@ -293,21 +293,21 @@ final class Admission {
     payer.work += units;
     payer.usedInTurns += cost.ticket() == 0 ? 0 : units;
     fade(payer);
-    Demand demand = cost.demand();
-    if (demand != null || cost.ticket() != 0) {
-      turns.tried(payer, cost.ticket(), demand, change.nanos, now);
+    Footprint footprint = cost.footprint();
+    if (footprint != null || cost.ticket() != 0) {
+      turns.tried(payer, cost.ticket(), footprint, change.nanos, now);
     }
     if (cost.result() instanceof Result.Accepted answer) {
       payer.lastGroup = newestGroup = answer.group();
       newChanges++;
       newUnits += Unwritten.unitsOf(cost.rules());
-      if (demand != null && !demand.bySwitch().isEmpty()) {
-        debts.add(Reach.of(answer), demand.bySwitch(), now);
+      if (footprint != null && !footprint.bySwitch().isEmpty()) {
+        debts.add(Reach.of(answer), footprint.bySwitch(), now);
       }
       var _ = cost.span() >= WIDE ? wide.add(cost.tenant()) : wide.remove(cost.tenant());
-    } else if (demand != null && cost.result() instanceof Result.Deferred) {
+    } else if (footprint != null && cost.result() instanceof Result.Deferred) {
       InputMetrics.DEFERRED.inc();
-      turns.deferred(payer, demand, now);
+      turns.deferred(payer, footprint, now);
     }
   }
 

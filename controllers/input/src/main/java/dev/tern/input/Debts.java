@@ -78,15 +78,28 @@ final class Debts {
   void update(long installed, boolean nobody, long now) {
     nobodyBelow = nobody;
     nowNanos = now;
-    for (Unpaid next; (next = recent.peek()) != null; recent.remove()) {
-      if (next.reach.group() <= installed) {
-        var _ = keep(next, _ -> false);
-      } else if (now - next.sinceNanos > 2 * Deadlines.TICK) {
-        follow(next);
-      } else {
-        break;
+    recent.removeIf(
+        change -> {
+          if (change.reach.group() <= installed) {
+            var _ = keep(change, _ -> false);
+            return true;
+          }
+          long age = now - change.sinceNanos;
+          boolean asks = age > Deadlines.BACKLOG || (age > 2 * Deadlines.TICK && matters(change));
+          if (asks) {
+            follow(change);
+          }
+          return asks;
+        });
+  }
+
+  private boolean matters(Unpaid change) {
+    for (var keys = change.bySwitch.keySet().iterator(); keys.hasNext(); ) {
+      if (owed.get(keys.nextInt()) >= FULL / 2) {
+        return true;
       }
     }
+    return false;
   }
 
   private void follow(Unpaid change) {

@@ -8,6 +8,7 @@ import dev.tern.config.View;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,9 @@ final class PortStates {
    * @param allUp whether a wait has just found every port up, which its answer must not contradict
    */
   List<View> show(List<View> written, boolean allUp) {
-    return written.stream().map(view -> show(view, allUp)).toList();
+    List<View> shown = new ArrayList<>(written);
+    shown.replaceAll(view -> show(view, allUp));
+    return shown;
   }
 
   /** An older member would not take {@code up} back in a write. */

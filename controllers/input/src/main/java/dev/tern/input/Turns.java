@@ -4,7 +4,7 @@ import static java.util.Comparator.comparingDouble;
 
 import dev.tern.config.Budget;
 import dev.tern.config.Budget.Verdict;
-import dev.tern.config.Demand;
+import dev.tern.config.Footprint;
 import dev.tern.config.Limits;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
@@ -30,7 +30,7 @@ final class Turns {
   /** Tenants over their share get one part in this many of the apply thread for large changes. */
   private static final int APPLY_PARTS = 10;
 
-  private record Deferred(Payer payer, Demand needs, long rules, long sinceNanos) {
+  private record Deferred(Payer payer, Footprint needs, long rules, long sinceNanos) {
     /** The payer that has had the least goes first, and among equals the smaller change. */
     double rank() {
       return payer.usedInTurns + (double) Math.min(rules, Debts.FULL) / Payer.UNIT_RULES;
@@ -59,16 +59,16 @@ final class Turns {
   }
 
   /** A large change, or one with a ticket, has kept the apply thread for so long. */
-  void tried(Payer payer, long ticket, @Nullable Demand demand, long nanos, long now) {
+  void tried(Payer payer, long ticket, @Nullable Footprint footprint, long nanos, long now) {
     called.remove(ticket);
-    seen = demand == null ? seen : demand.number();
+    seen = footprint == null ? seen : footprint.number();
     if (payer.overShare) {
       long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * nanos;
       restUntilNanos = now + Math.min(rest, Deadlines.WAIT / 2);
     }
   }
 
-  void deferred(Payer payer, Demand needs, long now) {
+  void deferred(Payer payer, Footprint needs, long now) {
     waiting.put(needs.number(), new Deferred(payer, needs, needs.rules(), now));
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.tern.config.BudgetModel;
 import dev.tern.config.BudgetModel.Tried;
 import dev.tern.config.Cost;
-import dev.tern.config.Demand;
+import dev.tern.config.Footprint;
 import dev.tern.config.Result;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.LaggingSwitch.Condition;
@@ -227,14 +227,14 @@ final class ModelCluster {
     sent.admitted = !tried.deferred();
     deferrals += tried.deferred() ? 1 : 0;
     var hint = new Int2LongOpenHashMap(job.switches, new long[job.switches.length]);
-    Demand demand =
-        tried.drafted() ? tried.demand() : new Demand(tried.demand().number(), 5000, hint);
+    Footprint footprint =
+        tried.drafted() ? tried.footprint() : new Footprint(tried.footprint().number(), 5000, hint);
     int applyMs = !tried.drafted() ? 0 : tried.deferred() ? 2 * job.applyMs : job.applyMs;
     return new Done(
         applyMs,
         () -> {
           Result result =
-              tried.deferred() ? new Result.Deferred(demand.number()) : apply(job, sent);
+              tried.deferred() ? new Result.Deferred(footprint.number()) : apply(job, sent);
           long rules = result instanceof Result.Accepted ? job.rules * job.switches.length : 0;
           var cost =
               new Cost(
@@ -243,7 +243,7 @@ final class ModelCluster {
                   ticket,
                   rules,
                   job.switches.length,
-                  demand,
+                  footprint,
                   result);
           nodes.forEach(
               node ->

@@ -142,19 +142,38 @@ public record Bench(
   }
 
   private @Nullable Bullies bullies(LocalCluster cluster, Path record) throws IOException {
-    if (disturbance.scenario() != Scenario.BULLY && disturbance.scenario() != Scenario.CROWD) { return null; } progress.accept("Loading bullies"); return disturbance.scenario() == Scenario.BULLY ? Bullies.ofAllKinds(cluster.access(), load, switches(cluster), record) : Bullies.crowd(cluster.access(), load, switches(cluster), record); }
+    if (disturbance.scenario() != Scenario.BULLY && disturbance.scenario() != Scenario.CROWD) {
+      return null;
+    }
+    progress.accept("Loading bullies");
+    return disturbance.scenario() == Scenario.BULLY
+        ? Bullies.ofAllKinds(cluster.access(), load, switches(cluster), record)
+        : Bullies.crowd(cluster.access(), load, switches(cluster), record);
+  }
 
-private @Nullable HonestTenants bystanders(LocalCluster cluster, @Nullable Bullies bullies) {
- return bullies == null && disturbance.scenario() != Scenario.OVERLOAD ? null : new HonestTenants(cluster.access(), switches(cluster), bullies == null ? 0 : bullies.crowded());
-}
+  private @Nullable HonestTenants bystanders(LocalCluster cluster, @Nullable Bullies bullies) {
+    return bullies == null && disturbance.scenario() != Scenario.OVERLOAD
+        ? null
+        : new HonestTenants(
+            cluster.access(), switches(cluster), bullies == null ? 0 : bullies.crowded());
+  }
 
   private static List<String> switches(LocalCluster cluster) {
     return cluster.nodes(Role.SWITCH).stream().map(Node::name).toList();
   }
 
   /** The first quarter stays calm, for comparison. */
-  private @Nullable Map<String, Map<Integer, Long>> bully(@Nullable Bullies bullies, HonestTenants bystanders) {
-if (bullies == null) { var _ = bystanders.beside(() -> { Pause.sleep(load.duration); return true; }); return null; }
+  private @Nullable Map<String, Map<Integer, Long>> bully(
+      @Nullable Bullies bullies, HonestTenants bystanders) {
+    if (bullies == null) {
+      var _ =
+          bystanders.beside(
+              () -> {
+                Pause.sleep(load.duration);
+                return true;
+              });
+      return null;
+    }
     Duration calm = load.duration.dividedBy(4);
     Pause.sleep(calm);
     progress.accept("The bullies begin");

@@ -107,8 +107,14 @@ public record BenchReport(
         + (scenario == Scenario.HEAVY
             ? load.statuses().getOrDefault("429", 0L) + " 429s to others; "
             : "")
-        + (scenario == Scenario.OVERLOAD ? format("%.0f saved a second; refusals p50 %.0f ms, p99 %.0f ms; ", load.perSecond() * load.saved() / load.changes(), load.refusal().p50Ms(), load.refusal().p99Ms()) : "")
- + (scenario == Scenario.STUTTER ? format("p90 %.2f ms; ", install.p90Ms()) : "")
+        + (scenario == Scenario.OVERLOAD
+            ? format(
+                "%.0f saved a second; refusals p50 %.0f ms, p99 %.0f ms; ",
+                load.perSecond() * load.saved() / load.changes(),
+                load.refusal().p50Ms(),
+                load.refusal().p99Ms())
+            : "")
+        + (scenario == Scenario.STUTTER ? format("p90 %.2f ms; ", install.p90Ms()) : "")
         + (late() ? "BOUND BROKEN; " : "")
         + (recovery == null
             ? ""

@@ -1,6 +1,5 @@
 package dev.tern.bench;
 
-import java.util.concurrent.CompletableFuture;
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;
@@ -14,6 +13,7 @@ import dev.tern.node.Pause;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A scenario's part while the load is measured. A fault begins a quarter of the way in, so that the
@@ -31,13 +31,19 @@ public record Disturbance(
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
       case BULLY, CROWD -> killAnyTargetsHalfway(cluster, chaos, measured);
-case TIGHT -> { chaos.squeeze(cluster.nodes(Role.CHASSIS)); killAnyTargetsHalfway(cluster, chaos, measured); }
-case OVERLOAD -> {
- List<Node> logical = cluster.nodes(Role.LOGICAL);
- var slowed = CompletableFuture.runAsync(() -> chaos.inflict(Fault.SLOW, logical, measured), Thread.ofPlatform().daemon()::start);
- killAnyTargetsHalfway(cluster, chaos, measured);
- Bench.await(slowed);
-}
+      case TIGHT -> {
+        chaos.squeeze(cluster.nodes(Role.CHASSIS));
+        killAnyTargetsHalfway(cluster, chaos, measured);
+      }
+      case OVERLOAD -> {
+        List<Node> logical = cluster.nodes(Role.LOGICAL);
+        var slowed =
+            CompletableFuture.runAsync(
+                () -> chaos.inflict(Fault.SLOW, logical, measured),
+                Thread.ofPlatform().daemon()::start);
+        killAnyTargetsHalfway(cluster, chaos, measured);
+        Bench.await(slowed);
+      }
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
@@ -59,10 +65,13 @@ case OVERLOAD -> {
   }
 
   private void killAnyTargetsHalfway(LocalCluster cluster, Chaos chaos, Duration measured) {
- if (!targets.isEmpty()) { Pause.sleep(measured.dividedBy(2)); chaos.inflict(Fault.KILL, choose(cluster), hold); }
-}
+    if (!targets.isEmpty()) {
+      Pause.sleep(measured.dividedBy(2));
+      chaos.inflict(Fault.KILL, choose(cluster), hold);
+    }
+  }
 
-List<Node> choose(LocalCluster cluster) {
+  List<Node> choose(LocalCluster cluster) {
     return new Targets(cluster, new Random(seed))
         .select(targets.isEmpty() ? scenario.defaultTargets() : targets);
   }

@@ -36,10 +36,10 @@ public enum Scenario {
   /** Other tenants do their worst. Nodes are killed only if some are named. */
   BULLY(null),
   /** Hundreds of tenants write to one switch. Nodes are killed only if some are named. */
-CROWD(null),
-/** The logical layer is slowed, and offered far more than it can take. So too for kills. */
-OVERLOAD(null),
-/** Honest heavy work: subnet moves, a drain and an import. */
+  CROWD(null),
+  /** The logical layer is slowed, and offered far more than it can take. So too for kills. */
+  OVERLOAD(null),
+  /** Honest heavy work: subnet moves, a drain and an import. */
   HEAVY(null),
   /** After the load, all controllers restart at once. */
   RESTART_ALL(null),

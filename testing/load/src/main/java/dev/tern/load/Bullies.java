@@ -53,19 +53,27 @@ public final class Bullies implements AutoCloseable {
   private final int crowded;
 
   /** Creates the bullies. From scale 0.25 up they have their full size, on ten switches. */
-  public static Bullies ofAllKinds(ApiAccess access, LoadOptions options, List<String> switches, Path record) throws IOException {
+  public static Bullies ofAllKinds(
+      ApiAccess access, LoadOptions options, List<String> switches, Path record)
+      throws IOException {
     int ports = Math.clamp(Math.round(80_000 * options.scale), 100, 19_900);
     int crowded = Math.min(switches.size(), Math.ceilDiv(ports, PORTS_PER_SWITCH));
-    return new Bullies(access, options, BullyScripts.all(switches.subList(0, crowded), ports), crowded, record);
+    return new Bullies(
+        access, options, BullyScripts.all(switches.subList(0, crowded), ports), crowded, record);
   }
 
   /** Creates tenants that together ask far more of the first switch than it can write. */
-  public static Bullies crowd(ApiAccess access, LoadOptions options, List<String> switches, Path record) throws IOException {
+  public static Bullies crowd(
+      ApiAccess access, LoadOptions options, List<String> switches, Path record)
+      throws IOException {
     int tenants = Math.clamp(Math.round(2400 * options.scale), 10, 600);
-    return new Bullies(access, options, BullyScripts.crowd(switches.getFirst(), tenants), 1, record);
+    return new Bullies(
+        access, options, BullyScripts.crowd(switches.getFirst(), tenants), 1, record);
   }
 
-  private Bullies(ApiAccess access, LoadOptions options, List<Script> scripts, int crowded, Path record) throws IOException {
+  private Bullies(
+      ApiAccess access, LoadOptions options, List<Script> scripts, int crowded, Path record)
+      throws IOException {
     this.access = access;
     this.scripts = scripts;
     this.crowded = crowded;

@@ -67,16 +67,18 @@ final class BullyScripts {
   }
 
   /** Many tenants that each have one port on this switch, and none of which asks for much. */
-static List<Script> crowd(String onSwitch, int tenants) {
-  return IntStream.range(0, tenants).mapToObj(i -> new BullyScripts("crowd-" + i, List.of(onSwitch), 1).togglesAGroup()).toList();
-}
+  static List<Script> crowd(String onSwitch, int tenants) {
+    return IntStream.range(0, tenants)
+        .mapToObj(i -> new BullyScripts("crowd-" + i, List.of(onSwitch), 1).togglesAGroup())
+        .toList();
+  }
 
-private Script togglesAGroup() {
-  owns.add(group("web", 80, 81));
-  return script(1, 1, i -> Act.change(List.of(join(0, i % 2 == 0 ? "web" : ""))));
-}
+  private Script togglesAGroup() {
+    owns.add(group("web", 80, 81));
+    return script(1, 1, i -> Act.change(List.of(join(0, i % 2 == 0 ? "web" : ""))));
+  }
 
-private Script movesItsSubnet() {
+  private Script movesItsSubnet() {
     return script(5, 3, i -> Act.change(move(i)));
   }
 

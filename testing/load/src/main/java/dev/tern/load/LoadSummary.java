@@ -21,7 +21,8 @@ public record LoadSummary(
     long reads,
     Map<String, Long> statuses,
     Latency answer,
-    Latency sendLag, Latency refusal,
+    Latency sendLag,
+    Latency refusal,
     @Nullable String firstFailure) {
 
   public String text() {
@@ -34,6 +35,7 @@ public record LoadSummary(
             retried,
             statuses)
         + (firstFailure == null ? "" : "first change not saved: " + firstFailure + "\n")
-        + String.join("\n", Latency.HEADING, answer.row("answer"), sendLag.row("send lag"), "") + (refusal.count() == 0 ? "" : refusal.row("refusal") + "\n");
+        + String.join("\n", Latency.HEADING, answer.row("answer"), sendLag.row("send lag"), "")
+        + (refusal.count() == 0 ? "" : refusal.row("refusal") + "\n");
   }
 }

@@ -27,7 +27,7 @@ final class Recorder {
 
   private final Histogram answerUs = new Histogram(3);
   private final Histogram sendLagUs = new Histogram(3);
-private final Histogram refusalUs = new Histogram(3);
+  private final Histogram refusalUs = new Histogram(3);
   private final Map<String, Long> statuses = new TreeMap<>();
   private long changes;
   private long retried;
@@ -56,7 +56,8 @@ private final Histogram refusalUs = new Histogram(3);
         reads,
         statuses,
         Latency.of(answerUs),
-        Latency.of(sendLagUs), Latency.of(refusalUs),
+        Latency.of(sendLagUs),
+        Latency.of(refusalUs),
         firstFailure);
   }
 
@@ -93,8 +94,12 @@ private final Histogram refusalUs = new Histogram(3);
     }
     changes++;
     retried += exchange.attempts().size() > 1 ? 1 : 0;
-    for (Attempt attempt : exchange.attempts()) { statuses.merge(label(attempt), 1L, Long::sum);
-if (attempt.status() == 429) { refusalUs.recordValue(Math.max(0, attempt.answeredUs() - attempt.sentUs())); } }
+    for (Attempt attempt : exchange.attempts()) {
+      statuses.merge(label(attempt), 1L, Long::sum);
+      if (attempt.status() == 429) {
+        refusalUs.recordValue(Math.max(0, attempt.answeredUs() - attempt.sentUs()));
+      }
+    }
     exchange.attempts().stream()
         .mapToLong(Attempt::sentUs)
         .min()

@@ -53,15 +53,16 @@ class BenchTest {
   }
 
   @Test
-void aCrowdedSwitchHoldsBackNoBystander() {
- JsonNode report = bench("--scenario=crowd", "--duration=2s", "--logical=1", "--chassis=1");
+  void aCrowdedSwitchHoldsBackNoBystander() {
+    JsonNode report = bench("--scenario=crowd", "--duration=2s", "--logical=1", "--chassis=1");
 
- assertThat(report.at("/bullying/answers/crowd/200").asLong()).isPositive();
- assertThat(report.at("/honest/refusals").asLong(-1)).isZero();
- assertThat(report.at("/honest/changes/revoke, same switches/count").asLong()).isPositive();
-}
+    assertThat(report.at("/bullying/answers/crowd/200").asLong()).isPositive();
+    assertThat(report.at("/honest/refusals").asLong(-1)).isZero();
+    assertThat(report.at("/honest/changes/revoke, same switches/count").asLong()).isPositive();
+  }
 
-@Test void heavyWorkIsTimedWithItsBystanders() {
+  @Test
+  void heavyWorkIsTimedWithItsBystanders() {
     JsonNode report = bench("--scenario=heavy", "--duration=4s", "--logical=1", "--chassis=1");
 
     assertThat(report.at("/honest/job_seconds").propertyNames())

@@ -1,24 +1,22 @@
 package dev.tern.node.http;
 
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.ArrayDeque;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +50,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .labelNames("code")
           .withoutExemplars()
           .register();
+  private static final Map<Integer, CounterDataPoint> BY_STATUS = new ConcurrentHashMap<>();
   private static final byte[] EMPTY = {};
+
+  /** More pipelined requests close their connection. One read could otherwise hold thousands. */
+  private static final int MOST_PIPELINED = 128;
 
   /** A body up to this size is not screened. */
   private static final int SHORT_BODY_BYTES = Room.FREE_BYTES;
@@ -79,6 +82,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private byte[] body = EMPTY;
   private int bodyLength;
   private boolean keepAlive;
+  private boolean answered;
+
+  /** How many requests begin among the held messages. */
+  private int pipelined;
+
   private boolean screened;
 
   /** The handler has the current request, to screen it or to answer it. */
@@ -158,6 +166,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (closing) {
       ReferenceCountUtil.release(message);
+    } else if (message instanceof HttpRequest && ++pipelined >= MOST_PIPELINED) {
+      ReferenceCountUtil.release(message);
+      closing = true;
+      channel.close();
     } else {
       held.add((HttpObject) message);
       drain();
@@ -177,6 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       while (!held.isEmpty() && !paused && !closing && channel.isWritable()) {
         HttpObject next = held.remove();
+        pipelined -= next instanceof HttpRequest ? 1 : 0;
         try {
           take(next);
         } finally {
@@ -265,7 +278,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new AtomicReference<>(EMPTY),
         room.lease(lease -> onOwnThread(() -> evict(lease))),
         activeNanos,
-        unreadNanos(),
+        UnreadTime.nanos(channel, !answered, activeNanos),
         channel.eventLoop(),
         new CompletableFuture<>());
   }
@@ -274,11 +287,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
         && request.headers().getAll(HttpHeaderNames.CONTENT_ENCODING).stream()
             .anyMatch(coding -> !coding.isBlank() && !coding.equalsIgnoreCase("identity"));
-  }
-
-  /** Only the kernel knows this, and it includes the wait to be accepted. */
-  private long unreadNanos() {
-    return channel.isOpen() ? TimeUnit.MILLISECONDS.toNanos(channel.tcpInfo().lastDataRecv()) : 0;
   }
 
   private void screen(Request request, long length, boolean awaitsContinue) {
@@ -306,8 +314,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       midBody &= !awaitsContinue;
       finish(refusal);
     } else if (awaitsContinue) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(ResponseBytes.proceed());
     }
     return refusal == null;
   }
@@ -345,9 +352,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return null;
   }
 
-  private void forgetRequest(boolean answered) {
+  private void forgetRequest(boolean withAnswer) {
     if (current != null) {
-      current.over().complete(answered);
+      current.over().complete(withAnswer);
     }
     dispatched = false;
     bodyLength = 0;
@@ -433,18 +440,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     Request request = current;
     boolean head = request != null && request.method().equals("HEAD");
     forgetRequest(true);
-    var message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            Unpooled.wrappedBuffer(head ? EMPTY : response.body()));
-    if (response.status() != HttpResponseStatus.NOT_MODIFIED.code()) {
-      message.headers().set(HttpHeaderNames.CONTENT_TYPE, response.contentType());
-      message.headers().setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length);
-    }
-    response.headers().forEach(message.headers()::set);
-    HttpUtil.setKeepAlive(message, keepAlive);
-    RESPONSES.labelValues(message.status().codeAsText().toString()).inc();
+    answered = true;
+    ByteBuf message = ResponseBytes.of(channel.alloc(), response, !head, !keepAlive);
+    BY_STATUS
+        .computeIfAbsent(response.status(), code -> RESPONSES.labelValues(code.toString()))
+        .inc();
     activeNanos = System.nanoTime();
     // Writing may make the channel writable again, which must not begin the next request yet.
     paused = true;

@@ -13,7 +13,7 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * loop's turn is so long that new clients would wait for seconds in the kernel, unseen.
  */
 public final class HttpServer implements AutoCloseable {
-  /** More pipelined requests close their connection. One read could otherwise hold thousands. */
-  private static final int MOST_UNANSWERED = 128;
-
   private final List<EventLoopGroup> threads;
   private final int port;
 
@@ -56,6 +53,7 @@ public final class HttpServer implements AutoCloseable {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(limits.headBytes())
             .setMaxHeaderSize(limits.headBytes())
+            .setUseRfc9112TransferEncoding(true)
             .setMaxChunkSize(64 << 10);
     var bound =
         new ServerBootstrap()
@@ -80,7 +78,7 @@ public final class HttpServer implements AutoCloseable {
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpServerCodec(decoding, MOST_UNANSWERED),
+                            new HttpRequestDecoder(decoding),
                             new HttpConnection(channel, limits, connections, room, handler));
                   }
                 })

@@ -267,6 +267,12 @@ class HttpServerTest {
   }
 
   @Test
+  void refusesABodyWithTwoLengths() throws Exception {
+    String both = chunked(1).replace("\r\n\r\n3e8", "\r\nContent-Length: 4\r\n\r\n3e8");
+    assertThat(answers(send(both + LAST))).contains("1.1 400").doesNotContain("/last");
+  }
+
+  @Test
   void tellsTheHandlerWhenItsClientLeaves() throws Exception {
     Socket socket = send(post("/park", 0));
     parked.take();

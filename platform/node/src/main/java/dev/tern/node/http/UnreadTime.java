@@ -1,0 +1,41 @@
+package dev.tern.node.http;
+
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * How long requests lay in the kernel before one thread read them. Only the kernel knows. A thread
+ * that was on time a moment ago still is, and need not ask.
+ */
+final class UnreadTime {
+  private static final long MOMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final FastThreadLocal<UnreadTime> OF_THREAD =
+      new FastThreadLocal<>() {
+        @Override
+        protected UnreadTime initialValue() {
+          return new UnreadTime();
+        }
+      };
+
+  private final EpollTcpInfo info = new EpollTcpInfo();
+  private long onTimeUntilNanos = System.nanoTime();
+
+  private UnreadTime() {}
+
+  /**
+   * Call on the channel's thread.
+   *
+   * @param first whether it is the connection's first request, which also waited to be accepted
+   */
+  static long nanos(EpollSocketChannel channel, boolean first, long nowNanos) {
+    UnreadTime own = OF_THREAD.get();
+    if ((!first && nowNanos - own.onTimeUntilNanos < 0) || !channel.isOpen()) {
+      return 0;
+    }
+    long unread = TimeUnit.MILLISECONDS.toNanos(channel.tcpInfo(own.info).lastDataRecv());
+    own.onTimeUntilNanos = unread <= MOMENT_NANOS && !first ? nowNanos + MOMENT_NANOS : nowNanos;
+    return unread;
+  }
+}
