@@ -7,7 +7,8 @@ enum {
 };
 enum {
     RESUBMIT = 14, OUTPUT_FIELD = 15, PUSH = 27, POP = 28,
-    CONJUNCTION = 34, CT = 35, CLONE = 42, CT_CLEAR = 43
+    CONJUNCTION = 34, CT = 35, NAT = 36, CONTROLLER = 37, CLONE = 42, CT_CLEAR = 43,
+    CHECK_LENGTH = 49
 };
 enum { CT_COMMIT = 1, CT_FORCE = 2 };
 enum access { READ, WRITE };
@@ -126,6 +127,39 @@ static enum error format_ct(struct context context, const uint8_t *at, size_t le
     return OK;
 }
 
+static enum error format_nat(struct buffer *out, const uint8_t *at, size_t length)
+{
+    unsigned flags = get16(at + 12);
+    put_string(out, "nat");
+    if (!flags && !get16(at + 14)) {
+        return OK;
+    }
+    if (length != 24 || (flags != 1 && flags != 2) || get16(at + 14) != 1) {
+        return ACTION_BAD_ARGUMENT;
+    }
+    put_string(out, flags == 1 ? "(src=" : "(dst=");
+    term_format(out, &(struct term) {IP_SRC, get32(at + 16), UINT32_MAX});
+    put_string(out, ")");
+    return OK;
+}
+
+/* It must have an id and then a note, and nothing else. */
+static enum error format_controller(struct buffer *out, const uint8_t *at, size_t length)
+{
+    if (length < 32 || get32(at + 16) != 0x10008 || get16(at + 24) != 3 || get16(at + 26) < 5
+        || length - 24 - get16(at + 26) >= 8) {
+        return ACTION_BAD_ARGUMENT;
+    }
+    put_labelled(out, "controller(id=", get16(at + 20));
+    put_string(out, ",userdata");
+    for (size_t i = 28; i < 24u + get16(at + 26); i++) {
+        static const char hex[] = "0123456789abcdef";
+        put_string(out, (char[]) {i == 28 ? '=' : '.', hex[at[i] >> 4], hex[at[i] & 15], 0});
+    }
+    put_string(out, ")");
+    return OK;
+}
+
 static enum error format_extension(struct context context, const uint8_t *at, size_t length)
 {
     struct buffer *out = context.out;
@@ -158,6 +192,15 @@ static enum error format_extension(struct context context, const uint8_t *at, si
         return OK;
     case CT:
         return length < 24 ? ACTION_BAD_LENGTH : format_ct(context, at, length);
+    case NAT:
+        return format_nat(out, at, length);
+    case CONTROLLER:
+        return format_controller(out, at, length);
+    case CHECK_LENGTH:
+        put_labelled(out, "check_pkt_larger(", get16(at + 10));
+        put_string(out, ")->");
+        return length < 24 ? ACTION_BAD_LENGTH
+                           : format_slice(context, at + 14, get16(at + 12), 1, WRITE);
     case CLONE:
         put_string(out, "clone(");
         TRY(format_list(context, at + 16, length - 16));

@@ -100,7 +100,10 @@ final class TenantUpdate implements TenantState.Flips {
     if (before != null
         && record instanceof ConfigRecord.Put(Resource now)
         && !Objects.equals(Pipeline.recipe(before).offers(), Pipeline.recipe(now).offers())) {
-      touched.addAll(state.readersOf(id));
+      for (long reader : state.readersOf(id)) {
+        touched.add(reader);
+        touched.addAll(state.readersOf(reader)); // Its own fact may lead here.
+      }
     }
   }
 

@@ -24,7 +24,7 @@ class RulesVersionTest {
           3,
           "235dbc549a4e47b7",
           4,
-          "7cbb9758f1f2d6dd");
+          "bac09d61980d8bb4");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

@@ -131,6 +131,35 @@ public sealed interface Action {
 
   record CtClear() implements Action {}
 
+  /**
+   * Only among the actions of a {@link Ct}. It gives a new connection this source or destination,
+   * and translates a known one as before. With an address of 0 it does only the latter.
+   */
+  record Nat(boolean source, int address) implements Action {
+    public static final Nat KNOWN = new Nat(false, 0);
+  }
+
+  /**
+   * Sets one bit to whether the frame is longer than this. The rules that called this one do not go
+   * on afterwards.
+   */
+  record CheckLength(int bytes, Slice larger) implements Action {
+    public CheckLength {
+      require(bytes >>> 16 == 0 && larger.bits() == 1, "no such check of length", bytes);
+    }
+  }
+
+  /**
+   * Sends the packet to the connections that have this id.
+   *
+   * @param note bytes that go with it, in hexadecimal
+   */
+  record Controller(int id, String note) implements Action {
+    public Controller {
+      require(id > 0 && id >>> 16 == 0 && !note.isEmpty(), "a note is needed, and an id", id);
+    }
+  }
+
   /** Meets one clause, counted from 1, of the conjunctive match with this CONJ_ID. */
   record Conjunction(int id, int clause, int clauses) implements Action {
     public Conjunction {

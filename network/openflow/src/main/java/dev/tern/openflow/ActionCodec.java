@@ -1,5 +1,7 @@
 package dev.tern.openflow;
 
+import io.netty.buffer.ByteBufUtil;
+import java.util.HexFormat;
 import static dev.tern.openflow.OpenFlowException.unless;
 
 import io.netty.buffer.ByteBuf;
@@ -27,8 +29,23 @@ final class ActionCodec {
   private static final int POP = 28;
   private static final int CONJUNCTION = 34;
   private static final int CT = 35;
-  private static final int CLONE = 42;
+  private static final int NAT = 36;
+ static final int CONTROLLER = 37;
+ private static final int CLONE = 42;
   private static final int CT_CLEAR = 43;
+  private static final int CHECK_LENGTH = 49;
+
+  private static final int NAT_SOURCE = 1;
+  private static final int NAT_DESTINATION = 2;
+  private static final int ONE_ADDRESS = 1;
+
+  /** The headers of a controller action's id and note. The note's own length is added to it. */
+  private static final int ID_PROPERTY = 0x0001_0008;
+
+  private static final int NOTE_PROPERTY = 0x0003_0004;
+
+  /** Where the note starts in a controller action. */
+  static final int NOTE_AT = 28;
 
   private static final int COMMIT = 1;
   private static final int FORCE = 2;
@@ -67,6 +84,18 @@ final class ActionCodec {
       }
       case Action.Push(Slice from) -> writeStack(extension(out, PUSH), from);
       case Action.Pop(Slice to) -> writeStack(extension(out, POP), to);
+      case Action.Nat(boolean source, int address) -> {
+        extension(out, NAT).writeShort(0);
+        if (address != 0) {
+          out.writeShort(source ? NAT_SOURCE : NAT_DESTINATION).writeShort(ONE_ADDRESS).writeInt(address);
+        }
+      }
+      case Action.CheckLength(int bytes, Slice larger) ->
+          extension(out, CHECK_LENGTH).writeShort(bytes).writeShort(larger.offset()).writeInt(Oxm.header(larger.field()));
+      case Action.Controller(int id, String note) -> {
+        extension(out, CONTROLLER).writeZero(6).writeInt(ID_PROPERTY).writeInt(id << 16);
+        out.writeInt(NOTE_PROPERTY + note.length() / 2).writeBytes(HexFormat.of().parseHex(note));
+      }
       case Action.DecTtl _ -> begin(out, DEC_TTL);
       case Action.CtClear _ -> extension(out, CT_CLEAR);
       case Action.Clone(List<Action> actions) -> write(extension(out, CLONE).writeZero(6), actions);
@@ -160,8 +189,35 @@ final class ActionCodec {
       case CT -> readCt(in, depth);
       case CLONE -> new Action.Clone(read(in.skipBytes(6), depth + 1));
       case CT_CLEAR -> Action.CT_CLEAR;
+      case NAT -> readNat(in);
+      case CHECK_LENGTH -> {
+        int bytes = in.readUnsignedShort();
+        int offset = in.readUnsignedShort();
+        yield new Action.CheckLength(bytes, Oxm.field(in.readInt()).slice(offset, 1));
+      }
+      case CONTROLLER -> readController(in);
       default -> throw new OpenFlowException("unknown extension action " + subtype);
     };
+  }
+
+  private static Action readNat(ByteBuf in) {
+    int flags = in.skipBytes(2).readUnsignedShort();
+    int range = in.readUnsignedShort();
+    if (flags == 0 && range == 0) {
+      return Action.Nat.KNOWN;
+    }
+    unless((flags == NAT_SOURCE || flags == NAT_DESTINATION) && range == ONE_ADDRESS, "nat has unknown options");
+    int address = in.readInt();
+    unless(address != 0, "nat has no address");
+    return new Action.Nat(flags == NAT_SOURCE, address);
+  }
+
+  private static Action readController(ByteBuf in) {
+    unless(in.skipBytes(6).readInt() == ID_PROPERTY, "a controller action has unknown options");
+    int id = in.readInt() >>> 16;
+    int bytes = in.readInt() - NOTE_PROPERTY;
+    unless(bytes > 0 && (in.readableBytes() - bytes) >>> 3 == 0, "a controller action has unknown options");
+    return new Action.Controller(id, ByteBufUtil.hexDump(in, in.readerIndex(), bytes));
   }
 
   private static Slice readStack(ByteBuf in) {

@@ -163,7 +163,7 @@ public final class RandomRules {
             usable.stream()
                 .filter(f -> !READ_ONLY.contains(f) && f.compareTo(ARP_THA) <= 0)
                 .toList());
-    return switch (random.nextInt(ip ? 13 : 9)) {
+    return switch (random.nextInt(ip ? 16 : 9)) {
       case 0 -> random.nextBoolean() ? Action.IN_PORT : Action.output(1 + random.nextInt(65_000));
       case 1, 2 -> {
         long mask = mask(target);
@@ -182,6 +182,9 @@ public final class RandomRules {
       case 9 -> Action.DEC_TTL;
       case 10 -> Action.track(slice(REG5, 16), random.nextInt(254));
       case 11 -> commit();
+      case 12 -> new Action.Controller(1 + random.nextInt(9), "0a".repeat(1 + random.nextInt(20)));
+      case 13 -> new Action.CheckLength(random.nextInt(10_000), slice(REG9, 1));
+      case 14 -> Action.commit(slice(REG6, 16), 9, random.nextBoolean() ? Action.Nat.KNOWN : new Action.Nat(random.nextBoolean(), random.nextInt() | 1));
       default -> Action.CT_CLEAR;
     };
   }

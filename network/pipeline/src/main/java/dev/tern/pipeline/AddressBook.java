@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.AddressPair;
 import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.Action.set;
 
@@ -18,23 +19,29 @@ import java.util.List;
  * allow rules, which match nothing unless a port is being filtered.
  */
 final class AddressBook {
-  private static final int ARP_REPLY = 2;
+  /** An address's own port comes before all that share it. */
+  private static final int OWN_PRIORITY = AddressPair.SLOTS;
 
   private AddressBook() {}
 
   static List<Rule> base() {
     return List.of(
-        Table.ARP.rule(
-            Packets.ARP,
+        Table.FORWARD.rule(5, Packets.ARP, Table.ARP.call()),
+        Table.ARP.rule(Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST),
+            Register.LEFT.set(0),
+            Register.LEFT.copyFrom(MatchField.ARP_SHA),
+            Register.RIGHT.copyFrom(MatchField.ETH_SRC),
+            Table.COMPARE.call(),
             Register.ADDRESS.copyFrom(MatchField.ARP_TPA),
             Table.ADDRESSES.call(),
             Table.ARP_REPLY.call()),
-        Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
+        Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
+Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
         Table.ARP_REPLY.rule(
             Packets.ARP,
             move(MatchField.ETH_SRC, MatchField.ETH_DST),
             Register.MAC.copyTo(MatchField.ETH_SRC),
-            set(MatchField.ARP_OP, ARP_REPLY),
+            set(MatchField.ARP_OP, Packets.ARP_REPLY),
             move(MatchField.ARP_SHA, MatchField.ARP_THA),
             move(MatchField.ARP_SPA, MatchField.ARP_TPA),
             Register.MAC.copyTo(MatchField.ARP_SHA),
@@ -49,15 +56,14 @@ final class AddressBook {
       actions.add(Register.REMOTE_GROUP.set(group));
       actions.add(Table.ALLOW.call());
     }
-    return new Rule(Table.ADDRESSES.id(), 0, address(network, port.ip()), actions);
+    return new Rule(Table.ADDRESSES.id(), OWN_PRIORITY, address(network, port.ip()), actions);
   }
 
   static Rule gateway(Subnet subnet) {
-    return Table.ADDRESSES.rule(
-        address(subnet.network(), subnet.gatewayIp()), Register.IDENTITY.set(Packets.GATEWAY_MAC));
+    return Table.ADDRESSES.rule(OWN_PRIORITY, address(subnet.network(), subnet.gatewayIp()), Register.IDENTITY.set(Packets.GATEWAY_MAC));
   }
 
-  private static Match address(int network, int ip) {
+  static Match address(int network, int ip) {
     return Register.NETWORK.is(network).with(Register.ADDRESS.slice(), Packets.unsigned(ip));
   }
 }

@@ -26,11 +26,11 @@ final class Gateways {
     Match later = ICMP.with(Fragment.LATER);
     return List.of(
         // A match cannot see a first fragment's ICMP type, but an action can.
-        Table.GATEWAY.rule(ICMP, SERVICE_PORT.copyFrom(MatchField.ICMP_TYPE), Table.PING.call()),
+        Table.GATEWAY.rule(ICMP, move(MatchField.ICMP_TYPE.all(), SecurityGroups.ICMP_TYPE), move(MatchField.ICMP_CODE.all(), SecurityGroups.ICMP_CODE), Table.PING.call()),
         ping(1, later),
         ping(
             0,
-            ICMP.and(SERVICE_PORT.is(Packets.ECHO_REQUEST)),
+            ICMP.with(SecurityGroups.ICMP_TYPE, Packets.ECHO_REQUEST),
             set(MatchField.ICMP_TYPE, Packets.ECHO_REPLY)),
         Table.ECHO.rule(
             ICMP.and(Register.ALLOWED.is(1)),

@@ -13,15 +13,22 @@ public final class Packets {
   /** The MAC of every gateway, so that a VM's ARP cache survives any move of its subnet. */
   public static final long GATEWAY_MAC = Addresses.RESERVED_MACS;
 
+  /** Stands for a router's way out, on the network that has the router's key. */
+  static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
+
+  public static final long BROADCAST = 0xffff_ffff_ffffL;
+
   public static final int ETH_TYPE_IP = 0x0800;
   public static final int ETH_TYPE_ARP = 0x0806;
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
-  public static final int SYN = 0x02;
+  public static final int DHCP_SERVER = 67;
+ public static final int SYN = 0x02;
   public static final int ACK = 0x10;
   public static final int ARP_REQUEST = 1;
-  public static final int ECHO_REQUEST = 8;
+  public static final int ARP_REPLY = 2;
+ public static final int ECHO_REQUEST = 8;
   public static final int ECHO_REPLY = 0;
 
   /** The width of a VNI, and so of a network's key. */
@@ -30,7 +37,12 @@ public final class Packets {
   static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
   static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
 
-  private Packets() {}
+  static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
+
+ /** A copy of a frame for one of the ports that share an address. */
+ public static final Match TO_A_SLOT = Match.ANY.with(MatchField.ETH_DST, 0x0e80_0000_0000L, 0xfff0_0000_0000L);
+
+ private Packets() {}
 
   static long unsigned(int ip) {
     return Integer.toUnsignedLong(ip);

@@ -1,5 +1,7 @@
 package dev.tern.pipeline;
 
+import java.util.ArrayList;
+import dev.tern.model.Extent;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.Network;
@@ -35,7 +37,7 @@ public final class Pipeline {
                   Roles.base(),
                   SecurityGroups.base(),
                   PortRanges.base(),
-                  Comparison.base())
+                  Comparison.base(), Asking.base(), Dhcp.base(), SharedAddresses.base(), Migration.base(), WayOut.base())
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =
@@ -60,11 +62,20 @@ public final class Pipeline {
       case Subnet subnet -> new SubnetRecipe(subnet);
       case Router router -> new RouterRecipe(router);
       case SecurityGroup group -> new GroupRecipe(group);
-      case Switch _, Tenant _, Network _, ExternalNetwork _, FloatingIp _ -> NO_RULES;
+      case Network network -> new NetworkRecipe(network);
+ case FloatingIp floating -> new FloatingIpRecipe(floating);
+ case Switch _, Tenant _, ExternalNetwork _ -> NO_RULES;
     };
   }
 
   static List<UniversalRule> shared(int tenant, Stream<Rule> rules) {
     return rules.<UniversalRule>map(rule -> UniversalRule.shared(tenant, rule)).toList();
+  }
+
+
+  static List<UniversalRule> local(int tenant, Extent.Site site, List<Rule> rules) {
+    List<UniversalRule> local = new ArrayList<>(rules.size());
+    rules.forEach(rule -> local.add(UniversalRule.local(tenant, site.switchKey(), rule)));
+    return local;
   }
 }

@@ -31,7 +31,12 @@ public interface Recipe extends Extent {
   }
 
   /** What other resources' rules may know of a resource. Make it a record: facts are compared. */
-  interface Fact {}
+  interface Fact {
+    /** Another resource, whose fact a reader of this one gets next. That one leads no further. */
+    default @Nullable Source leadsTo() {
+      return null;
+    }
+  }
 
   /** Whose facts the rules are built from. */
   default List<Source> reads() {
@@ -45,7 +50,7 @@ public interface Recipe extends Extent {
   /**
    * The rules for every switch of the tenant's span.
    *
-   * @param facts one for each of {@link #reads}, in that order
+   * @param facts one for each of {@link #reads}, in that order, each followed by the one that it leads to
    */
   List<UniversalRule> spanRules(List<Fact> facts);
 

@@ -1,5 +1,7 @@
 package dev.tern.pipeline;
 
+import dev.tern.universal.Question;
+import dev.tern.model.Resource;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
@@ -11,14 +13,14 @@ import dev.tern.universal.InterfaceMap;
 public enum Register {
   NETWORK(MatchField.REG0.all(), "The network's key"),
   ROUTER(MatchField.REG1.all(), "The router's key"),
-  ADDRESS(MatchField.REG8.all(), "The IP to look up: ARP target, next hop or remote end"),
+  ADDRESS(Question.ADDRESS, "The IP to look up: sender, ARP target, next hop or remote end"),
   IDENTITY(
       MatchField.METADATA.all(), "Who has that IP: the low bits of the port's key, then its MAC"),
-  MAC(MatchField.METADATA.slice(0, 48), "That MAC alone"),
+  MAC(Question.MAC, "That MAC alone"),
   SEAT(
       MatchField.REG3.slice(0, 16),
       "The number of the port being filtered, among those of its switch"),
-  ZONE(MatchField.REG3.slice(16, 16), "Its connection tracking zone"),
+  ZONE(Question.ASKER, "Its connection tracking zone"),
   FILTERED(MatchField.REG4.slice(0, 1), "The port is filtered"),
   INBOUND(MatchField.REG4.slice(1, 1), "The packet is on its way to the port, not from it"),
   FIRST_INBOUND(
@@ -33,14 +35,22 @@ public enum Register {
   JUDGED(MatchField.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
   UNTRACKED(MatchField.REG4.slice(11, 1), "The port's connections are not tracked"),
   FRAGMENTED(MatchField.REG4.slice(12, 1), "The packet came in fragments"),
+  ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
+  TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
+  LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
-  SERVICE_PORT(MatchField.REG7.slice(0, 16), "The port number that the opener called"),
+  SERVICE_PORT(MatchField.REG7.slice(0, 16), "The port number that the opener called, or its ICMP type and code"),
+  MTU(Question.MTU, "An MTU, for the agent"),
   PROTOCOL(MatchField.REG7.slice(16, 8), "The connection's IP protocol"),
   INGRESS(MatchField.REG7.slice(24, 1), "The remote end opened the connection"),
-  OWNER(MatchField.REG2.slice(0, 31), "The port's key, with which its connections are marked"),
+  OWNER(Question.OWNER, "The port's key, with which its connections are marked"),
   REVERSED(MatchField.REG2.slice(31, 1), "The first packet that the tracker saw was a reply"),
   CLAIM(MatchField.REG9.slice(0, 2), "What the sender's switch says of the packet"),
+  TURNED(MatchField.REG9.slice(2, 1), "The packet may go back into the tunnel"),
+  HUSHED(Question.HUSHED, "One of the agent's tables has flagged it"),
+  QUESTION(Question.CODE, "Why it goes to the agent"),
+  TOO_LARGE(MatchField.REG9.slice(12, 1), "It exceeds the MTU"),
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
@@ -100,9 +110,9 @@ public enum Register {
   }
 
   /** Sets the owner, the seat and the zone at once. */
-  static Action choose(Port port, Port.Binding binding) {
+  static Action choose(Resource owner, Port.Binding binding) {
     long place = SEAT.slice.place(binding.seat()) | ZONE.slice.place(binding.zone());
-    return Action.set(MatchField.XREG1, OWNER.slice.place(port.key()) << Integer.SIZE | place);
+    return Action.set(MatchField.XREG1, OWNER.slice.place(owner.key()) << Integer.SIZE | place);
   }
 
   /**
@@ -115,8 +125,14 @@ public enum Register {
         INBOUND.flag(inbound)
             | FILTERED.flag(port.filtered())
             | ALLOWED.flag(!port.filtered())
-            | UNTRACKED.flag(!port.filtered() && binding.byNumber());
+            | ARRIVING.flag(binding.equals(port.migratingTo()))
+ | UNTRACKED.flag(!port.filtered() && binding.byNumber());
     return Action.set(FILTERED.slice.field(), flags);
+  }
+
+  /** Begins a packet's turn at a gateway, and clears the filter's flags. */
+  static Action beginTranslating(boolean leaving) {
+    return Action.set(TRANSLATING.slice.field(), TRANSLATING.flag(true) | LEAVING.flag(leaving));
   }
 
   private long flag(boolean on) {

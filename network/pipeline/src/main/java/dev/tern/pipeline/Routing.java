@@ -27,14 +27,14 @@ import java.util.List;
  */
 final class Routing {
   private static final int GATEWAY_PRIORITY = 100;
-  private static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
+  static final Slice SOURCE_NETWORK = MatchField.ETH_SRC.slice(0, NETWORK_BITS);
   private static final Slice NETWORK = Register.NETWORK.lowBits(NETWORK_BITS);
 
   private Routing() {}
 
   static List<Rule> base() {
     return List.of(
-        Table.FORWARD.rule(1, Match.ANY.with(MatchField.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
+        Table.FORWARD.rule(3, Match.ANY.with(MatchField.ETH_DST, GATEWAY_MAC), Table.ROUTER.call()),
         Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 0)),
         Table.HOP.rule(1, IP.with(MatchField.NW_TTL, 1)),
         Table.HOP.rule(
@@ -65,7 +65,7 @@ final class Routing {
     Match router = Register.ROUTER.is(subnet.router());
     return List.of(
         Table.ROUTER.rule(
-            within(IP.and(Register.NETWORK.is(subnet.network())), MatchField.IP_SRC, cidr),
+            within(Register.NETWORK.is(subnet.network()), Register.ADDRESS.slice().field(), cidr),
             Register.ROUTER.set(subnet.router()),
             Table.ROUTE.call()),
         Table.ROUTE.rule(
@@ -92,8 +92,8 @@ final class Routing {
         Table.HOP.call());
   }
 
-  /** Longer prefixes first, with room for a subnet to beat a static route of its own length. */
+  /** Longer prefixes first, with room for a subnet to beat a static route of its own length. The way out is last. */
   private static int priority(Cidr destination) {
-    return 2 * destination.prefix();
+    return 2 * destination.prefix() + 1;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tern.pipeline;
 
+import dev.tern.openflow.Slice;
 import dev.tern.model.Cidr;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -25,6 +26,9 @@ final class SecurityGroups {
   private static final Match SUPPOSED_DATAGRAM =
       Register.SUPPOSING.is(1).and(Register.PROTOCOL.is(Packets.UDP));
 
+  static final Slice ICMP_TYPE = Register.SERVICE_PORT.bits(Byte.SIZE, Byte.SIZE);
+  static final Slice ICMP_CODE = Register.SERVICE_PORT.lowBits(Byte.SIZE);
+
   private SecurityGroups() {}
 
   static List<Rule> base() {
@@ -38,6 +42,9 @@ final class SecurityGroups {
                 Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
                 service(0, MatchField.CT_TP_DST),
                 service(1, MatchField.CT_TP_SRC),
+                Table.SERVICE.rule(1, Connections.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
+                    Action.move(MatchField.CT_TP_SRC.slice(0, Byte.SIZE), ICMP_TYPE),
+                    Action.move(MatchField.CT_TP_DST.slice(0, Byte.SIZE), ICMP_CODE)),
                 Table.GROUP.rule(
                     Match.ANY,
                     Register.REMOTE_GROUP.set(0),
@@ -78,6 +85,12 @@ final class SecurityGroups {
     Match match = Register.GROUP.is(group.key()).and(Register.INGRESS.is(ingress ? 1 : 0));
     if (!rule.protocol().equals(SecurityGroup.Protocol.ANY)) {
       match = match.and(Register.PROTOCOL.is(rule.protocol().number()));
+    }
+    if (rule.icmpType() != SecurityGroup.Rule.ALL) {
+      match = match.with(ICMP_TYPE, rule.icmpType());
+    }
+    if (rule.icmpCode() != SecurityGroup.Rule.ALL) {
+      match = match.with(ICMP_CODE, rule.icmpCode());
     }
     Cidr remote = rule.remoteCidr();
     if (remote != null) {

@@ -1,16 +1,17 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.Cidr;
 import dev.tern.model.Subnet;
 import dev.tern.universal.UniversalRule;
 import java.util.List;
 
 /** Without a router a subnet has no rules, and nothing answers at its gateway. */
 record SubnetRecipe(Subnet subnet) implements Recipe {
-  record OnNetwork(int key) implements Fact {}
+  record Segment(int network, Cidr cidr, int gatewayIp, boolean routed, Subnet.Dhcp dhcp) implements Fact {}
 
   @Override
   public Fact offers() {
-    return new OnNetwork(subnet.network());
+    return new Segment(subnet.network(), subnet.cidr(), subnet.gatewayIp(), subnet.routed(), subnet.dhcpOrDefault());
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.universal.Question;
+import dev.tern.pipeline.Register;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -38,7 +40,12 @@ final class Interpreter {
   /** One look-up, with the packet as it then was. A miss has no entry. */
   record Visit(int switchKey, Table table, @Nullable Entry entry, Packet packet) {}
 
-  /** Where and as what a packet left a switch for a port. */
+  /** These stand for the seat of an {@link Exit} that is not a port's. */
+  static final int UPLINK = Packets.TUNNEL_OFPORT - 1;
+
+  static final int AGENT = Packets.TUNNEL_OFPORT - 2;
+
+  /** Where and as what a packet left a switch. */
   record Exit(int switchKey, int seat, Packet packet) {}
 
   /** All that happened to one packet. It was dropped if there is no exit. */
@@ -62,12 +69,20 @@ final class Interpreter {
   private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
   private final Map<Connection, Memory> memories = new HashMap<>();
+  
+  /** By what a reply looks like before it is translated, what it looks like afterwards. */
+  private final Map<Connection, Connection> translations = new HashMap<>();
+
+  private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
 
   Interpreter(Collection<? extends Resource> resources) {
     Pipeline.BASE.forEach(rule -> rules.put(rule, null));
     PlainCompiler.compile(resources, rules::put);
+    for (Resource resource : resources) {
+      resource.bindings().forEach(at -> switchOfTunnelIp.put(Integer.toUnsignedLong(at.tunnelIp()), at.switchKey()));
+    }
   }
 
   Walk send(int switchKey, int seat, Packet packet) {
@@ -96,12 +111,17 @@ final class Interpreter {
     }
   }
 
-  /** Every port's interface is taken to be plugged in, at the number of its seat. */
+  /** Every port's interface is taken to be plugged in, at the number of its seat. So is every uplink, and its neighbours answer. */
   private void playAgent(int switchKey, int table, Packet packet) {
+    if (table == Question.NEIGHBOURS) {
+      packet.set(Question.MAC.field(), 2);
+    } else if (table == InterfaceMap.TO && packet.get(Register.LEAVING) == 1) {
+      exit = new Exit(switchKey, UPLINK, packet.copy());
+    }
     for (Entry delivery :
         Objects.requireNonNull(tablesOfSwitch.get(switchKey)).getOrDefault(Seat.TABLE, List.of())) {
       Seat seat = Objects.requireNonNull(Seat.givenBy(delivery.rule().encode()));
-      if (table == InterfaceMap.FROM && seat.number() == packet.get(MatchField.IN_PORT)) {
+      if (table == InterfaceMap.FROM && seat.mark() != Seat.UNMARKED && seat.number() == packet.get(MatchField.IN_PORT)) {
         packet.set(InterfaceMap.MARK, seat.mark());
       } else if (table == InterfaceMap.TO && seat.mark() == packet.get(InterfaceMap.MARK)) {
         output(switchKey, seat.number(), packet);
@@ -130,38 +150,52 @@ final class Interpreter {
       case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
       case Action.DecTtl _ -> packet.set(MatchField.NW_TTL, packet.get(MatchField.NW_TTL) - 1);
       case Action.Output output when output.equals(Action.IN_PORT) ->
-          exit = new Exit(switchKey, (int) packet.get(MatchField.IN_PORT), packet.copy());
+          leave(switchKey, (int) packet.get(MatchField.IN_PORT), packet);
       case Action.Output(int port) -> output(switchKey, port, packet);
       case Action.OutputField(Slice port) -> output(switchKey, (int) packet.get(port), packet);
       case Action.Ct ct -> track(switchKey, ct, packet.copy());
+      case Action.CtClear _ -> packet.set(MatchField.CT_STATE, 0);
+      case Action.Clone(List<Action> actions) -> {
+        Packet copy = packet.copy();
+        actions.forEach(each -> run(switchKey, each, copy));
+      }
+      case Action.Controller _ -> exit = new Exit(switchKey, AGENT, packet.copy());
+      case Action.CheckLength _ -> {} // A traced packet is small.
       default -> throw new IllegalStateException("trace cannot follow the action " + action);
     }
   }
 
   private void output(int switchKey, int seat, Packet packet) {
-    if (seat == packet.get(MatchField.IN_PORT)) {
-      return;
+    if (seat != packet.get(MatchField.IN_PORT)) {
+      leave(switchKey, seat, packet);
     }
+  }
+
+  /** The underlay is taken to reach every switch. */
+  private void leave(int switchKey, int seat, Packet packet) {
     if (seat == Packets.TUNNEL_OFPORT) {
       Packet received =
           packet
               .headers()
               .set(MatchField.TUN_ID, packet.get(MatchField.TUN_ID))
               .set(MatchField.IN_PORT, seat);
-      lookUp(tunnelEnd(), Table.ENTER.id(), received);
+      lookUp(Objects.requireNonNull(switchOfTunnelIp.get(packet.get(MatchField.TUN_DST))), Table.ENTER.id(), received);
     } else {
       exit = new Exit(switchKey, seat, packet.copy());
     }
   }
 
-  /** The switch that the last location rule named. The underlay is taken to reach it. */
-  private int tunnelEnd() {
-    for (Visit visit : visits.reversed()) {
-      if (visit.entry() instanceof Entry(_, UniversalRule.Located located, _)) {
-        return located.homeSwitch();
-      }
+  private void translate(Connection own, Action.Nat nat, Packet packet) {
+    Connection known = translations.get(own);
+    int state = CtState.NEW;
+    if (known != null) {
+      state = CtState.ESTABLISHED | CtState.REPLY;
+      packet.set(MatchField.IP_SRC, known.source).set(MatchField.IP_DST, known.target);
+    } else if (nat.address() != 0) {
+      packet.set(nat.source() ? MatchField.IP_SRC : MatchField.IP_DST, nat.address());
+      translations.put(new Connection(own.switchKey, own.zone, own.protocol, packet.get(MatchField.IP_DST), own.port, packet.get(MatchField.IP_SRC), own.sourcePort), own.reversed());
     }
-    throw new IllegalStateException("a packet entered the tunnel with no destination");
+    packet.set(MatchField.CT_STATE, CtState.TRACKED | state).set(MatchField.CT_ZONE, own.zone);
   }
 
   private void track(int switchKey, Action.Ct ct, Packet packet) {
@@ -174,6 +208,11 @@ final class Interpreter {
             packet.get(Packet.SOURCE_PORT),
             packet.get(MatchField.IP_DST),
             packet.get(Packet.DESTINATION_PORT));
+    if (!ct.exec().isEmpty() && ct.exec().getFirst() instanceof Action.Nat nat) {
+      translate(own, nat, packet);
+      lookUp(switchKey, ct.table(), packet);
+      return;
+    }
     boolean reply = memories.containsKey(own.reversed());
     Connection first = reply ? own.reversed() : own;
     if (ct.commit()) {
@@ -191,7 +230,7 @@ final class Interpreter {
         .set(MatchField.CT_LABEL, memory.label())
         .set(MatchField.CT_NW_PROTO, first.protocol())
         .set(MatchField.CT_NW_SRC, first.source())
-        .set(MatchField.CT_TP_SRC, first.sourcePort())
+        .set(MatchField.CT_TP_SRC, first.protocol() == Packets.ICMP ? Packets.ECHO_REQUEST : first.sourcePort())
         .set(MatchField.CT_NW_DST, first.target())
         .set(MatchField.CT_TP_DST, first.port());
     lookUp(switchKey, ct.table(), packet);

@@ -32,10 +32,7 @@ record Names(Collection<? extends Resource> resources) {
 
   Port portAt(int switchKey, int seat) {
     for (Resource resource : resources) {
-      if (resource instanceof Port port
-          && port.binding() != null
-          && port.binding().switchKey() == switchKey
-          && port.binding().seat() == seat) {
+      if (resource instanceof Port port && port.bindings().stream().anyMatch(at -> at.switchKey() == switchKey && at.seat() == seat)) {
         return port;
       }
     }
@@ -45,6 +42,10 @@ record Names(Collection<? extends Resource> resources) {
   /** Such as {@code ingress tcp 80-89 from security group web}. */
   String describe(SecurityGroup.Rule rule) {
     var text = new StringBuilder(rule.direction() + " " + rule.protocol());
+    if (rule.icmpType() != SecurityGroup.Rule.ALL) {
+      text.append(" type ").append(rule.icmpType());
+      text.append(rule.icmpCode() == SecurityGroup.Rule.ALL ? "" : " code " + rule.icmpCode());
+    }
     if (!rule.allPorts()) {
       text.append(' ').append(rule.portMin());
       text.append(rule.portMax() == rule.portMin() ? "" : "-" + rule.portMax());

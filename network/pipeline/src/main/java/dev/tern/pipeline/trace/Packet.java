@@ -11,12 +11,12 @@ import java.util.Map;
 
 /** A packet's headers and the registers beside it. A field that was never set is 0. */
 final class Packet {
-  /** TCP's port fields stand for UDP's too: rules read ports only from connection tracking. */
+  /** TCP's port fields stand for UDP's too. */
   static final MatchField SOURCE_PORT = MatchField.TCP_SRC;
 
   static final MatchField DESTINATION_PORT = MatchField.TCP_DST;
 
-  private static final long BROADCAST = 0xffff_ffff_ffffL;
+  
   private static final List<MatchField> IP_HEADERS =
       List.of(
           MatchField.ETH_SRC,
@@ -36,7 +36,7 @@ final class Packet {
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
         .set(MatchField.ETH_SRC, mac)
-        .set(MatchField.ETH_DST, BROADCAST)
+        .set(MatchField.ETH_DST, Packets.BROADCAST)
         .set(MatchField.ETH_TYPE, Packets.ETH_TYPE_ARP)
         .set(MatchField.ARP_OP, Packets.ARP_REQUEST)
         .set(MatchField.ARP_SHA, mac)
@@ -100,6 +100,9 @@ final class Packet {
   }
 
   long get(MatchField field) {
+    if (field == MatchField.UDP_DST) {
+      return get(DESTINATION_PORT);
+    }
     int high = field.firstOverlaidRegister();
     if (high >= 0) {
       return get(MatchField.register(high)) << 32 | get(MatchField.register(high + 1));

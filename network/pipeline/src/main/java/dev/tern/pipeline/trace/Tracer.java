@@ -1,5 +1,8 @@
 package dev.tern.pipeline.trace;
 
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import dev.tern.pipeline.Register;
 import dev.tern.model.Addresses;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -55,6 +58,9 @@ public final class Tracer {
     if (probe.destinationMac().isPresent()) {
       return story.end(from, Packet.ip(probe, probe.destinationMac().getAsLong()));
     }
+    if (target == -1) {
+      return story.end(from, Packet.ip(probe, Packets.BROADCAST));
+    }
     Subnet subnet = names.subnetOf(from);
     int nextHop = subnet.cidr().contains(target) ? target : subnet.gatewayIp();
     Exit answer = story.follow(from, Packet.arpRequest(from.mac(), from.ip(), nextHop));
@@ -65,6 +71,11 @@ public final class Tracer {
       story.fail(Names.of(subnet) + " has no router");
     }
     return story.dropped();
+  }
+
+  /** A frame for a shared address is offered to every slot, whether or not a port has it. */
+  private static boolean isEmptySlot(Visit visit) {
+    return visit.table() == Table.LOCATE && visit.entry() == null && visit.packet().meets(Packets.TO_A_SLOT);
   }
 
   /** The steps of one trace so far. */
@@ -79,6 +90,13 @@ public final class Tracer {
       if (exit == null) {
         return dropped();
       }
+      if (exit.seat() == Interpreter.AGENT) {
+        boolean dhcp = exit.packet().get(Register.QUESTION) == Question.DHCP.code();
+        return new Trace(Trace.ANSWERED, null, dhcp ? "the hypervisor's agent leases it " + Addresses.ip(from.ip()) : "it announces a shared address", steps, null);
+      }
+      if (exit.seat() == Interpreter.UPLINK) {
+        return left(exit, new Story().replyFromOutside(from, exit));
+      }
       Port to = names.portAt(exit.switchKey(), exit.seat());
       if (to.equals(from)) {
         String answer =
@@ -92,9 +110,24 @@ public final class Tracer {
 
     private Trace reply(Port from, Packet packet) {
       Exit exit = follow(from, packet);
-      return exit == null
-          ? dropped()
-          : delivered(names.portAt(exit.switchKey(), exit.seat()), null);
+      return arrival(exit);
+    }
+
+    private Trace replyFromOutside(Port asker, Exit left) {
+      Packet reply = left.packet().reply(REPLY_TTL).set(InterfaceMap.MARK, left.packet().get(InterfaceMap.MARK));
+      return arrival(follow(asker, left.switchKey(), Interpreter.UPLINK, reply));
+    }
+
+    private Trace arrival(@Nullable Exit exit) {
+      if (exit == null || exit.seat() == Interpreter.AGENT) {
+        return dropped();
+      }
+      return exit.seat() == Interpreter.UPLINK ? left(exit, null) : delivered(names.portAt(exit.switchKey(), exit.seat()), null);
+    }
+
+    private Trace left(Exit exit, @Nullable Trace reply) {
+      String source = Addresses.ip((int) exit.packet().get(MatchField.IP_SRC));
+      return new Trace(Trace.DELIVERED, null, "it leaves for the outside, from " + source, steps, reply);
     }
 
     private Trace delivered(Port to, @Nullable Trace reply) {
@@ -111,10 +144,14 @@ public final class Tracer {
         fail(Names.of(from) + " is not plugged in");
         return null;
       }
+      return follow(from, at.switchKey(), at.seat(), packet);
+    }
+
+    private @Nullable Exit follow(Port from, int switchKey, int seat, Packet packet) {
       var narrator = new Narrator(names, from);
-      Walk walk = interpreter.send(at.switchKey(), at.seat(), packet);
+      Walk walk = interpreter.send(switchKey, seat, packet);
       for (Visit visit : walk.visits()) {
-        if (ARITHMETIC.contains(visit.table())) {
+        if (ARITHMETIC.contains(visit.table()) || isEmptySlot(visit)) {
           continue;
         }
         String doom = walk.exit() == null ? narrator.failure(visit) : null;

@@ -90,7 +90,7 @@ class CodecTest {
               "ipv6,ipv6_dst=2001:db8::/32,actions=drop",
               "priority=1,actions=normal",
               "priority=2,hard_timeout=600,actions=drop",
-              "priority=3,ip,actions=ct(commit,nat(src=192.0.2.1))",
+              "priority=3,ip,actions=ct(commit,nat(src=192.0.2.1-192.0.2.9))",
               "priority=4,actions=write_actions(output:1)",
               "priority=5,sctp,sctp_dst=9,reg1=7,actions=drop",
               "priority=6,vlan_tci=0x2000/0x2000,actions=drop",

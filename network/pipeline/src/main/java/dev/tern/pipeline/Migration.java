@@ -1,0 +1,71 @@
+package dev.tern.pipeline;
+
+import dev.tern.openflow.Action;
+import java.util.ArrayList;
+import dev.tern.openflow.CtState;
+import java.util.List;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import java.util.Objects;
+import dev.tern.model.Port;
+import dev.tern.openflow.Rule;
+import java.util.stream.Stream;
+/**
+ * A port on two switches. All others go on sending to the first, which delivers each packet and
+ * also relays it to the second. It relays for a while after the end too, so no sender has to be up
+ * to date at any moment. A relayed frame is addressed to the seat, and is never relayed again.
+ *
+ * <p>Until the VM has moved, the second switch sees only one half of each connection, and its
+ * tracker would take the rest for invalid. So there, only the VM's own packets make it remember a
+ * TCP connection. Its SYN-ACK passes as a reply that the receiver's switch must prove.
+ */
+final class Migration {
+  private static final long RELAY_MACS = Packets.GATEWAY_MAC | 0x01_0000;
+  private static final int PRIORITY = Switching.PORT_PRIORITY + 1;
+
+  private Migration() {}
+
+  static List<Rule> base() {
+    Match arriving = Register.ARRIVING.is(1);
+    int synAck = Packets.SYN | Packets.ACK;
+    return List.of(
+        Table.VERDICT.rule(3, arriving.and(Register.INBOUND.is(1)).and(Register.ALLOWED.is(1)).and(Register.PROTOCOL.is(Packets.TCP)), Table.PASSED.call()),
+        Table.CONNECTION.rule(3,
+            arriving.and(Register.INBOUND.is(0)).and(Packets.IP).withCtState(CtState.TRACKED | CtState.INVALID, 0)
+                .with(MatchField.IP_PROTO, Packets.TCP).with(MatchField.TCP_FLAGS, synAck, synAck),
+            VouchedRole.UNPROVEN_REPLY.make(), Table.PASSED.call()));
+  }
+
+  /** The rules that a migration adds on the switch of one of the port's bindings. */
+  static List<Rule> local(Port port, Port.Binding here, int network) {
+    Port.Binding home = Objects.requireNonNull(port.binding());
+    Port.Binding second = port.migratingTo();
+    Match toPort = Switching.to(network, port.mac());
+    if (here.equals(port.migratedFrom())) {
+      return List.of(rule(toPort.and(Packets.FROM_TUNNEL), relay(home)));
+    }
+    List<Action> arrival = Switching.arrival(port, here);
+    List<Rule> rules = new ArrayList<>(2);
+    if (here.equals(second)) {
+      rules.add(rule(toPort.and(Packets.FROM_TUNNEL), arrival));
+    } else if (second != null) {
+      rules.add(rule(toPort, after(new Action.Clone(relay(second)), arrival)));
+    }
+    if (here.equals(second) || port.migratedFrom() != null) {
+      rules.add(rule(Switching.to(network, RELAY_MACS | here.seat()), after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
+    }
+    return rules;
+  }
+
+  private static List<Action> relay(Port.Binding to) {
+    return after(Action.set(MatchField.ETH_DST, RELAY_MACS | to.seat()), after(Register.TURNED.set(1), Switching.departure(to)));
+  }
+
+  private static List<Action> after(Action first, List<Action> rest) {
+    return Stream.concat(Stream.of(first), rest.stream()).toList();
+  }
+
+  private static Rule rule(Match match, List<Action> actions) {
+    return new Rule(Table.LOCATE.id(), PRIORITY, match, actions);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.tern.pipeline;
+
+import dev.tern.openflow.Action;
+import dev.tern.model.AddressPair;
+import java.util.ArrayList;
+import dev.tern.model.Cidr;
+import java.util.List;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.model.Port;
+import dev.tern.universal.Question;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import dev.tern.universal.UniversalRule;
+import static dev.tern.openflow.MatchField.ETH_DST;
+
+/**
+ * A single address of a subnet that ports list as a pair, such as one that keepalived moves.
+ *
+ * <p>It has a MAC of its own, so no ARP cache ever goes stale. A frame for that MAC is copied to each
+ * port's switch, with the port's slot in the MAC. So is a gratuitous ARP, from which each agent
+ * learns whether its port has the address or stands by. A move thus needs no controller.
+ */
+final class SharedAddresses {
+  private static final long PREFIX_MASK = 0xffff_0000_0000L;
+  private static final long SHARED_PREFIX = 0x0e74_0000_0000L;
+  private static final long SLOT_PREFIX = Packets.TO_A_SLOT.value(ETH_DST);
+  private static final Slice SLOT_BYTE = ETH_DST.slice(Integer.SIZE, Byte.SIZE);
+  private static final long VRRP_MAC = 0x0100_5e00_0012L;
+  private static final Match VRRP = Packets.IP.with(MatchField.IP_PROTO, 112).with(MatchField.IP_DST, 0xe000_0012L);
+
+  
+
+  private SharedAddresses() {}
+
+  static Match isShared(MatchField mac) {
+    return Match.ANY.with(mac, SHARED_PREFIX, PREFIX_MASK);
+  }
+
+  static List<Rule> base() {
+    List<Action> copies = new ArrayList<>();
+    for (int slot = 0; slot < AddressPair.SLOTS; slot++) {
+      long prefix = (SLOT_PREFIX >>> Integer.SIZE | slot) & 0xff;
+      copies.add(new Action.Clone(List.of(Action.set(SLOT_BYTE, prefix), Table.LOCATE.call())));
+    }
+    Action[] pass = {Register.MAC.copyTo(ETH_DST), Table.LOCATE.call()};
+    return List.of(
+        Table.FORWARD.rule(2, isShared(ETH_DST), Table.FILTER.call()),
+        new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
+        Table.SHARER.rule(1, Packets.ARP, Asking.ask(Question.ANNOUNCED)),
+        Table.SHARER.rule(1, VRRP, pass),
+        Table.SHARER.rule(Register.HUSHED.is(0), pass));
+  }
+
+  /** The port's pairs that are such addresses. */
+  static List<AddressPair> of(Port port, Cidr subnet) {
+    return port.pairs().stream()
+        .filter(pair -> pair.slot() != AddressPair.NO_SLOT && subnet.hasHost(pair.range().base()) && pair.range().base() != port.ip())
+        .toList();
+  }
+
+  /** The slot is the priority of the address's rule, since all its ports have the same one. */
+  static List<UniversalRule> span(Port port, Port.Binding binding, int network, AddressPair pair) {
+    int ip = pair.range().base();
+    long slotMac = SLOT_PREFIX | (long) pair.slot() << Integer.SIZE | Packets.unsigned(ip);
+    return List.of(
+        UniversalRule.shared(port.tenant(), Table.ADDRESSES.rule(pair.slot(), AddressBook.address(network, ip), Register.IDENTITY.set(mac(pair)))),
+        Switching.located(port.tenant(), 0, Switching.to(network, slotMac), binding,
+            List.of(Register.choose(port, binding), Register.IDENTITY.set(port.mac()), Table.STANDBY.call(), Table.SHARER.call())));
+  }
+
+  static List<Rule> local(Port port, Port.Binding binding, List<AddressPair> shared) {
+    Match own = Register.SEAT.is(binding.seat());
+    List<Rule> rules = new ArrayList<>();
+    List<Action> advertise = new ArrayList<>();
+    for (AddressPair pair : shared) {
+      long ip = Packets.unsigned(pair.range().base());
+      Action address = Action.set(ETH_DST, mac(pair));
+      rules.add(Table.ARP.rule(1, own.and(Packets.ARP).with(MatchField.ARP_SPA, ip).with(MatchField.ARP_TPA, ip),
+          Action.set(MatchField.ETH_SRC, port.mac()), address, Table.LOCATE.call()));
+      if (pair.mac() != 0) {
+        rules.add(Table.PAIR_MAC.rule(own.and(Packets.IP).with(MatchField.IP_DST, ip), Action.set(ETH_DST, pair.mac())));
+      }
+      advertise.add(new Action.Clone(List.of(address, Table.FILTER.call())));
+    }
+    if (!advertise.isEmpty()) {
+      rules.add(new Rule(Table.FORWARD.id(), 4, own.and(VRRP).with(ETH_DST, VRRP_MAC), advertise));
+    }
+    return rules;
+  }
+
+  private static long mac(AddressPair pair) {
+    return SHARED_PREFIX | Packets.unsigned(pair.range().base());
+  }
+}

@@ -1,0 +1,66 @@
+package dev.tern.universal;
+
+import dev.tern.openflow.PacketIn;
+import dev.tern.openflow.MatchField;
+import org.jspecify.annotations.Nullable;
+import dev.tern.openflow.Slice;
+import java.util.stream.Stream;
+/**
+ * Why rules hand a packet to the hypervisor's agent, and what the two agree on. The agent answers
+ * from the packet, its registers and its note alone.
+ */
+public enum Question {
+  /** A guest asks for its address. The note is its {@link Lease}. */
+  DHCP(0),
+  /** A port has announced a shared address, which the port in {@link #OWNER} may also use. */
+  ANNOUNCED(1),
+  /** The MAC of {@link #ADDRESS}, behind an uplink, is not known. */
+  NEIGHBOUR_WANTED(2),
+  /** An ARP reply has come through an uplink. */
+  NEIGHBOUR_FOUND(3),
+  /** The packet exceeds {@link #MTU}. */
+  TOO_LARGE(4),
+  /** Never asked. The agent resumes with it to send an ICMP error back the way a packet came. */
+  ERROR(5);
+
+  /** The id of the agent's connection. */
+  public static final int AGENT = 0x7472;
+
+  /** Has one rule for each outside address of the switch, which loads {@link #MAC}. */
+  public static final int OUTSIDE = 60;
+
+  /** Takes a packet back from the agent, with its registers. */
+  public static final int RESUME = 72;
+
+  /** The agent's. Loads the {@link #MAC} of an {@link #ADDRESS} behind an uplink. */
+  public static final int NEIGHBOURS = 243;
+
+  /** The agent's. Sets {@link #HUSHED} for a port whose shared address another has announced. */
+  public static final int STANDBY = 244;
+
+  /** The agent's. Sets {@link #HUSHED} for an {@link #ASKER} that asks too often. */
+  public static final int QUIET = 245;
+
+  public static final Slice CODE = MatchField.REG9.slice(8, 4);
+  public static final Slice HUSHED = MatchField.REG9.slice(3, 1);
+  public static final Slice ASKER = MatchField.REG3.slice(16, 16);
+  public static final Slice OWNER = MatchField.REG2.slice(0, 31);
+  public static final Slice ADDRESS = MatchField.REG8.all();
+  public static final Slice MAC = MatchField.METADATA.slice(0, 48);
+  public static final Slice MTU = MatchField.REG7.slice(0, 16);
+
+  private final int code;
+
+  Question(int code) {
+    this.code = code;
+  }
+
+  public int code() {
+    return code;
+  }
+
+  public static @Nullable Question in(PacketIn packet) {
+    long asked = packet.get(CODE);
+    return Stream.of(values()).filter(each -> each.code == asked).findAny().orElse(null);
+  }
+}
