@@ -1,5 +1,6 @@
 package dev.tern.agent;
 
+import dev.tern.agent.answer.Responder;
 import dev.tern.agent.map.Binder;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -42,6 +43,7 @@ public final class Agent {
     start("map", binder);
     start("zones", zones);
     start("upkeep", upkeep);
+    start("answers", new Responder(ovs));
   }
 
   private static void start(String name, Runnable job) {

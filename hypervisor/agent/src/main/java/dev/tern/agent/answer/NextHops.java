@@ -1,0 +1,124 @@
+package dev.tern.agent.answer;
+
+import dev.tern.openflow.Action;
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.universal.InterfaceMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Question;
+import dev.tern.openflow.Rule;
+import io.netty.buffer.Unpooled;
+/**
+ * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
+ * ARP request. Known ones are asked again every few seconds. Their rules do not expire, so traffic
+ * goes on without the agent.
+ */
+final class NextHops {
+  private record Key(long mark, int ip) {
+    EncodedRule rule(long mac) {
+      Match match = Match.ANY.with(InterfaceMap.MARK, mark).with(Question.ADDRESS, Integer.toUnsignedLong(ip));
+      return Rule.of(Question.NEIGHBOURS, 0, match, Action.set(Question.MAC, mac)).encode();
+    }
+  }
+
+  private record Wanted(long since, List<PacketIn> packets) {}
+
+  private record Known(long mac, long since, long heardAt) {}
+
+  private static final int MOST_WANTED = 256;
+  private static final int MOST_PACKETS = 16;
+  private static final int MOST_KNOWN = 4096;
+  private static final long WAIT_MILLIS = 500;
+  private static final long REFRESH_MILLIS = 2000;
+  private static final long SILENCE_MILLIS = 30_000;
+
+  /** The agent cannot see which are in use, so it forgets each after this, until it is wanted again. */
+  private static final long LIFE_MILLIS = 3_600_000;
+
+  private final Outbox out;
+  private final OutsideAddresses addresses;
+
+  /** The oldest come first, and give way. So nobody can keep others out by asking for many. */
+  private final LinkedHashMap<Key, Wanted> wanted = new LinkedHashMap<>();
+
+  private final LinkedHashMap<Key, Known> known = new LinkedHashMap<>();
+  private long refreshedAt;
+
+  NextHops(Outbox out, OutsideAddresses addresses) {
+    this.out = out;
+    this.addresses = addresses;
+  }
+
+  boolean busy() {
+    return !wanted.isEmpty() || !known.isEmpty();
+  }
+
+  void wanted(PacketIn packet, long now) {
+    var key = new Key(packet.fields().value(InterfaceMap.MARK), (int) packet.get(Question.ADDRESS));
+    Known found = known.get(key);
+    if (found != null) {
+      out.add(key.rule(found.mac));
+      out.resume(packet, Question.NEIGHBOUR_WANTED, packet.frame());
+      return;
+    }
+    Wanted waiting = wanted.get(key);
+    if (waiting == null) {
+      ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+      out.toInterface(key.mark, Headers.arpRequest(Headers.BROADCAST, Headers.mac(frame, Headers.SOURCE_MAC), frame.getInt(Headers.IP_SOURCE), key.ip));
+      waiting = new Wanted(now, new ArrayList<>());
+      wanted.put(key, waiting);
+      if (wanted.size() > MOST_WANTED) {
+        wanted.pollFirstEntry();
+      }
+    }
+    if (waiting.packets.size() < MOST_PACKETS) {
+      waiting.packets.add(packet);
+    }
+  }
+
+  /** Only an answer that was asked for counts. */
+  void found(PacketIn packet, long now) {
+    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+    var key = new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
+    long mac = Headers.mac(frame, Headers.ARP_SENDER_MAC);
+    Known before = known.get(key);
+    if (mac == 0 || (before == null && !wanted.containsKey(key))) {
+      return;
+    }
+    known.put(key, new Known(mac, before == null ? now : before.since, now));
+    if (before == null || before.mac != mac) {
+      out.add(key.rule(mac));
+    }
+    Wanted waiting = wanted.remove(key);
+    if (waiting != null) {
+      waiting.packets.forEach(each -> out.resume(each, Question.NEIGHBOUR_WANTED, each.frame()));
+    }
+    if (known.size() > MOST_KNOWN) {
+      out.remove(known.pollFirstEntry().getKey().rule(0));
+    }
+  }
+
+  void tick(long now) {
+    wanted.values().removeIf(each -> now - each.since > WAIT_MILLIS);
+    if (Math.abs(now - refreshedAt) >= REFRESH_MILLIS) {
+      refreshedAt = now;
+      known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), now));
+    }
+  }
+
+  /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
+  private boolean refresh(Key key, Known neighbour, long now) {
+    OutsideAddresses.Address own = addresses.on(key.mark);
+    if (own == null || now - neighbour.heardAt > SILENCE_MILLIS || now - neighbour.since > LIFE_MILLIS) {
+      out.remove(key.rule(0));
+      return false;
+    }
+    boolean missed = now - neighbour.heardAt > REFRESH_MILLIS * 3 / 2;
+    out.toInterface(key.mark, own.ask(missed ? Headers.BROADCAST : neighbour.mac, key.ip));
+    return true;
+  }
+}

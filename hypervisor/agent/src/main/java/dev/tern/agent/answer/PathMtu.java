@@ -1,0 +1,58 @@
+package dev.tern.agent.answer;
+
+import java.util.ArrayList;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Question;
+import io.netty.buffer.Unpooled;
+/** A packet that is too large for the far side of a gateway is cut up, or its sender is told. */
+final class PathMtu {
+  private static final int ICMP = 1;
+  private static final int FRAGMENTATION_NEEDED = 0x0304;
+  private static final int QUOTED_BYTES = 520;
+  private static final int DONT_FRAGMENT = 0x4000;
+  private static final int MORE_FRAGMENTS = 0x2000;
+  private static final int OFFSET = 0x1fff;
+  private static final int UNIT = 8;
+
+  private PathMtu() {}
+
+  static void answer(PacketIn packet, Outbox out) {
+    ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
+    int mtu = (int) packet.get(Question.MTU);
+    int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
+    if ((flags & DONT_FRAGMENT) == 0) {
+      fragments(frame, mtu).forEach(each -> out.resume(packet, Question.TOO_LARGE, each));
+    } else if ((flags & OFFSET) == 0) {
+      out.resume(packet, Question.ERROR, error(frame, mtu));
+    }
+  }
+
+  /** It comes from the packet's destination, so the tracker translates it back like any other. */
+  private static byte[] error(ByteBuf frame, int mtu) {
+    ByteBuf icmp = Unpooled.buffer().writeShort(FRAGMENTATION_NEEDED).writeShort(0).writeInt(mtu);
+    Headers.seal(icmp.writeBytes(frame, Headers.IP, QUOTED_BYTES), 2);
+    return Headers.ip(Headers.mac(frame, Headers.SOURCE_MAC), Headers.mac(frame, 0),
+        frame.getInt(Headers.IP_SOURCE), frame.getInt(Headers.IP_DESTINATION), ICMP, icmp);
+  }
+
+  /** They are of about one size, since Open vSwitch drops a small one that is not the last. */
+  private static List<byte[]> fragments(ByteBuf frame, int mtu) {
+    int start = Headers.payload(frame);
+    int header = start - Headers.IP;
+    int bytes = frame.getUnsignedShort(Headers.IP_LENGTH) - header;
+    int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
+    int count = Math.max(1, Math.ceilDiv(bytes, (mtu - header) / UNIT * UNIT));
+    int each = UNIT * Math.ceilDiv(bytes, count * UNIT);
+    List<byte[]> fragments = new ArrayList<>(count);
+    for (int from = 0; from < bytes; from += each) {
+      int length = Math.min(each, bytes - from);
+      ByteBuf fragment = Unpooled.buffer().writeBytes(frame, 0, start).writeBytes(frame, start + from, length);
+      fragment.setShort(Headers.IP_LENGTH, header + length);
+      fragment.setShort(Headers.IP_FRAGMENT, (flags + from / UNIT) | (from + length < bytes ? MORE_FRAGMENTS : 0));
+      fragments.add(Headers.sealed(fragment));
+    }
+    return fragments;
+  }
+}
