@@ -105,6 +105,13 @@ public final class Catalog implements Resources {
                         && port.binding().switchKey() == switchKey);
   }
 
+  /** The ports whose {@code migrated_from} is a switch. */
+  public Stream<Port> portsThatLeft(int switchKey) {
+    return store.namersOf(Kind.SWITCH, switchKey).longStream().mapToObj(store::get)
+        .flatMap(each -> each instanceof Port port && port.migratedFrom() != null && port.migratedFrom().switchKey() == switchKey
+            ? Stream.of(port) : Stream.empty());
+  }
+
   /** The saved form, which holds placement: not for showing to a tenant. */
   public Resource resource(Access access, ResourceName name) {
     checkRead(access, name);

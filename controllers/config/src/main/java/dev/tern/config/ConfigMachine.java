@@ -1,5 +1,6 @@
 package dev.tern.config;
 
+import dev.tern.model.ExternalNetwork;
 import dev.tern.config.Caller.Token;
 import dev.tern.confirm.AppliedLog;
 import dev.tern.confirm.Departures;
@@ -151,6 +152,11 @@ public final class ConfigMachine {
   /** The switches as of the last whole entry, by name. Later writes copy no table for this. */
   public synchronized Stream<Resource> switches() {
     return state.store.switches.inOrder().values().stream();
+  }
+
+  /** The same for the external networks. */
+  public synchronized List<ExternalNetwork> externalNetworks() {
+    return state.store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").map(ExternalNetwork.class::cast).toList();
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

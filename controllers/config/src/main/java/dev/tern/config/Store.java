@@ -366,6 +366,13 @@ final class Store implements Resources {
     return ids;
   }
 
+  /** What refers to a resource in no tenant, other than by a claim. */
+  LongList namersOf(Kind kind, int key) {
+    LongList ids = new LongArrayList();
+    references.forEachOwner(id(kind, key), ids::add);
+    return ids;
+  }
+
   boolean isTaken(Claim claim) {
     return claim.unique().valueInTenant != null
         ? owner(claim) != null

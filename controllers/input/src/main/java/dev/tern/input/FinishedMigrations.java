@@ -1,0 +1,113 @@
+package dev.tern.input;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Catalog;
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import dev.tern.config.ConfigMachine;
+import dev.tern.model.ConfigRecord;
+import java.util.function.Consumer;
+import java.util.concurrent.Executor;
+import dev.tern.config.Group;
+import dev.tern.node.Json;
+import dev.tern.model.Kind;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.databind.node.ObjectNode;
+import dev.tern.config.Operation;
+import dev.tern.config.OperationParser;
+import java.util.Optional;
+import dev.tern.model.Port;
+import dev.tern.model.Resource;
+import dev.tern.config.Result;
+import java.util.Set;
+import dev.tern.model.Tenant;
+import java.util.concurrent.TimeUnit;
+/**
+ * Clears each port's {@code migrated_from} once every switch knows where the port is, so that the
+ * switch that it left may drop the tenant. The leader does so by an ordinary change.
+ */
+final class FinishedMigrations implements Consumer<Group> {
+  static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A switch that is this late is not waited for. The one that the port left may well be dead. */
+  private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final int MOST_AT_ONCE = 100;
+
+  /** A port as it was after a group. */
+  private record Moved(Port port, long group, long since) {}
+
+  private final Map<Integer, Moved> byKey = new ConcurrentHashMap<>();
+
+  /** Those that the last review found installed. Packets were then still on their way. */
+  private final Set<Moved> installed = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean complete;
+  private long lastGroup = -1;
+  private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
+
+  /** Called on the apply thread. A gap means that a snapshot was loaded. */
+  @Override
+  public void accept(Group group) {
+    long number = group.position().group();
+    if (number != lastGroup + 1) {
+      complete = false;
+    }
+    lastGroup = number;
+    for (ConfigRecord record : group.records()) {
+      if (record instanceof ConfigRecord.Put(Port port) && port.migratedFrom() != null) {
+        byKey.put(port.key(), new Moved(port, number, System.nanoTime()));
+      } else if (record.kind() == Kind.PORT && !byKey.isEmpty()) {
+        byKey.remove(record.key());
+      }
+    }
+  }
+
+  /** Called on the leader. */
+  void review(Configuration configuration, InstallWaits waits, Executor worker) {
+    if (!underWay.isDone()) {
+      return;
+    }
+    if (!complete) {
+      complete = true;
+      underWay = CompletableFuture.runAsync(() -> findAll(configuration.current()), worker);
+      return;
+    }
+    installed.removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
+    underWay = CompletableFuture.allOf(byKey.values().stream().limit(MOST_AT_ONCE)
+        .map(moved -> review(moved, configuration, waits)).toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<?> review(Moved moved, Configuration configuration, InstallWaits waits) {
+    if (!installed.contains(moved) && System.nanoTime() - moved.since < PATIENCE_NANOS) {
+      return waits.installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
+          .thenApply(everywhere -> everywhere && installed.add(moved));
+    }
+    return configuration.peek(machine -> clearing(machine, moved))
+        .thenCompose(command -> command.map(configuration::submit).orElse(CompletableFuture.completedFuture(new Result.Done())));
+  }
+
+  private Optional<Command> clearing(ConfigMachine machine, Moved moved) {
+    Port port = moved.port;
+    if (!(machine.find(Kind.PORT, port.key()) instanceof Port now && now.migratedFrom() != null
+        && machine.find(Kind.TENANT, port.tenant()) instanceof Tenant tenant)) {
+      byKey.remove(port.key(), moved);
+      return Optional.empty();
+    }
+    if (!now.equals(port)) {
+      byKey.put(now.key(), new Moved(now, machine.position().group(), System.nanoTime()));
+      return Optional.empty();
+    }
+    ObjectNode body = Json.MAPPER.createObjectNode().put("if_revision", port.revision()).putNull("migrated_from");
+    Operation op = OperationParser.single(Operation.Verb.PATCH, Kind.PORT, tenant.name(), port.name(), body);
+    return Optional.of(new Command.Submit(Caller.OPERATOR, new Change(List.of(op), null)));
+  }
+
+  private void findAll(Catalog catalog) {
+    catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH).flatMap(node -> catalog.portsThatLeft(node.key()))
+        .forEach(port -> byKey.putIfAbsent(port.key(), new Moved(port, catalog.position().group(), System.nanoTime())));
+  }
+}
