@@ -1,5 +1,6 @@
 package dev.tern.load;
 
+import java.util.stream.Stream;
 import dev.tern.node.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,13 +20,16 @@ final class TenantScript {
   private static final int MOVING_PORTS = 21;
   private static final int SURGE_PORTS = 500;
 
-  private record Port(String name, String onSwitch) {}
+  static final String OUTSIDE = TenantShape.PREFIX + "outside";
+
+ private record Port(String name, String onSwitch) {}
 
   final TenantShape shape;
   private final List<String> switches;
   private final List<String> homes;
   private final SplittableRandom random;
   private final int subnets;
+ private final boolean guests;
 
   /** The least recently touched first, so that an edit seldom has to wait for an earlier one. */
   private final ArrayDeque<Port> churning = new ArrayDeque<>();
@@ -35,7 +39,8 @@ final class TenantScript {
   private int moves;
   private boolean surging;
 
-  TenantScript(TenantShape shape, List<String> switches, SplittableRandom random) {
+  TenantScript(TenantShape shape, List<String> switches, boolean guests, SplittableRandom random) {
+ this.guests = guests;
     this.shape = shape;
     this.switches = switches;
     this.random = random;
@@ -53,7 +58,8 @@ final class TenantScript {
   List<Edit> create(ChangeKind kind) {
     var ops = new ArrayList<ObjectNode>();
     ops.add(tenantOp("put"));
-    ops.add(op("put", "router", "router"));
+    ObjectNode router = op("put", "router", "router");
+ ops.add(guests ? router.put("external_network", OUTSIDE) : router);
     for (int i = 0; i < subnets; i++) {
       ops.add(op("put", "network", "net-" + i));
       ops.add(subnet("net-" + i, "10." + i + ".0.0/16"));
@@ -61,7 +67,14 @@ final class TenantScript {
     ops.add(group("web"));
     ops.add(group("app"));
     for (int i = 0; i < homes.size(); i++) {
-      ops.add(port("fixed-" + i, "net-" + i % subnets, homes.get(i)));
+      ObjectNode port = port("fixed-" + i, "net-" + i % subnets, homes.get(i));
+      if (guests && i < 2) {
+        port.putArray("allowed_address_pairs").addObject().put("ip", "10.0.255.1");
+      }
+      ops.add(port);
+    }
+    if (guests) {
+      ops.add(op("put", "floating_ip", "www").put("external_network", OUTSIDE).put("port", "fixed-0"));
     }
     while (homes.size() + churning.size() < shape.ports()) {
       ops.add(newChurningPort());
@@ -94,9 +107,9 @@ final class TenantScript {
     return edit(kind, "ports", newChurningPort());
   }
 
-  Edit migratePort() {
+  List<Edit> migratePort() {
     if (churning.isEmpty() || switches.size() == 1) {
-      return createOrDeletePort();
+      return List.of(createOrDeletePort());
     }
     Port port = churning.remove();
     String target = place();
@@ -104,8 +117,10 @@ final class TenantScript {
       target = place();
     }
     churning.add(new Port(port.name(), target));
-    return edit(
-        ChangeKind.PORT_MIGRATE, "ports", op("patch", "port", port.name()).put("switch", target));
+    String to = target;
+    return (guests ? Stream.of("migrating_to", "switch") : Stream.of("switch"))
+        .map(field -> edit(ChangeKind.PORT_MIGRATE, "ports", op("patch", "port", port.name()).put(field, to)))
+        .toList();
   }
 
   Edit editGroup() {

@@ -27,6 +27,7 @@ final class Workload {
 
   private final List<String> switches;
   private final SplittableRandom random;
+ private final boolean guests;
   private final String shortLivedPrefix;
   private final List<TenantScript> tenants = new ArrayList<>();
   private final double[] cumulativeActivity;
@@ -38,12 +39,13 @@ final class Workload {
   /** Takes every {@code shares}-th tenant, from number {@code share}. */
   Workload(LoadOptions options, List<String> switches, int share, int shares) {
     this.switches = switches;
+ guests = options.guests;
     random = new SplittableRandom(options.seed * 1_000_003 + share);
     shortLivedPrefix = TenantShape.PREFIX + "brief-" + share + "-";
     List<TenantShape> shapes = TenantShape.all(options, switches.size());
     List<TenantShape> movers = shapes.stream().filter(TenantShape::movesSubnet).toList();
     for (int i = share; i < shapes.size(); i += shares) {
-      var tenant = new TenantScript(shapes.get(i), switches, random.split());
+      var tenant = new TenantScript(shapes.get(i), switches, guests, random.split());
       tenants.add(tenant);
       if (tenant.shape.movesSubnet()) {
         double first = 0.5 + movers.indexOf(tenant.shape);
@@ -91,7 +93,7 @@ final class Workload {
     if (choice < 0.15) {
       return List.of(tenant.editGroup());
     }
-    return List.of(choice < 0.40 ? tenant.migratePort() : tenant.createOrDeletePort());
+    return choice < 0.40 ? tenant.migratePort() : List.of(tenant.createOrDeletePort());
   }
 
   /** An autoscaler: many separate changes to one tenant at the same instant. */
@@ -106,7 +108,7 @@ final class Workload {
     }
     int homes = Math.min(3, switches.size());
     var shape = new TenantShape(shortLivedPrefix + shortLivedMade++, 6, homes, 0, false);
-    var tenant = new TenantScript(shape, switches, random.split());
+    var tenant = new TenantScript(shape, switches, guests, random.split());
     shortLived.add(tenant);
     return tenant.create(ChangeKind.TENANT_CREATE);
   }
