@@ -12,11 +12,13 @@ the "error". Everything ends with the input. The tests' Rack class is the other 
 import contextlib
 import json
 import os
+import signal
 import sys
 import tempfile
 import traceback
 
 import machine
+import migration
 import noise
 import threads
 from host import Host, wait_for
@@ -26,15 +28,16 @@ from relay import relay
 
 class Rack:
     def __init__(self, folder, kernel, address, first_port, count):
+        self._kernel = kernel
         self._underlay = Host()
         self._underlay.ip("link add lan up type bridge")
         self._hypervisors, self._machines, self._taps, self._ends = {}, {}, {}, []
-        self._floods = {}
+        self._floods, self._flowing, self._pingers = {}, {}, {}
         self._interrupts = threads.named("ksoftirqd", "/proc") if kernel else []
         for number in range(count):
             name = f"hv-{number}"
             hypervisor = Hypervisor(os.path.join(folder, name), number, count, kernel, self._underlay)
-            relay((address, first_port + number), hypervisor, OPENFLOW)
+            self._flowing[name] = relay((address, first_port + number), hypervisor, OPENFLOW)
             self._hypervisors[name] = hypervisor
         if kernel:
             self.resize_connection_table("hv-0", 1 << 18)  # tern-attach may not, from its namespace.
@@ -74,6 +77,12 @@ class Rack:
         host.start_database()
         host.start_switch()
 
+    def hold_controllers(self, hypervisor, held):
+        (self._flowing[hypervisor].clear if held else self._flowing[hypervisor].set)()
+
+    def signal_switch(self, hypervisor, name):
+        self._hypervisors[hypervisor].daemons["ovs-vswitchd"].send_signal(getattr(signal, name))
+
     def connection_table(self, hypervisor):
         return self._hypervisors[hypervisor].connection_table()
 
@@ -106,7 +115,36 @@ class Rack:
     # Machines, which have a TCP/IP stack
 
     def add_machine(self, name, hypervisor, device, mtu, up=True):
-        self._machines[name] = machine.Machine(self._hypervisors[hypervisor], device, mtu, up)
+        self._machines[name] = machine.Machine(self._hypervisors[hypervisor], device, mtu, up, self._kernel)
+
+    def add_outside(self, name, uplink, hypervisors):
+        """A machine on a network of its own, to which each of the hypervisors gets a device."""
+        self._underlay.ip(f"link add {name} up type bridge")
+        for each in hypervisors:
+            host = self._hypervisors[each]
+            self._underlay.ip(f"link add {name}{host.number} up master {name} type veth peer {uplink} netns {host.netns}")
+            host.ip(f"link set {uplink} up")
+        self._machines[name] = machine.Machine(self._underlay, name + "-host", 1500, True, self._kernel)
+        self._underlay.ip(f"link set {name}-host master {name}")
+
+    def add_migrant(self, name, hypervisor, device, mtu):
+        self._machines[name] = migration.Migrant(self._hypervisors[hypervisor], device, mtu)
+
+    def prepare_migration(self, name, hypervisor):
+        self._machines[name].prepare(self._hypervisors[hypervisor])
+
+    def switch_over(self, name):
+        self._machines[name].switch_over()
+
+    def start_program(self, name, words):
+        """It runs until its machine is removed. Returns its process id."""
+        return self._machines[name].start_program(words)
+
+    def start_pings(self, name, address, period):
+        self._pingers[name] = machine.Pinger(self._machines[name], address, period)
+
+    def stop_pings(self, name, seconds):
+        return self._pingers.pop(name).stop(seconds)
 
     def configure(self, name, mac, cidr, gateway):
         self._machines[name].configure(mac, cidr, gateway)

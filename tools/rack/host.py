@@ -14,6 +14,8 @@ import time
 _libc = ctypes.CDLL(None, use_errno=True)
 _CLONE_NEWNET = 0x40000000
 _PR_SET_PDEATHSIG = 1
+_TUNSETIFF, _TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
+_SIOCSIFFLAGS, _UP = 0x8914, 1
 _SIOCETHTOOL, _ETHTOOL_STXCSUM = 0x8946, 0x17
 
 
@@ -101,6 +103,15 @@ class Host:
         with self.socket() as any_socket:
             fcntl.ioctl(any_socket, _SIOCETHTOOL,
                         struct.pack("16sP", device.encode(), request.buffer_info()[0]).ljust(40, b"\0"))
+
+    def tap(self, device):
+        """Makes a tap, as QEMU does, and returns the machine's end of it."""
+        with self.entered():
+            end = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(end, _TUNSETIFF, struct.pack("16sH22x", device.encode(), _TAP_WITHOUT_HEADER))
+        with self.socket() as any_socket:
+            fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", device.encode(), _UP))
+        return end
 
     def close(self):
         os.close(self._namespace)

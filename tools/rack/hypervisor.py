@@ -1,11 +1,9 @@
 """A host that runs Open vSwitch, with an uplink to the other hypervisors."""
 
 import contextlib
-import fcntl
 import json
 import os
 import socket
-import struct
 import time
 
 import threads
@@ -13,8 +11,6 @@ from host import Host, wait_for
 
 OPENFLOW = 6653
 CONNECTION_TABLE = "/proc/sys/net/netfilter/nf_conntrack_max"
-_TUNSETIFF, _TAP_WITHOUT_HEADER = 0x400454CA, 0x1002
-_SIOCSIFFLAGS, _UP = 0x8914, 1
 
 
 def tunnel_ip(number):
@@ -119,15 +115,6 @@ class Hypervisor(Host):
         """The /proc folders of the threads that handle packets."""
         process = f"/proc/{self.daemons['ovs-vswitchd'].pid}"
         return threads.named("handler", process + "/task") if self.kernel else [process]
-
-    def tap(self, device):
-        """Makes a tap, as QEMU does, and returns the machine's end of it."""
-        with self.entered():
-            end = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-        fcntl.ioctl(end, _TUNSETIFF, struct.pack("16sH22x", device.encode(), _TAP_WITHOUT_HEADER))
-        with self.socket() as any_socket:
-            fcntl.ioctl(any_socket, _SIOCSIFFLAGS, struct.pack("16sH22x", device.encode(), _UP))
-        return end
 
     def log(self):
         with open(self._path("ovs.log")) as log:

@@ -7,6 +7,7 @@ import select
 import socket
 import struct
 import termios
+import threading
 import time
 
 from host import Host, wait_for
@@ -16,15 +17,23 @@ _SO_RCVBUFFORCE = 33
 
 
 class Machine(Host):
-    def __init__(self, hypervisor, device, mtu, up):
+    def __init__(self, hypervisor, device, mtu, up, kernel):
         super().__init__()
         self.hypervisor, self.device = hypervisor, device
-        self.sockets = []
-        hypervisor.ip(f"link add {device} {'up' if up else 'down'} type veth peer eth0 mtu {mtu} netns {self.netns}")
-        if not hypervisor.kernel:
+        self.sockets, self.programs = [], []
+        self.make_interface(mtu, up)
+        if not kernel:
             self.compute_checksums("eth0")
         self.wire = self.keep(self.socket(socket.AF_PACKET, socket.SOCK_RAW, _ALL_PROTOCOLS))
         self.wire.setsockopt(socket.SOL_SOCKET, _SO_RCVBUFFORCE, 1 << 22)
+
+    def make_interface(self, mtu, up):
+        self.hypervisor.ip(
+            f"link add {self.device} {'up' if up else 'down'} type veth peer eth0 mtu {mtu} netns {self.netns}")
+
+    def start_program(self, words):
+        self.programs.append(self.start(os.devnull, *words))
+        return self.programs[-1].pid
 
     def configure(self, mac, cidr, gateway):
         self.ip("address flush dev eth0", f"link set eth0 address {mac} up",
@@ -71,11 +80,50 @@ class Machine(Host):
         return False
 
     def close(self):
+        for program in self.programs:
+            program.terminate()
+            program.wait()
         for opened in self.sockets:
             opened.close()
         # The kernel would remove the veth with the namespace, but some time later.
         self.ip("link delete eth0")
         super().close()
+
+
+class Pinger:
+    """Pings at a steady rate, from a thread of its own."""
+
+    def __init__(self, machine, address, period):
+        machine.sysctl("ipv4/ping_group_range", "0 0")
+        self._end = machine.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP)
+        self._sent, self._answered, self._sending = 0, {}, True
+        self._began = time.monotonic()
+        self._thread = threading.Thread(target=self._run, args=(address, period), daemon=True)
+        self._thread.start()
+
+    def _run(self, address, period):
+        while self._sending:
+            with contextlib.suppress(OSError):
+                self._end.sendto(struct.pack("B7xI", 8, self._sent), (address, 0))
+            self._sent += 1
+            self._listen(period, lambda: False)
+
+    def _listen(self, seconds, enough):
+        deadline = time.monotonic() + seconds
+        while not enough() and (left := deadline - time.monotonic()) > 0:
+            if select.select([self._end], [], [], left)[0]:
+                with contextlib.suppress(OSError):
+                    self._answered.setdefault(struct.unpack("8xI", self._end.recv(99))[0], time.monotonic())
+
+    def stop(self, seconds):
+        """Waits that long for late answers. Gives the counts, and the longest time between answers."""
+        self._sending = False
+        self._thread.join()
+        times = [self._began, *sorted(self._answered.values()), time.monotonic()]
+        self._listen(seconds, lambda: len(self._answered) == self._sent)
+        self._end.close()
+        return {"sent": self._sent, "lost": sorted(set(range(self._sent)) - set(self._answered)),
+                "gap": max((b - a for a, b in zip(times, times[1:])))}
 
 
 def handshake(near, listener, address, seconds):

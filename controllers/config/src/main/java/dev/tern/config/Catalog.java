@@ -107,9 +107,17 @@ public final class Catalog implements Resources {
 
   /** The ports whose {@code migrated_from} is a switch. */
   public Stream<Port> portsThatLeft(int switchKey) {
-    return store.namersOf(Kind.SWITCH, switchKey).longStream().mapToObj(store::get)
-        .flatMap(each -> each instanceof Port port && port.migratedFrom() != null && port.migratedFrom().switchKey() == switchKey
-            ? Stream.of(port) : Stream.empty());
+    return store
+        .namersOf(Kind.SWITCH, switchKey)
+        .longStream()
+        .mapToObj(store::get)
+        .flatMap(
+            each ->
+                each instanceof Port port
+                        && port.migratedFrom() != null
+                        && port.migratedFrom().switchKey() == switchKey
+                    ? Stream.of(port)
+                    : Stream.empty());
   }
 
   /** The saved form, which holds placement: not for showing to a tenant. */

@@ -1,9 +1,9 @@
 package dev.tern.config;
 
-import dev.tern.model.ExternalNetwork;
 import dev.tern.config.Caller.Token;
 import dev.tern.confirm.AppliedLog;
 import dev.tern.confirm.Departures;
+import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
@@ -156,7 +156,11 @@ public final class ConfigMachine {
 
   /** The same for the external networks. */
   public synchronized List<ExternalNetwork> externalNetworks() {
-    return state.store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").map(ExternalNetwork.class::cast).toList();
+    return state
+        .store
+        .after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "")
+        .map(ExternalNetwork.class::cast)
+        .toList();
   }
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */

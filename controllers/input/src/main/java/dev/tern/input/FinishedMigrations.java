@@ -4,27 +4,28 @@ import dev.tern.config.Caller;
 import dev.tern.config.Catalog;
 import dev.tern.config.Change;
 import dev.tern.config.Command;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.tern.config.ConfigMachine;
-import dev.tern.model.ConfigRecord;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
 import dev.tern.config.Group;
-import dev.tern.node.Json;
-import dev.tern.model.Kind;
-import java.util.List;
-import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
 import dev.tern.config.Operation;
 import dev.tern.config.OperationParser;
-import java.util.Optional;
+import dev.tern.config.Result;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.config.Result;
-import java.util.Set;
 import dev.tern.model.Tenant;
+import dev.tern.node.Json;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Clears each port's {@code migrated_from} once every switch knows where the port is, so that the
  * switch that it left may drop the tenant. The leader does so by an ordinary change.
@@ -77,22 +78,34 @@ final class FinishedMigrations implements Consumer<Group> {
       return;
     }
     installed.removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
-    underWay = CompletableFuture.allOf(byKey.values().stream().limit(MOST_AT_ONCE)
-        .map(moved -> review(moved, configuration, waits)).toArray(CompletableFuture[]::new));
+    underWay =
+        CompletableFuture.allOf(
+            byKey.values().stream()
+                .limit(MOST_AT_ONCE)
+                .map(moved -> review(moved, configuration, waits))
+                .toArray(CompletableFuture[]::new));
   }
 
-  private CompletableFuture<?> review(Moved moved, Configuration configuration, InstallWaits waits) {
+  private CompletableFuture<?> review(
+      Moved moved, Configuration configuration, InstallWaits waits) {
     if (!installed.contains(moved) && System.nanoTime() - moved.since < PATIENCE_NANOS) {
-      return waits.installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
+      return waits
+          .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
           .thenApply(everywhere -> everywhere && installed.add(moved));
     }
-    return configuration.peek(machine -> clearing(machine, moved))
-        .thenCompose(command -> command.map(configuration::submit).orElse(CompletableFuture.completedFuture(new Result.Done())));
+    return configuration
+        .peek(machine -> clearing(machine, moved))
+        .thenCompose(
+            command ->
+                command
+                    .map(configuration::submit)
+                    .orElse(CompletableFuture.completedFuture(new Result.Done())));
   }
 
   private Optional<Command> clearing(ConfigMachine machine, Moved moved) {
     Port port = moved.port;
-    if (!(machine.find(Kind.PORT, port.key()) instanceof Port now && now.migratedFrom() != null
+    if (!(machine.find(Kind.PORT, port.key()) instanceof Port now
+        && now.migratedFrom() != null
         && machine.find(Kind.TENANT, port.tenant()) instanceof Tenant tenant)) {
       byKey.remove(port.key(), moved);
       return Optional.empty();
@@ -101,13 +114,23 @@ final class FinishedMigrations implements Consumer<Group> {
       byKey.put(now.key(), new Moved(now, machine.position().group(), System.nanoTime()));
       return Optional.empty();
     }
-    ObjectNode body = Json.MAPPER.createObjectNode().put("if_revision", port.revision()).putNull("migrated_from");
-    Operation op = OperationParser.single(Operation.Verb.PATCH, Kind.PORT, tenant.name(), port.name(), body);
-    return Optional.of(new Command.Submit(Caller.OPERATOR, new Change(List.of(op), null)));
+    ObjectNode body =
+        Json.MAPPER.createObjectNode().put("if_revision", port.revision()).putNull("migrated_from");
+    Operation op =
+        OperationParser.single(Operation.Verb.PATCH, Kind.PORT, tenant.name(), port.name(), body);
+    return Optional.of(
+        new Command.Resubmit(
+            Command.Resubmit.AT_ONCE,
+            new Command.Submit(Caller.OPERATOR, new Change(List.of(op), null))));
   }
 
   private void findAll(Catalog catalog) {
-    catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH).flatMap(node -> catalog.portsThatLeft(node.key()))
-        .forEach(port -> byKey.putIfAbsent(port.key(), new Moved(port, catalog.position().group(), System.nanoTime())));
+    catalog
+        .all(Resource.SYSTEM_TENANT, Kind.SWITCH)
+        .flatMap(node -> catalog.portsThatLeft(node.key()))
+        .forEach(
+            port ->
+                byKey.putIfAbsent(
+                    port.key(), new Moved(port, catalog.position().group(), System.nanoTime())));
   }
 }

@@ -101,8 +101,16 @@ public final class InputController implements AutoCloseable {
       var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
       var recent = new RecentGroups(data.resolve("recent"), history);
       var migrations = new FinishedMigrations();
- state = new AppliedState(
-              machine, publisher, this::leading, history, recent, trail, sampler.andThen(migrations), meter);
+      state =
+          new AppliedState(
+              machine,
+              publisher,
+              this::leading,
+              history,
+              recent,
+              trail,
+              sampler.andThen(migrations),
+              meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
@@ -152,11 +160,13 @@ public final class InputController implements AutoCloseable {
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             var failover = new GatewayFailover(configuration, installs, log::leads);
             loop.every(GatewayFailover.PERIOD_NANOS, failover::review);
-            loop.every(FinishedMigrations.PERIOD_NANOS, () -> {
-              if (log.leads()) {
-                migrations.review(configuration, waits, workers.bulk());
-              }
-            });
+            loop.every(
+                FinishedMigrations.PERIOD_NANOS,
+                () -> {
+                  if (log.leads()) {
+                    migrations.review(configuration, waits, workers.bulk());
+                  }
+                });
           });
 
       new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)

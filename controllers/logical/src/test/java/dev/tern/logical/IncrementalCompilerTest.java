@@ -63,7 +63,9 @@ class IncrementalCompilerTest {
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void compilesWhateverTheStateMachineAcceptsWithinItsEstimate(int seed) {
-    var source = new RandomChanges(seed, seed % 2 == 0 ? RandomChanges.Shape.SMALL : RandomChanges.Shape.GUESTS);
+    var source =
+        new RandomChanges(
+            seed, seed % 2 == 0 ? RandomChanges.Shape.SMALL : RandomChanges.Shape.GUESTS);
     var run = new Run(1 + seed % 3, seed);
     for (int i = 0; i < CHANGES; i++) {
       run.compile(source.nextGroup(4));

@@ -1,11 +1,11 @@
 package dev.tern.openflow;
 
-import io.netty.buffer.ByteBufUtil;
-import java.util.HexFormat;
 import static dev.tern.openflow.OpenFlowException.unless;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -30,8 +30,8 @@ final class ActionCodec {
   private static final int CONJUNCTION = 34;
   private static final int CT = 35;
   private static final int NAT = 36;
- static final int CONTROLLER = 37;
- private static final int CLONE = 42;
+  static final int CONTROLLER = 37;
+  private static final int CLONE = 42;
   private static final int CT_CLEAR = 43;
   private static final int CHECK_LENGTH = 49;
 
@@ -87,11 +87,16 @@ final class ActionCodec {
       case Action.Nat(boolean source, int address) -> {
         extension(out, NAT).writeShort(0);
         if (address != 0) {
-          out.writeShort(source ? NAT_SOURCE : NAT_DESTINATION).writeShort(ONE_ADDRESS).writeInt(address);
+          out.writeShort(source ? NAT_SOURCE : NAT_DESTINATION)
+              .writeShort(ONE_ADDRESS)
+              .writeInt(address);
         }
       }
       case Action.CheckLength(int bytes, Slice larger) ->
-          extension(out, CHECK_LENGTH).writeShort(bytes).writeShort(larger.offset()).writeInt(Oxm.header(larger.field()));
+          extension(out, CHECK_LENGTH)
+              .writeShort(bytes)
+              .writeShort(larger.offset())
+              .writeInt(Oxm.header(larger.field()));
       case Action.Controller(int id, String note) -> {
         extension(out, CONTROLLER).writeZero(6).writeInt(ID_PROPERTY).writeInt(id << 16);
         out.writeInt(NOTE_PROPERTY + note.length() / 2).writeBytes(HexFormat.of().parseHex(note));
@@ -206,7 +211,9 @@ final class ActionCodec {
     if (flags == 0 && range == 0) {
       return Action.Nat.KNOWN;
     }
-    unless((flags == NAT_SOURCE || flags == NAT_DESTINATION) && range == ONE_ADDRESS, "nat has unknown options");
+    unless(
+        (flags == NAT_SOURCE || flags == NAT_DESTINATION) && range == ONE_ADDRESS,
+        "nat has unknown options");
     int address = in.readInt();
     unless(address != 0, "nat has no address");
     return new Action.Nat(flags == NAT_SOURCE, address);
@@ -216,7 +223,9 @@ final class ActionCodec {
     unless(in.skipBytes(6).readInt() == ID_PROPERTY, "a controller action has unknown options");
     int id = in.readInt() >>> 16;
     int bytes = in.readInt() - NOTE_PROPERTY;
-    unless(bytes > 0 && (in.readableBytes() - bytes) >>> 3 == 0, "a controller action has unknown options");
+    unless(
+        bytes > 0 && (in.readableBytes() - bytes) >>> 3 == 0,
+        "a controller action has unknown options");
     return new Action.Controller(id, ByteBufUtil.hexDump(in, in.readerIndex(), bytes));
   }
 

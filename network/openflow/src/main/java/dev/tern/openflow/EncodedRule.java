@@ -67,9 +67,13 @@ public final class EncodedRule {
     return unsignedShort(KEY + 2);
   }
 
-  /** This rule, which the switch removes once it was unused, or has been there, for so long. 0 is never. */
+  /**
+   * This rule, which the switch removes once it was unused, or has been there, for so long. 0 is
+   * never.
+   */
   public EncodedRule expiring(int idleSeconds, int seconds) {
-    return new EncodedRule(ByteBuffer.wrap(bytes.clone()).putInt(8, idleSeconds << 16 | seconds).array());
+    return new EncodedRule(
+        ByteBuffer.wrap(bytes.clone()).putInt(8, idleSeconds << 16 | seconds).array());
   }
 
   /** The rule's table, priority and match, as a value to look it up by. */

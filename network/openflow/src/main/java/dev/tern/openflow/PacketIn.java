@@ -1,13 +1,14 @@
 package dev.tern.openflow;
 
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import java.util.stream.Collectors;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+
 /**
  * A packet that a rule has sent to this connection, with {@link Action.Controller}.
  *
@@ -29,13 +30,22 @@ public record PacketIn(int xid, byte[] frame, Match fields, byte[] note) impleme
 
   /** The ids of the fields that it keeps. The switch sends others that we have no names for. */
   private static final Set<Integer> KEPT =
-      Stream.concat(Stream.of(MatchField.IN_PORT, MatchField.METADATA), EnumSet.range(MatchField.REG0, MatchField.XREG7).stream())
-          .map(field -> field.id).collect(Collectors.toUnmodifiableSet());
+      Stream.concat(
+              Stream.of(MatchField.IN_PORT, MatchField.METADATA),
+              EnumSet.range(MatchField.REG0, MatchField.XREG7).stream())
+          .map(field -> field.id)
+          .collect(Collectors.toUnmodifiableSet());
 
   /** Asks for the packets that rules send to this id. */
   public static ByteBuf subscribe(ByteBuf out, int xid, int id) {
-    Messages.header(out, EXTENSION, 20, xid).writeInt(ActionCodec.NICIRA).writeInt(SET_FORMAT).writeInt(FORMAT_WITH_NOTES);
-    Messages.header(out, EXTENSION, 24, xid).writeInt(ActionCodec.NICIRA).writeInt(SET_ID).writeLong(id);
+    Messages.header(out, EXTENSION, 20, xid)
+        .writeInt(ActionCodec.NICIRA)
+        .writeInt(SET_FORMAT)
+        .writeInt(FORMAT_WITH_NOTES);
+    Messages.header(out, EXTENSION, 24, xid)
+        .writeInt(ActionCodec.NICIRA)
+        .writeInt(SET_ID)
+        .writeLong(id);
     return Messages.header(out, SET_CONFIG, 12, xid).writeInt(0xffff);
   }
 

@@ -9,7 +9,20 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A message from a switch. None refers to the buffer that it was read from. */
-public sealed interface Reply permits Reply.Hello, Reply.EchoRequest, Reply.Echo, Reply.Features, Reply.Ports, Reply.PortStatus, Reply.Barrier, Reply.Bundle, Reply.Flows, Reply.Edits, Reply.Failure, Reply.Other, PacketIn {
+public sealed interface Reply
+    permits Reply.Hello,
+        Reply.EchoRequest,
+        Reply.Echo,
+        Reply.Features,
+        Reply.Ports,
+        Reply.PortStatus,
+        Reply.Barrier,
+        Reply.Bundle,
+        Reply.Flows,
+        Reply.Edits,
+        Reply.Failure,
+        Reply.Other,
+        PacketIn {
   /** The xid of the request that this answers. */
   int xid();
 
@@ -81,7 +94,7 @@ public sealed interface Reply permits Reply.Hello, Reply.EchoRequest, Reply.Echo
           new Features(xid, in.readLong(), (in.skipBytes(8).readInt() & SwitchPort.COUNTERS) != 0);
       case SwitchPort.STATUS -> SwitchPort.readStatus(xid, in);
       case PacketIn.EXTENSION -> PacketIn.read(xid, in);
- case Messages.MULTIPART_REPLY -> readPart(xid, in);
+      case Messages.MULTIPART_REPLY -> readPart(xid, in);
       default -> new Other(xid, type);
     };
   }

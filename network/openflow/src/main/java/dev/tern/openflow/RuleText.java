@@ -59,10 +59,17 @@ final class RuleText {
       case Action.Push(Slice from) -> slice(out.append("push:"), from);
       case Action.Pop(Slice to) -> slice(out.append("pop:"), to);
       case Action.Nat(boolean source, int address) ->
-          address == 0 ? out.append("nat") : ipv4(out.append(source ? "nat(src=" : "nat(dst="), address).append(')');
-      case Action.CheckLength(int bytes, Slice larger) -> slice(out.append("check_pkt_larger(").append(bytes).append(")->"), larger);
+          address == 0
+              ? out.append("nat")
+              : ipv4(out.append(source ? "nat(src=" : "nat(dst="), address).append(')');
+      case Action.CheckLength(int bytes, Slice larger) ->
+          slice(out.append("check_pkt_larger(").append(bytes).append(")->"), larger);
       case Action.Controller(int id, String note) ->
-          HexFormat.ofDelimiter(".").formatHex(out.append("controller(id=").append(id).append(",userdata="), HexFormat.of().parseHex(note)).append(')');
+          HexFormat.ofDelimiter(".")
+              .formatHex(
+                  out.append("controller(id=").append(id).append(",userdata="),
+                  HexFormat.of().parseHex(note))
+              .append(')');
       case Action.DecTtl _ -> out.append("dec_ttl");
       case Action.CtClear _ -> out.append("ct_clear");
       case Action.Clone(List<Action> actions) -> actions(out.append("clone("), actions).append(')');

@@ -1,6 +1,5 @@
 package dev.tern.openflow;
 
-import java.util.Arrays;
 import static dev.tern.openflow.MatchField.ARP_SHA;
 import static dev.tern.openflow.MatchField.ARP_SPA;
 import static dev.tern.openflow.MatchField.ETH_DST;
@@ -18,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sorts rules by what Open vSwitch looks at before it takes one into a bundle. A rule's shape is
  * its bytes without the cookie, the priority, and the values that are never checked: those of
- * registers and addresses, ordinary port numbers, and notes for a controller. So one running switch accepts all rules of a
- * shape, or none.
+ * registers and addresses, ordinary port numbers, and notes for a controller. So one running switch
+ * accepts all rules of a shape, or none.
  *
  * <p>A rule has no shape if it uses the connection tracker, whose features can be turned off while
  * the switch runs, or any action that is not listed here.
@@ -102,14 +101,17 @@ final class Shapes {
       }
       case ActionCodec.COPY_FIELD, ActionCodec.DEC_TTL -> true;
       case ActionCodec.EXTENSION ->
-          rule.getInt(at + 4) == ActionCodec.NICIRA && (rule.getChar(at + 8) == ActionCodec.RESUBMIT || blankNote(rule, at));
-      default -> false; }; }
+          rule.getInt(at + 4) == ActionCodec.NICIRA
+              && (rule.getChar(at + 8) == ActionCodec.RESUBMIT || blankNote(rule, at));
+      default -> false;
+    };
+  }
 
   private static boolean blankNote(ByteBuffer rule, int at) {
     boolean noted = rule.getChar(at + 8) == ActionCodec.CONTROLLER;
     if (noted) {
       int note = at + ActionCodec.NOTE_AT;
-      Arrays.fill(rule.array(), note, note + rule.getChar(note - 2) - 4, (byte) 0);
+      rule.put(note, new byte[rule.getChar(note - 2) - 4]);
     }
     return noted;
   }

@@ -184,7 +184,13 @@ public final class RandomRules {
       case 11 -> commit();
       case 12 -> new Action.Controller(1 + random.nextInt(9), "0a".repeat(1 + random.nextInt(20)));
       case 13 -> new Action.CheckLength(random.nextInt(10_000), slice(REG9, 1));
-      case 14 -> Action.commit(slice(REG6, 16), 9, random.nextBoolean() ? Action.Nat.KNOWN : new Action.Nat(random.nextBoolean(), random.nextInt() | 1));
+      case 14 ->
+          Action.commit(
+              slice(REG6, 16),
+              9,
+              random.nextBoolean()
+                  ? Action.Nat.KNOWN
+                  : new Action.Nat(random.nextBoolean(), random.nextInt() | 1));
       default -> Action.CT_CLEAR;
     };
   }

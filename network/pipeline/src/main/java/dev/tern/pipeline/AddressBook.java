@@ -1,9 +1,9 @@
 package dev.tern.pipeline;
 
-import dev.tern.model.AddressPair;
 import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.Action.set;
 
+import dev.tern.model.AddressPair;
 import dev.tern.model.Port;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.Action;
@@ -27,7 +27,8 @@ final class AddressBook {
   static List<Rule> base() {
     return List.of(
         Table.FORWARD.rule(5, Packets.ARP, Table.ARP.call()),
-        Table.ARP.rule(Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST),
+        Table.ARP.rule(
+            Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REQUEST),
             Register.LEFT.set(0),
             Register.LEFT.copyFrom(MatchField.ARP_SHA),
             Register.RIGHT.copyFrom(MatchField.ETH_SRC),
@@ -36,7 +37,7 @@ final class AddressBook {
             Table.ADDRESSES.call(),
             Table.ARP_REPLY.call()),
         Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
-Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
+        Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
         Table.ARP_REPLY.rule(
             Packets.ARP,
             move(MatchField.ETH_SRC, MatchField.ETH_DST),
@@ -60,7 +61,10 @@ Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
   }
 
   static Rule gateway(Subnet subnet) {
-    return Table.ADDRESSES.rule(OWN_PRIORITY, address(subnet.network(), subnet.gatewayIp()), Register.IDENTITY.set(Packets.GATEWAY_MAC));
+    return Table.ADDRESSES.rule(
+        OWN_PRIORITY,
+        address(subnet.network(), subnet.gatewayIp()),
+        Register.IDENTITY.set(Packets.GATEWAY_MAC));
   }
 
   static Match address(int network, int ip) {

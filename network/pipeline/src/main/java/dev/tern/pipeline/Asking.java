@@ -1,12 +1,16 @@
 package dev.tern.pipeline;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.Question;
 import java.util.HexFormat;
 import java.util.List;
-import dev.tern.openflow.Match;
-import dev.tern.universal.Question;
-import dev.tern.openflow.Rule;
-/** Handing packets to the hypervisor's agent. It flags whoever asks too often, in a table of its own. */
+
+/**
+ * Handing packets to the hypervisor's agent. It flags whoever asks too often, in a table of its
+ * own.
+ */
 final class Asking {
   private Asking() {}
 

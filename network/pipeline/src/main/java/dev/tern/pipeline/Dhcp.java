@@ -1,22 +1,26 @@
 package dev.tern.pipeline;
 
-import dev.tern.openflow.Action;
-import java.util.ArrayList;
-import dev.tern.universal.Lease;
-import java.util.List;
-import dev.tern.openflow.Match;
-import dev.tern.openflow.MatchField;
 import dev.tern.model.Network;
 import dev.tern.model.Port;
 import dev.tern.model.Router;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.Lease;
+import java.util.ArrayList;
+import java.util.List;
+
 /**
- * DHCP requests go to the agent, with the answer. A request may have any source IP, so a guest whose
- * subnet has moved is told so. Only broadcasts and frames for a gateway are tested for it, since the
- * switch caches a verdict for each value of a field that it reads.
+ * DHCP requests go to the agent, with the answer. A request may have any source IP, so a guest
+ * whose subnet has moved is told so. Only broadcasts and frames for a gateway are tested for it,
+ * since the switch caches a verdict for each value of a field that it reads.
  */
 final class Dhcp {
-  private static final Match REQUEST = Packets.IP.with(MatchField.IP_PROTO, Packets.UDP).with(MatchField.UDP_DST, Packets.DHCP_SERVER);
+  private static final Match REQUEST =
+      Packets.IP
+          .with(MatchField.IP_PROTO, Packets.UDP)
+          .with(MatchField.UDP_DST, Packets.DHCP_SERVER);
 
   private Dhcp() {}
 
@@ -28,7 +32,11 @@ final class Dhcp {
         Table.ADMIT.rule(1, REQUEST.with(MatchField.ETH_DST, Packets.GATEWAY_MAC), lease),
         Table.FORWARD.rule(4, broadcast, lease),
         Table.GATEWAY.rule(REQUEST, lease),
-        Table.LEASE.rule(Match.ANY, Register.ZONE.copyFrom(MatchField.IN_PORT.slice(0, Short.SIZE)), Table.QUIET.call(), Table.DHCP.call()),
+        Table.LEASE.rule(
+            Match.ANY,
+            Register.ZONE.copyFrom(MatchField.IN_PORT.slice(0, Short.SIZE)),
+            Table.QUIET.call(),
+            Table.DHCP.call()),
         Table.DHCP.rule(1, Register.HUSHED.is(1)),
         Table.MTU.rule(Match.ANY, Register.MTU.set(Network.DEFAULT_MTU)));
   }
@@ -36,11 +44,23 @@ final class Dhcp {
   static Rule lease(Port port, Port.Binding binding, SubnetRecipe.Segment subnet) {
     List<Lease.Route> routes = new ArrayList<>(0);
     for (Router.Route route : subnet.dhcp().hostRoutes()) {
-      routes.add(new Lease.Route(route.destination().base(), route.destination().prefix(), route.nexthop()));
+      routes.add(
+          new Lease.Route(
+              route.destination().base(), route.destination().prefix(), route.nexthop()));
     }
-    var lease = new Lease(port.ip(), subnet.cidr().prefix(), subnet.gatewayIp(), subnet.routed(), subnet.dhcp().dnsServers(), routes);
-    return Table.DHCP.rule(AntiSpoofing.from(port, binding, port.mac()),
-        Register.NETWORK.set(subnet.network()), Table.MTU.call(), Asking.handOver(lease.encode()));
+    var lease =
+        new Lease(
+            port.ip(),
+            subnet.cidr().prefix(),
+            subnet.gatewayIp(),
+            subnet.routed(),
+            subnet.dhcp().dnsServers(),
+            routes);
+    return Table.DHCP.rule(
+        AntiSpoofing.from(port, binding, port.mac()),
+        Register.NETWORK.set(subnet.network()),
+        Table.MTU.call(),
+        Asking.handOver(lease.encode()));
   }
 
   static Rule mtu(Network network) {

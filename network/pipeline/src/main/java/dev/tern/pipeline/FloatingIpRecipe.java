@@ -1,23 +1,28 @@
 package dev.tern.pipeline;
 
-import java.util.ArrayList;
 import dev.tern.model.FloatingIp;
 import dev.tern.model.Kind;
-import java.util.List;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A floating IP has rules only on its gateway, and only while it has a port. */
 record FloatingIpRecipe(FloatingIp floating) implements Recipe {
   @Override
   public List<Source> reads() {
-    return floating.port() == Resource.NO_KEY ? List.of() : List.of(new Source(Kind.PORT, floating.port()));
+    return floating.port() == Resource.NO_KEY
+        ? List.of()
+        : List.of(new Source(Kind.PORT, floating.port()));
   }
 
   @Override
   public List<Site> sites() {
-    return floating.bindings().stream().map(at -> new Site(at.switchKey(), List.of(), false)).toList();
+    return floating.bindings().stream()
+        .map(at -> new Site(at.switchKey(), List.of(), false))
+        .toList();
   }
 
   @Override

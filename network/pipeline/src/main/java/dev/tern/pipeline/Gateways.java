@@ -3,7 +3,6 @@ package dev.tern.pipeline;
 import static dev.tern.openflow.Action.move;
 import static dev.tern.openflow.Action.set;
 import static dev.tern.pipeline.Register.ADDRESS;
-import static dev.tern.pipeline.Register.SERVICE_PORT;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Fragment;
@@ -26,7 +25,11 @@ final class Gateways {
     Match later = ICMP.with(Fragment.LATER);
     return List.of(
         // A match cannot see a first fragment's ICMP type, but an action can.
-        Table.GATEWAY.rule(ICMP, move(MatchField.ICMP_TYPE.all(), SecurityGroups.ICMP_TYPE), move(MatchField.ICMP_CODE.all(), SecurityGroups.ICMP_CODE), Table.PING.call()),
+        Table.GATEWAY.rule(
+            ICMP,
+            move(MatchField.ICMP_TYPE.all(), SecurityGroups.ICMP_TYPE),
+            move(MatchField.ICMP_CODE.all(), SecurityGroups.ICMP_CODE),
+            Table.PING.call()),
         ping(1, later),
         ping(
             0,

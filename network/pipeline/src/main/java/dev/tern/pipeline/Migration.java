@@ -1,15 +1,16 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import java.util.ArrayList;
 import dev.tern.openflow.CtState;
-import java.util.List;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
-import java.util.Objects;
-import dev.tern.model.Port;
 import dev.tern.openflow.Rule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+
 /**
  * A port on two switches. All others go on sending to the first, which delivers each packet and
  * also relays it to the second. It relays for a while after the end too, so no sender has to be up
@@ -29,11 +30,23 @@ final class Migration {
     Match arriving = Register.ARRIVING.is(1);
     int synAck = Packets.SYN | Packets.ACK;
     return List.of(
-        Table.VERDICT.rule(3, arriving.and(Register.INBOUND.is(1)).and(Register.ALLOWED.is(1)).and(Register.PROTOCOL.is(Packets.TCP)), Table.PASSED.call()),
-        Table.CONNECTION.rule(3,
-            arriving.and(Register.INBOUND.is(0)).and(Packets.IP).withCtState(CtState.TRACKED | CtState.INVALID, 0)
-                .with(MatchField.IP_PROTO, Packets.TCP).with(MatchField.TCP_FLAGS, synAck, synAck),
-            VouchedRole.UNPROVEN_REPLY.make(), Table.PASSED.call()));
+        Table.VERDICT.rule(
+            3,
+            arriving
+                .and(Register.INBOUND.is(1))
+                .and(Register.ALLOWED.is(1))
+                .and(Register.PROTOCOL.is(Packets.TCP)),
+            Table.PASSED.call()),
+        Table.CONNECTION.rule(
+            3,
+            arriving
+                .and(Register.INBOUND.is(0))
+                .and(Packets.IP)
+                .withCtState(CtState.TRACKED | CtState.INVALID, 0)
+                .with(MatchField.IP_PROTO, Packets.TCP)
+                .with(MatchField.TCP_FLAGS, synAck, synAck),
+            VouchedRole.UNPROVEN_REPLY.make(),
+            Table.PASSED.call()));
   }
 
   /** The rules that a migration adds on the switch of one of the port's bindings. */
@@ -52,13 +65,18 @@ final class Migration {
       rules.add(rule(toPort, after(new Action.Clone(relay(second)), arrival)));
     }
     if (here.equals(second) || port.migratedFrom() != null) {
-      rules.add(rule(Switching.to(network, RELAY_MACS | here.seat()), after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
+      rules.add(
+          rule(
+              Switching.to(network, RELAY_MACS | here.seat()),
+              after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
     }
     return rules;
   }
 
   private static List<Action> relay(Port.Binding to) {
-    return after(Action.set(MatchField.ETH_DST, RELAY_MACS | to.seat()), after(Register.TURNED.set(1), Switching.departure(to)));
+    return after(
+        Action.set(MatchField.ETH_DST, RELAY_MACS | to.seat()),
+        after(Register.TURNED.set(1), Switching.departure(to)));
   }
 
   private static List<Action> after(Action first, List<Action> rest) {

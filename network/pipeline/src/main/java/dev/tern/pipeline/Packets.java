@@ -24,11 +24,11 @@ public final class Packets {
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final int DHCP_SERVER = 67;
- public static final int SYN = 0x02;
+  public static final int SYN = 0x02;
   public static final int ACK = 0x10;
   public static final int ARP_REQUEST = 1;
   public static final int ARP_REPLY = 2;
- public static final int ECHO_REQUEST = 8;
+  public static final int ECHO_REQUEST = 8;
   public static final int ECHO_REPLY = 0;
 
   /** The width of a VNI, and so of a network's key. */
@@ -39,10 +39,11 @@ public final class Packets {
 
   static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
 
- /** A copy of a frame for one of the ports that share an address. */
- public static final Match TO_A_SLOT = Match.ANY.with(MatchField.ETH_DST, 0x0e80_0000_0000L, 0xfff0_0000_0000L);
+  /** A copy of a frame for one of the ports that share an address. */
+  public static final Match TO_A_SLOT =
+      Match.ANY.with(MatchField.ETH_DST, 0x0e80_0000_0000L, 0xfff0_0000_0000L);
 
- private Packets() {}
+  private Packets() {}
 
   static long unsigned(int ip) {
     return Integer.toUnsignedLong(ip);

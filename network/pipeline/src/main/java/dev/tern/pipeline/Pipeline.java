@@ -1,6 +1,5 @@
 package dev.tern.pipeline;
 
-import java.util.ArrayList;
 import dev.tern.model.Extent;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.FloatingIp;
@@ -14,6 +13,7 @@ import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,7 +37,12 @@ public final class Pipeline {
                   Roles.base(),
                   SecurityGroups.base(),
                   PortRanges.base(),
-                  Comparison.base(), Asking.base(), Dhcp.base(), SharedAddresses.base(), Migration.base(), WayOut.base())
+                  Comparison.base(),
+                  Asking.base(),
+                  Dhcp.base(),
+                  SharedAddresses.base(),
+                  Migration.base(),
+                  WayOut.base())
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =
@@ -63,15 +68,14 @@ public final class Pipeline {
       case Router router -> new RouterRecipe(router);
       case SecurityGroup group -> new GroupRecipe(group);
       case Network network -> new NetworkRecipe(network);
- case FloatingIp floating -> new FloatingIpRecipe(floating);
- case Switch _, Tenant _, ExternalNetwork _ -> NO_RULES;
+      case FloatingIp floating -> new FloatingIpRecipe(floating);
+      case Switch _, Tenant _, ExternalNetwork _ -> NO_RULES;
     };
   }
 
   static List<UniversalRule> shared(int tenant, Stream<Rule> rules) {
     return rules.<UniversalRule>map(rule -> UniversalRule.shared(tenant, rule)).toList();
   }
-
 
   static List<UniversalRule> local(int tenant, Extent.Site site, List<Rule> rules) {
     List<UniversalRule> local = new ArrayList<>(rules.size());

@@ -50,7 +50,8 @@ public interface Recipe extends Extent {
   /**
    * The rules for every switch of the tenant's span.
    *
-   * @param facts one for each of {@link #reads}, in that order, each followed by the one that it leads to
+   * @param facts one for each of {@link #reads}, in that order, each followed by the one that it
+   *     leads to
    */
   List<UniversalRule> spanRules(List<Fact> facts);
 

@@ -1,13 +1,13 @@
 package dev.tern.pipeline;
 
-import dev.tern.universal.Question;
-import dev.tern.model.Resource;
 import dev.tern.model.Port;
+import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Slice;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
 
 /** What the pipeline keeps beside a packet. All are 0 when it enters a switch. */
 public enum Register {
@@ -40,7 +40,9 @@ public enum Register {
   LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
-  SERVICE_PORT(MatchField.REG7.slice(0, 16), "The port number that the opener called, or its ICMP type and code"),
+  SERVICE_PORT(
+      MatchField.REG7.slice(0, 16),
+      "The port number that the opener called, or its ICMP type and code"),
   MTU(Question.MTU, "An MTU, for the agent"),
   PROTOCOL(MatchField.REG7.slice(16, 8), "The connection's IP protocol"),
   INGRESS(MatchField.REG7.slice(24, 1), "The remote end opened the connection"),
@@ -126,7 +128,7 @@ public enum Register {
             | FILTERED.flag(port.filtered())
             | ALLOWED.flag(!port.filtered())
             | ARRIVING.flag(binding.equals(port.migratingTo()))
- | UNTRACKED.flag(!port.filtered() && binding.byNumber());
+            | UNTRACKED.flag(!port.filtered() && binding.byNumber());
     return Action.set(FILTERED.slice.field(), flags);
   }
 

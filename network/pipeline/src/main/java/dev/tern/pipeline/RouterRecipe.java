@@ -1,28 +1,36 @@
 package dev.tern.pipeline;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import dev.tern.model.Outlet;
 import dev.tern.model.Router;
 import dev.tern.universal.UniversalRule;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
 /** One rule for each static route, in their order; and then those of its way out, if it has one. */
 record RouterRecipe(Router router) implements Recipe {
   @Override
   public List<Site> sites() {
-    return router.bindings().stream().map(at -> new Site(at.switchKey(), List.of(), false)).toList();
+    return router.bindings().stream()
+        .map(at -> new Site(at.switchKey(), List.of(), false))
+        .toList();
   }
 
   @Override
   public List<UniversalRule> spanRules(List<Fact> facts) {
-    var rules = new ArrayList<>(Pipeline.shared(router.tenant(), router.routes().stream().map(route -> Routing.route(router, route))));
+    var rules =
+        new ArrayList<>(
+            Pipeline.shared(
+                router.tenant(),
+                router.routes().stream().map(route -> Routing.route(router, route))));
     router.bindings().forEach(at -> rules.addAll(WayOut.exit(router, outlet(), at)));
     return rules;
   }
 
   @Override
   public List<UniversalRule> localRules(Site site, List<Fact> facts) {
-    return Pipeline.local(router.tenant(), site, WayOut.gateway(router, outlet(), router.bindings().getFirst()));
+    return Pipeline.local(
+        router.tenant(), site, WayOut.gateway(router, outlet(), router.bindings().getFirst()));
   }
 
   private Outlet outlet() {

@@ -92,7 +92,10 @@ final class Routing {
         Table.HOP.call());
   }
 
-  /** Longer prefixes first, with room for a subnet to beat a static route of its own length. The way out is last. */
+  /**
+   * Longer prefixes first, with room for a subnet to beat a static route of its own length. The way
+   * out is last.
+   */
   private static int priority(Cidr destination) {
     return 2 * destination.prefix() + 1;
   }

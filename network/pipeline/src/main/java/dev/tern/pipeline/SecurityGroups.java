@@ -1,6 +1,5 @@
 package dev.tern.pipeline;
 
-import dev.tern.openflow.Slice;
 import dev.tern.model.Cidr;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -10,6 +9,7 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,7 +42,9 @@ final class SecurityGroups {
                 Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
                 service(0, MatchField.CT_TP_DST),
                 service(1, MatchField.CT_TP_SRC),
-                Table.SERVICE.rule(1, Connections.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
+                Table.SERVICE.rule(
+                    1,
+                    Connections.VALID.and(Register.PROTOCOL.is(Packets.ICMP)),
                     Action.move(MatchField.CT_TP_SRC.slice(0, Byte.SIZE), ICMP_TYPE),
                     Action.move(MatchField.CT_TP_DST.slice(0, Byte.SIZE), ICMP_CODE)),
                 Table.GROUP.rule(

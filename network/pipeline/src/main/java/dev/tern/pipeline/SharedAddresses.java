@@ -1,25 +1,26 @@
 package dev.tern.pipeline;
 
-import dev.tern.openflow.Action;
+import static dev.tern.openflow.MatchField.ETH_DST;
+
 import dev.tern.model.AddressPair;
-import java.util.ArrayList;
 import dev.tern.model.Cidr;
-import java.util.List;
+import dev.tern.model.Port;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
-import dev.tern.model.Port;
-import dev.tern.universal.Question;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.universal.Question;
 import dev.tern.universal.UniversalRule;
-import static dev.tern.openflow.MatchField.ETH_DST;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A single address of a subnet that ports list as a pair, such as one that keepalived moves.
  *
- * <p>It has a MAC of its own, so no ARP cache ever goes stale. A frame for that MAC is copied to each
- * port's switch, with the port's slot in the MAC. So is a gratuitous ARP, from which each agent
- * learns whether its port has the address or stands by. A move thus needs no controller.
+ * <p>It has a MAC of its own, so no ARP cache ever goes stale. A frame for that MAC is copied to
+ * each port's switch, with the port's slot in the MAC. So is a gratuitous ARP, from which each
+ * agent learns whether its port has the address or stands by. A move thus needs no controller.
  */
 final class SharedAddresses {
   private static final long PREFIX_MASK = 0xffff_0000_0000L;
@@ -27,9 +28,8 @@ final class SharedAddresses {
   private static final long SLOT_PREFIX = Packets.TO_A_SLOT.value(ETH_DST);
   private static final Slice SLOT_BYTE = ETH_DST.slice(Integer.SIZE, Byte.SIZE);
   private static final long VRRP_MAC = 0x0100_5e00_0012L;
-  private static final Match VRRP = Packets.IP.with(MatchField.IP_PROTO, 112).with(MatchField.IP_DST, 0xe000_0012L);
-
-  
+  private static final Match VRRP =
+      Packets.IP.with(MatchField.IP_PROTO, 112).with(MatchField.IP_DST, 0xe000_0012L);
 
   private SharedAddresses() {}
 
@@ -55,7 +55,11 @@ final class SharedAddresses {
   /** The port's pairs that are such addresses. */
   static List<AddressPair> of(Port port, Cidr subnet) {
     return port.pairs().stream()
-        .filter(pair -> pair.slot() != AddressPair.NO_SLOT && subnet.hasHost(pair.range().base()) && pair.range().base() != port.ip())
+        .filter(
+            pair ->
+                pair.slot() != AddressPair.NO_SLOT
+                    && subnet.hasHost(pair.range().base())
+                    && pair.range().base() != port.ip())
         .toList();
   }
 
@@ -64,9 +68,20 @@ final class SharedAddresses {
     int ip = pair.range().base();
     long slotMac = SLOT_PREFIX | (long) pair.slot() << Integer.SIZE | Packets.unsigned(ip);
     return List.of(
-        UniversalRule.shared(port.tenant(), Table.ADDRESSES.rule(pair.slot(), AddressBook.address(network, ip), Register.IDENTITY.set(mac(pair)))),
-        Switching.located(port.tenant(), 0, Switching.to(network, slotMac), binding,
-            List.of(Register.choose(port, binding), Register.IDENTITY.set(port.mac()), Table.STANDBY.call(), Table.SHARER.call())));
+        UniversalRule.shared(
+            port.tenant(),
+            Table.ADDRESSES.rule(
+                pair.slot(), AddressBook.address(network, ip), Register.IDENTITY.set(mac(pair)))),
+        Switching.located(
+            port.tenant(),
+            0,
+            Switching.to(network, slotMac),
+            binding,
+            List.of(
+                Register.choose(port, binding),
+                Register.IDENTITY.set(port.mac()),
+                Table.STANDBY.call(),
+                Table.SHARER.call())));
   }
 
   static List<Rule> local(Port port, Port.Binding binding, List<AddressPair> shared) {
@@ -76,10 +91,17 @@ final class SharedAddresses {
     for (AddressPair pair : shared) {
       long ip = Packets.unsigned(pair.range().base());
       Action address = Action.set(ETH_DST, mac(pair));
-      rules.add(Table.ARP.rule(1, own.and(Packets.ARP).with(MatchField.ARP_SPA, ip).with(MatchField.ARP_TPA, ip),
-          Action.set(MatchField.ETH_SRC, port.mac()), address, Table.LOCATE.call()));
+      rules.add(
+          Table.ARP.rule(
+              1,
+              own.and(Packets.ARP).with(MatchField.ARP_SPA, ip).with(MatchField.ARP_TPA, ip),
+              Action.set(MatchField.ETH_SRC, port.mac()),
+              address,
+              Table.LOCATE.call()));
       if (pair.mac() != 0) {
-        rules.add(Table.PAIR_MAC.rule(own.and(Packets.IP).with(MatchField.IP_DST, ip), Action.set(ETH_DST, pair.mac())));
+        rules.add(
+            Table.PAIR_MAC.rule(
+                own.and(Packets.IP).with(MatchField.IP_DST, ip), Action.set(ETH_DST, pair.mac())));
       }
       advertise.add(new Action.Clone(List.of(address, Table.FILTER.call())));
     }

@@ -7,11 +7,17 @@ import java.util.List;
 
 /** Without a router a subnet has no rules, and nothing answers at its gateway. */
 record SubnetRecipe(Subnet subnet) implements Recipe {
-  record Segment(int network, Cidr cidr, int gatewayIp, boolean routed, Subnet.Dhcp dhcp) implements Fact {}
+  record Segment(int network, Cidr cidr, int gatewayIp, boolean routed, Subnet.Dhcp dhcp)
+      implements Fact {}
 
   @Override
   public Fact offers() {
-    return new Segment(subnet.network(), subnet.cidr(), subnet.gatewayIp(), subnet.routed(), subnet.dhcpOrDefault());
+    return new Segment(
+        subnet.network(),
+        subnet.cidr(),
+        subnet.gatewayIp(),
+        subnet.routed(),
+        subnet.dhcpOrDefault());
   }
 
   @Override

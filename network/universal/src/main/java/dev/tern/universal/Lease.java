@@ -1,15 +1,17 @@
 package dev.tern.universal;
 
-import io.netty.buffer.ByteBuf;
-import java.util.List;
-import io.netty.buffer.Unpooled;
 import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+
 /**
  * What DHCP tells one guest. Its port's rule carries it to the agent.
  *
  * @param routed whether the gateway leads anywhere. It stands for the server in any case
  */
-public record Lease(int ip, int prefix, int gateway, boolean routed, List<Integer> dnsServers, List<Route> routes) {
+public record Lease(
+    int ip, int prefix, int gateway, boolean routed, List<Integer> dnsServers, List<Route> routes) {
   public record Route(int base, int prefix, int nexthop) {}
 
   public byte[] encode() {
@@ -17,13 +19,22 @@ public record Lease(int ip, int prefix, int gateway, boolean routed, List<Intege
         out -> {
           out.writeInt(ip).writeByte(prefix).writeInt(gateway).writeBoolean(routed);
           Wire.writeList(out, dnsServers, ByteBuf::writeInt);
-          Wire.writeList(out, routes, (to, route) -> to.writeInt(route.base).writeByte(route.prefix).writeInt(route.nexthop));
+          Wire.writeList(
+              out,
+              routes,
+              (to, route) ->
+                  to.writeInt(route.base).writeByte(route.prefix).writeInt(route.nexthop));
         });
   }
 
   public static Lease decode(byte[] note) {
     ByteBuf in = Unpooled.wrappedBuffer(note);
-    return new Lease(in.readInt(), in.readByte(), in.readInt(), in.readBoolean(), Wire.readList(in, ByteBuf::readInt),
+    return new Lease(
+        in.readInt(),
+        in.readByte(),
+        in.readInt(),
+        in.readBoolean(),
+        Wire.readList(in, ByteBuf::readInt),
         Wire.readList(in, from -> new Route(from.readInt(), from.readByte(), from.readInt())));
   }
 }

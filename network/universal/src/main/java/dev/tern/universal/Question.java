@@ -1,10 +1,11 @@
 package dev.tern.universal;
 
-import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.MatchField;
-import org.jspecify.annotations.Nullable;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Slice;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Why rules hand a packet to the hypervisor's agent, and what the two agree on. The agent answers
  * from the packet, its registers and its note alone.

@@ -92,8 +92,21 @@ public final class Load implements AutoCloseable {
     }
     if (options.guests) {
       // One switch in a hundred is a gateway.
-      List<String> gateways = switches.subList(0, Math.min(switches.size(), Math.clamp(switches.size() / 100, 2, 64)));
-      client.change(List.of(Map.of("op", "put", "kind", "external_network", "name", TenantScript.OUTSIDE, "cidr", "100.64.0.0/10", "switches", gateways)));
+      List<String> gateways =
+          switches.subList(0, Math.min(switches.size(), Math.clamp(switches.size() / 100, 2, 64)));
+      client.change(
+          List.of(
+              Map.of(
+                  "op",
+                  "put",
+                  "kind",
+                  "external_network",
+                  "name",
+                  TenantScript.OUTSIDE,
+                  "cidr",
+                  "100.64.0.0/10",
+                  "switches",
+                  gateways)));
     }
     await(
         WorkloadPlayer::populate,

@@ -64,7 +64,10 @@ public final class LoadOptions {
       description = "The widest tenant adds 500 ports every 4 seconds and drops them 2 later.")
   public boolean surges;
 
-  @Option(names = "--guests", description = "Tenants also have a way out, a floating IP and a shared address, and migrate live.")
+  @Option(
+      names = "--guests",
+      description =
+          "Tenants also have a way out, a floating IP and a shared address, and migrate live.")
   public boolean guests;
 
   @Option(

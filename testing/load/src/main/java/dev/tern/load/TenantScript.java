@@ -1,6 +1,5 @@
 package dev.tern.load;
 
-import java.util.stream.Stream;
 import dev.tern.node.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -22,14 +22,14 @@ final class TenantScript {
 
   static final String OUTSIDE = TenantShape.PREFIX + "outside";
 
- private record Port(String name, String onSwitch) {}
+  private record Port(String name, String onSwitch) {}
 
   final TenantShape shape;
   private final List<String> switches;
   private final List<String> homes;
   private final SplittableRandom random;
   private final int subnets;
- private final boolean guests;
+  private final boolean guests;
 
   /** The least recently touched first, so that an edit seldom has to wait for an earlier one. */
   private final ArrayDeque<Port> churning = new ArrayDeque<>();
@@ -40,7 +40,7 @@ final class TenantScript {
   private boolean surging;
 
   TenantScript(TenantShape shape, List<String> switches, boolean guests, SplittableRandom random) {
- this.guests = guests;
+    this.guests = guests;
     this.shape = shape;
     this.switches = switches;
     this.random = random;
@@ -59,7 +59,7 @@ final class TenantScript {
     var ops = new ArrayList<ObjectNode>();
     ops.add(tenantOp("put"));
     ObjectNode router = op("put", "router", "router");
- ops.add(guests ? router.put("external_network", OUTSIDE) : router);
+    ops.add(guests ? router.put("external_network", OUTSIDE) : router);
     for (int i = 0; i < subnets; i++) {
       ops.add(op("put", "network", "net-" + i));
       ops.add(subnet("net-" + i, "10." + i + ".0.0/16"));
@@ -74,7 +74,8 @@ final class TenantScript {
       ops.add(port);
     }
     if (guests) {
-      ops.add(op("put", "floating_ip", "www").put("external_network", OUTSIDE).put("port", "fixed-0"));
+      ops.add(
+          op("put", "floating_ip", "www").put("external_network", OUTSIDE).put("port", "fixed-0"));
     }
     while (homes.size() + churning.size() < shape.ports()) {
       ops.add(newChurningPort());
@@ -119,7 +120,12 @@ final class TenantScript {
     churning.add(new Port(port.name(), target));
     String to = target;
     return (guests ? Stream.of("migrating_to", "switch") : Stream.of("switch"))
-        .map(field -> edit(ChangeKind.PORT_MIGRATE, "ports", op("patch", "port", port.name()).put(field, to)))
+        .map(
+            field ->
+                edit(
+                    ChangeKind.PORT_MIGRATE,
+                    "ports",
+                    op("patch", "port", port.name()).put(field, to)))
         .toList();
   }
 

@@ -27,7 +27,7 @@ final class Workload {
 
   private final List<String> switches;
   private final SplittableRandom random;
- private final boolean guests;
+  private final boolean guests;
   private final String shortLivedPrefix;
   private final List<TenantScript> tenants = new ArrayList<>();
   private final double[] cumulativeActivity;
@@ -39,7 +39,7 @@ final class Workload {
   /** Takes every {@code shares}-th tenant, from number {@code share}. */
   Workload(LoadOptions options, List<String> switches, int share, int shares) {
     this.switches = switches;
- guests = options.guests;
+    guests = options.guests;
     random = new SplittableRandom(options.seed * 1_000_003 + share);
     shortLivedPrefix = TenantShape.PREFIX + "brief-" + share + "-";
     List<TenantShape> shapes = TenantShape.all(options, switches.size());

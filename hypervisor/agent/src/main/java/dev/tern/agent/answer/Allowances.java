@@ -1,12 +1,13 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
-import java.util.HashMap;
-import java.util.Map;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
-import dev.tern.universal.Question;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.Question;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * How often each port or outside address may ask. One that asks more is shut out by a rule for a
  * second or two, so that its packets end in the datapath, and crowd out nobody else's.
@@ -36,7 +37,14 @@ final class Allowances {
     Long last = hushedAt.get(asker);
     if (last == null || now - last >= 1000) {
       hushedAt.put(asker, now);
-      out.add(Rule.of(Question.QUIET, 0, Match.ANY.with(Question.ASKER, asker), Action.set(Question.HUSHED, 1)).encode().expiring(0, 1));
+      out.add(
+          Rule.of(
+                  Question.QUIET,
+                  0,
+                  Match.ANY.with(Question.ASKER, asker),
+                  Action.set(Question.HUSHED, 1))
+              .encode()
+              .expiring(0, 1));
     }
     return false;
   }

@@ -1,11 +1,12 @@
 package dev.tern.agent.answer;
 
-import io.netty.buffer.ByteBuf;
-import java.util.HashMap;
 import dev.tern.universal.Lease;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.netty.buffer.Unpooled;
+
 /** DHCP, after RFC 2131. A port has just one address, so the server remembers nothing. */
 final class DhcpServer {
   /**
@@ -66,24 +67,32 @@ final class DhcpServer {
     int start = Headers.payload(frame) + UDP_BYTES;
     ByteBuf request = frame.slice(start, bytes.length - start);
     long client = Headers.mac(frame, Headers.SOURCE_MAC);
-    if (request.getMedium(0) != ETHERNET_REQUEST || request.getInt(COOKIE) != MAGIC || Headers.mac(request, CLIENT_MAC) != client) {
+    if (request.getMedium(0) != ETHERNET_REQUEST
+        || request.getInt(COOKIE) != MAGIC
+        || Headers.mac(request, CLIENT_MAC) != client) {
       return null;
     }
     Map<Integer, ByteBuf> options = options(request.slice().skipBytes(COOKIE + 4));
     int asked = options.getOrDefault(TYPE, Unpooled.EMPTY_BUFFER).getByte(0);
     int has = request.getInt(CLIENT_IP);
-    int type = switch (asked) {
-      case DISCOVER -> OFFER;
-      case INFORM -> ACK;
-      case REQUEST -> address(options, REQUESTED_IP, has) == lease.ip() ? ACK : NAK;
-      default -> 0;
-    };
+    int type =
+        switch (asked) {
+          case DISCOVER -> OFFER;
+          case INFORM -> ACK;
+          case REQUEST -> address(options, REQUESTED_IP, has) == lease.ip() ? ACK : NAK;
+          default -> 0;
+        };
     if (type == 0) {
       return null;
     }
     boolean leases = type != NAK && asked != INFORM;
-    ByteBuf reply = Unpooled.buffer().writeMedium(ETHERNET_REPLY).writeByte(0).writeBytes(request, XID, 4);
-    reply.writeShort(0).writeBytes(request, FLAGS, 2).writeInt(type == ACK ? has : 0).writeInt(leases ? lease.ip() : 0);
+    ByteBuf reply =
+        Unpooled.buffer().writeMedium(ETHERNET_REPLY).writeByte(0).writeBytes(request, XID, 4);
+    reply
+        .writeShort(0)
+        .writeBytes(request, FLAGS, 2)
+        .writeInt(type == ACK ? has : 0)
+        .writeInt(leases ? lease.ip() : 0);
     reply.writeLong(0).writeBytes(request, CLIENT_MAC, 16);
     reply.writeZero(COOKIE - reply.writerIndex()).writeInt(MAGIC);
     option(reply, TYPE, 1).writeByte(type);
@@ -101,10 +110,20 @@ final class DhcpServer {
       describe(reply, lease, mtu);
     }
     reply.writeByte(END).writeZero(Math.max(0, LEAST_BYTES - reply.writerIndex()));
-    ByteBuf udp = Unpooled.buffer().writeShort(67).writeShort(68).writeShort(UDP_BYTES + reply.readableBytes());
+    ByteBuf udp =
+        Unpooled.buffer()
+            .writeShort(67)
+            .writeShort(68)
+            .writeShort(UDP_BYTES + reply.readableBytes());
     udp.writeShort(0).writeBytes(reply);
     boolean broadcast = type == NAK || (has == 0 && request.getShort(FLAGS) < 0);
-    return Headers.ip(broadcast ? Headers.BROADCAST : client, SERVER_MAC, broadcast ? -1 : has == 0 ? lease.ip() : has, lease.gateway(), UDP, udp);
+    return Headers.ip(
+        broadcast ? Headers.BROADCAST : client,
+        SERVER_MAC,
+        broadcast ? -1 : has == 0 ? lease.ip() : has,
+        lease.gateway(),
+        UDP,
+        udp);
   }
 
   private static void describe(ByteBuf reply, Lease lease, int mtu) {

@@ -3,6 +3,7 @@ package dev.tern.agent.answer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+
 /** Ethernet, ARP and IPv4 headers. Offsets count from the start of a frame. */
 final class Headers {
   static final long BROADCAST = 0xffff_ffff_ffffL;
@@ -37,7 +38,10 @@ final class Headers {
   }
 
   static byte[] ip(long toMac, long fromMac, int to, int from, int protocol, ByteBuf payload) {
-    ByteBuf out = ethernet(toMac, fromMac, 0x0800).writeShort(0x4500).writeShort(IP_BYTES + payload.readableBytes());
+    ByteBuf out =
+        ethernet(toMac, fromMac, 0x0800)
+            .writeShort(0x4500)
+            .writeShort(IP_BYTES + payload.readableBytes());
     out.writeInt(0).writeByte(TTL).writeByte(protocol).writeShort(0).writeInt(from).writeInt(to);
     return sealed(out.writeBytes(payload));
   }

@@ -1,17 +1,18 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.universal.InterfaceMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.PacketIn;
-import dev.tern.universal.Question;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
  * ARP request. Known ones are asked again every few seconds. Their rules do not expire, so traffic
@@ -20,7 +21,10 @@ import io.netty.buffer.Unpooled;
 final class NextHops {
   private record Key(long mark, int ip) {
     EncodedRule rule(long mac) {
-      Match match = Match.ANY.with(InterfaceMap.MARK, mark).with(Question.ADDRESS, Integer.toUnsignedLong(ip));
+      Match match =
+          Match.ANY
+              .with(InterfaceMap.MARK, mark)
+              .with(Question.ADDRESS, Integer.toUnsignedLong(ip));
       return Rule.of(Question.NEIGHBOURS, 0, match, Action.set(Question.MAC, mac)).encode();
     }
   }
@@ -36,7 +40,9 @@ final class NextHops {
   private static final long REFRESH_MILLIS = 2000;
   private static final long SILENCE_MILLIS = 30_000;
 
-  /** The agent cannot see which are in use, so it forgets each after this, until it is wanted again. */
+  /**
+   * The agent cannot see which are in use, so it forgets each after this, until it is wanted again.
+   */
   private static final long LIFE_MILLIS = 3_600_000;
 
   private final Outbox out;
@@ -68,7 +74,13 @@ final class NextHops {
     Wanted waiting = wanted.get(key);
     if (waiting == null) {
       ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-      out.toInterface(key.mark, Headers.arpRequest(Headers.BROADCAST, Headers.mac(frame, Headers.SOURCE_MAC), frame.getInt(Headers.IP_SOURCE), key.ip));
+      out.toInterface(
+          key.mark,
+          Headers.arpRequest(
+              Headers.BROADCAST,
+              Headers.mac(frame, Headers.SOURCE_MAC),
+              frame.getInt(Headers.IP_SOURCE),
+              key.ip));
       waiting = new Wanted(now, new ArrayList<>());
       wanted.put(key, waiting);
       if (wanted.size() > MOST_WANTED) {
@@ -83,7 +95,8 @@ final class NextHops {
   /** Only an answer that was asked for counts. */
   void found(PacketIn packet, long now) {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-    var key = new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
+    var key =
+        new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
     long mac = Headers.mac(frame, Headers.ARP_SENDER_MAC);
     Known before = known.get(key);
     if (mac == 0 || (before == null && !wanted.containsKey(key))) {
@@ -113,7 +126,9 @@ final class NextHops {
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */
   private boolean refresh(Key key, Known neighbour, long now) {
     OutsideAddresses.Address own = addresses.on(key.mark);
-    if (own == null || now - neighbour.heardAt > SILENCE_MILLIS || now - neighbour.since > LIFE_MILLIS) {
+    if (own == null
+        || now - neighbour.heardAt > SILENCE_MILLIS
+        || now - neighbour.since > LIFE_MILLIS) {
       out.remove(key.rule(0));
       return false;
     }

@@ -1,14 +1,15 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
-import io.netty.buffer.ByteBuf;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
-import dev.tern.universal.InterfaceMap;
-import java.util.List;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
+import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import java.util.List;
+
 /** What the responder tells the switch. It goes out before the next wait. */
 record Outbox(ByteBuf bytes) {
   static final int XID = 1;

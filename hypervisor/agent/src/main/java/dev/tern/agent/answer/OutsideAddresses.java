@@ -1,18 +1,19 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.tern.universal.InterfaceMap;
 import java.util.Map;
-import dev.tern.openflow.Messages;
-import org.jspecify.annotations.Nullable;
-import dev.tern.universal.Question;
-import dev.tern.openflow.Reply;
-import dev.tern.openflow.Rule;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The outside addresses that this switch is the gateway for. Each that comes is announced on its
  * uplink, so that the physical network learns where its MAC now is.
@@ -63,7 +64,10 @@ final class OutsideAddresses {
       case Reply.Edits _ -> outdated = true;
       case Reply.Failure _ -> unmonitored = true;
       case Reply.Flows part when reading != null -> {
-        part.rules().stream().flatMap(rule -> rule.decode().stream()).flatMap(OutsideAddresses::given).forEach(reading::add);
+        part.rules().stream()
+            .flatMap(rule -> rule.decode().stream())
+            .flatMap(OutsideAddresses::given)
+            .forEach(reading::add);
         if (!part.more()) {
           take(reading, now);
           reading = null;
@@ -114,7 +118,12 @@ final class OutsideAddresses {
     long mark = rule.match().value(InterfaceMap.MARK);
     int ip = (int) rule.match().value(Question.ADDRESS.field());
     return rule.actions().stream()
-        .flatMap(action -> mark != 0 && action instanceof Action.SetField set && set.field() == Question.MAC.field()
-            ? Stream.of(new Address(mark, ip, set.value())) : Stream.empty());
+        .flatMap(
+            action ->
+                mark != 0
+                        && action instanceof Action.SetField set
+                        && set.field() == Question.MAC.field()
+                    ? Stream.of(new Address(mark, ip, set.value()))
+                    : Stream.empty());
   }
 }

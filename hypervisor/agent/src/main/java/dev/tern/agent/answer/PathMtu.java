@@ -1,11 +1,12 @@
 package dev.tern.agent.answer;
 
-import java.util.ArrayList;
-import io.netty.buffer.ByteBuf;
-import java.util.List;
 import dev.tern.openflow.PacketIn;
 import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+
 /** A packet that is too large for the far side of a gateway is cut up, or its sender is told. */
 final class PathMtu {
   private static final int ICMP = 1;
@@ -33,8 +34,13 @@ final class PathMtu {
   private static byte[] error(ByteBuf frame, int mtu) {
     ByteBuf icmp = Unpooled.buffer().writeShort(FRAGMENTATION_NEEDED).writeShort(0).writeInt(mtu);
     Headers.seal(icmp.writeBytes(frame, Headers.IP, QUOTED_BYTES), 2);
-    return Headers.ip(Headers.mac(frame, Headers.SOURCE_MAC), Headers.mac(frame, 0),
-        frame.getInt(Headers.IP_SOURCE), frame.getInt(Headers.IP_DESTINATION), ICMP, icmp);
+    return Headers.ip(
+        Headers.mac(frame, Headers.SOURCE_MAC),
+        Headers.mac(frame, 0),
+        frame.getInt(Headers.IP_SOURCE),
+        frame.getInt(Headers.IP_DESTINATION),
+        ICMP,
+        icmp);
   }
 
   /** They are of about one size, since Open vSwitch drops a small one that is not the last. */
@@ -48,9 +54,12 @@ final class PathMtu {
     List<byte[]> fragments = new ArrayList<>(count);
     for (int from = 0; from < bytes; from += each) {
       int length = Math.min(each, bytes - from);
-      ByteBuf fragment = Unpooled.buffer().writeBytes(frame, 0, start).writeBytes(frame, start + from, length);
+      ByteBuf fragment =
+          Unpooled.buffer().writeBytes(frame, 0, start).writeBytes(frame, start + from, length);
       fragment.setShort(Headers.IP_LENGTH, header + length);
-      fragment.setShort(Headers.IP_FRAGMENT, (flags + from / UNIT) | (from + length < bytes ? MORE_FRAGMENTS : 0));
+      fragment.setShort(
+          Headers.IP_FRAGMENT,
+          (flags + from / UNIT) | (from + length < bytes ? MORE_FRAGMENTS : 0));
       fragments.add(Headers.sealed(fragment));
     }
     return fragments;

@@ -1,26 +1,27 @@
 package dev.tern.agent.answer;
 
-import dev.tern.openflow.Action;
-import io.netty.buffer.ByteBuf;
-import java.time.Duration;
-import dev.tern.openflow.EncodedRule;
-import java.io.IOException;
-import dev.tern.universal.Lease;
-import java.util.List;
 import dev.tern.agent.ovs.LocalSwitch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.node.Pause;
+import dev.tern.openflow.Action;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
-import dev.tern.node.Pause;
-import dev.tern.universal.Question;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
-import dev.tern.agent.ovs.SwitchLink;
-import java.util.concurrent.TimeUnit;
+import dev.tern.universal.Lease;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * The thread that answers what rules ask the agent. It has a connection of its own, so no flood of
  * packets can hold up the map of interfaces.
@@ -70,12 +71,14 @@ public final class Responder implements Runnable {
       Messages.dumpFlows(link.out(), Outbox.XID, Question.STANDBY);
       long tickedAt = 0;
       while (true) {
-        Reply reply = link.receive(addresses.busy() || neighbours.busy() ? BUSY_MILLIS : IDLE_MILLIS);
+        Reply reply =
+            link.receive(addresses.busy() || neighbours.busy() ? BUSY_MILLIS : IDLE_MILLIS);
         long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
         switch (reply) {
           case PacketIn packet -> answer(packet, now);
           case Reply.Flows part when part.xid() == Outbox.XID -> part.rules().forEach(out::remove);
-          case Reply.Failure failure when failure.xid() == Outbox.XID -> LOG.warn("the switch refuses an answer: {}", failure.error());
+          case Reply.Failure failure when failure.xid() == Outbox.XID ->
+              LOG.warn("the switch refuses an answer: {}", failure.error());
           case null -> {}
           default -> addresses.handle(reply, now);
         }
@@ -107,17 +110,25 @@ public final class Responder implements Runnable {
     }
 
     private void answerDhcp(PacketIn packet) {
-      byte[] reply = DhcpServer.answer(packet.frame(), Lease.decode(packet.note()), (int) packet.get(Question.MTU));
+      byte[] reply =
+          DhcpServer.answer(
+              packet.frame(), Lease.decode(packet.note()), (int) packet.get(Question.MTU));
       if (reply != null) {
         out.send(List.of(Action.output((int) packet.fields().value(MatchField.IN_PORT))), reply);
       }
     }
 
-    /** The frame comes from the announcing port's MAC, and the register has the listening port's. */
+    /**
+     * The frame comes from the announcing port's MAC, and the register has the listening port's.
+     */
     private void noteAnnouncement(PacketIn packet) {
       ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-      Match slot = Match.ANY.with(Question.OWNER, packet.get(Question.OWNER)).with(MatchField.ETH_DST, Headers.mac(frame, 0));
-      EncodedRule standby = Rule.of(Question.STANDBY, 0, slot, Action.set(Question.HUSHED, 1)).encode();
+      Match slot =
+          Match.ANY
+              .with(Question.OWNER, packet.get(Question.OWNER))
+              .with(MatchField.ETH_DST, Headers.mac(frame, 0));
+      EncodedRule standby =
+          Rule.of(Question.STANDBY, 0, slot, Action.set(Question.HUSHED, 1)).encode();
       if (Headers.mac(frame, Headers.SOURCE_MAC) == packet.get(Question.MAC)) {
         out.remove(standby);
       } else {

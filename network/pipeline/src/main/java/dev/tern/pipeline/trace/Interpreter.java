@@ -1,7 +1,5 @@
 package dev.tern.pipeline.trace;
 
-import dev.tern.universal.Question;
-import dev.tern.pipeline.Register;
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
@@ -13,8 +11,10 @@ import dev.tern.pipeline.Cause;
 import dev.tern.pipeline.Packets;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
+import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Table;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
@@ -69,7 +69,7 @@ final class Interpreter {
   private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
   private final Map<Connection, Memory> memories = new HashMap<>();
-  
+
   /** By what a reply looks like before it is translated, what it looks like afterwards. */
   private final Map<Connection, Connection> translations = new HashMap<>();
 
@@ -81,7 +81,10 @@ final class Interpreter {
     Pipeline.BASE.forEach(rule -> rules.put(rule, null));
     PlainCompiler.compile(resources, rules::put);
     for (Resource resource : resources) {
-      resource.bindings().forEach(at -> switchOfTunnelIp.put(Integer.toUnsignedLong(at.tunnelIp()), at.switchKey()));
+      resource
+          .bindings()
+          .forEach(
+              at -> switchOfTunnelIp.put(Integer.toUnsignedLong(at.tunnelIp()), at.switchKey()));
     }
   }
 
@@ -111,7 +114,10 @@ final class Interpreter {
     }
   }
 
-  /** Every port's interface is taken to be plugged in, at the number of its seat. So is every uplink, and its neighbours answer. */
+  /**
+   * Every port's interface is taken to be plugged in, at the number of its seat. So is every
+   * uplink, and its neighbours answer.
+   */
   private void playAgent(int switchKey, int table, Packet packet) {
     if (table == Question.NEIGHBOURS) {
       packet.set(Question.MAC.field(), 2);
@@ -121,7 +127,9 @@ final class Interpreter {
     for (Entry delivery :
         Objects.requireNonNull(tablesOfSwitch.get(switchKey)).getOrDefault(Seat.TABLE, List.of())) {
       Seat seat = Objects.requireNonNull(Seat.givenBy(delivery.rule().encode()));
-      if (table == InterfaceMap.FROM && seat.mark() != Seat.UNMARKED && seat.number() == packet.get(MatchField.IN_PORT)) {
+      if (table == InterfaceMap.FROM
+          && seat.mark() != Seat.UNMARKED
+          && seat.number() == packet.get(MatchField.IN_PORT)) {
         packet.set(InterfaceMap.MARK, seat.mark());
       } else if (table == InterfaceMap.TO && seat.mark() == packet.get(InterfaceMap.MARK)) {
         output(switchKey, seat.number(), packet);
@@ -179,7 +187,10 @@ final class Interpreter {
               .headers()
               .set(MatchField.TUN_ID, packet.get(MatchField.TUN_ID))
               .set(MatchField.IN_PORT, seat);
-      lookUp(Objects.requireNonNull(switchOfTunnelIp.get(packet.get(MatchField.TUN_DST))), Table.ENTER.id(), received);
+      lookUp(
+          Objects.requireNonNull(switchOfTunnelIp.get(packet.get(MatchField.TUN_DST))),
+          Table.ENTER.id(),
+          received);
     } else {
       exit = new Exit(switchKey, seat, packet.copy());
     }
@@ -193,7 +204,16 @@ final class Interpreter {
       packet.set(MatchField.IP_SRC, known.source).set(MatchField.IP_DST, known.target);
     } else if (nat.address() != 0) {
       packet.set(nat.source() ? MatchField.IP_SRC : MatchField.IP_DST, nat.address());
-      translations.put(new Connection(own.switchKey, own.zone, own.protocol, packet.get(MatchField.IP_DST), own.port, packet.get(MatchField.IP_SRC), own.sourcePort), own.reversed());
+      translations.put(
+          new Connection(
+              own.switchKey,
+              own.zone,
+              own.protocol,
+              packet.get(MatchField.IP_DST),
+              own.port,
+              packet.get(MatchField.IP_SRC),
+              own.sourcePort),
+          own.reversed());
     }
     packet.set(MatchField.CT_STATE, CtState.TRACKED | state).set(MatchField.CT_ZONE, own.zone);
   }
@@ -230,7 +250,9 @@ final class Interpreter {
         .set(MatchField.CT_LABEL, memory.label())
         .set(MatchField.CT_NW_PROTO, first.protocol())
         .set(MatchField.CT_NW_SRC, first.source())
-        .set(MatchField.CT_TP_SRC, first.protocol() == Packets.ICMP ? Packets.ECHO_REQUEST : first.sourcePort())
+        .set(
+            MatchField.CT_TP_SRC,
+            first.protocol() == Packets.ICMP ? Packets.ECHO_REQUEST : first.sourcePort())
         .set(MatchField.CT_NW_DST, first.target())
         .set(MatchField.CT_TP_DST, first.port());
     lookUp(switchKey, ct.table(), packet);

@@ -32,7 +32,9 @@ record Names(Collection<? extends Resource> resources) {
 
   Port portAt(int switchKey, int seat) {
     for (Resource resource : resources) {
-      if (resource instanceof Port port && port.bindings().stream().anyMatch(at -> at.switchKey() == switchKey && at.seat() == seat)) {
+      if (resource instanceof Port port
+          && port.bindings().stream()
+              .anyMatch(at -> at.switchKey() == switchKey && at.seat() == seat)) {
         return port;
       }
     }

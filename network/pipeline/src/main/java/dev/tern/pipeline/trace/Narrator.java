@@ -32,7 +32,10 @@ record Narrator(Names names, Port sender) {
     if (visit.table() == Table.DOUBT && packet.get(Register.ALLOWED) == 0) {
       return refusal(visit); // It might still have passed as a reply, and did not.
     }
-    if (visit.table() == Table.ADMIT && entry != null && entry.rule().priority() == 0 && packet.get(MatchField.IN_PORT) != Interpreter.UPLINK) {
+    if (visit.table() == Table.ADMIT
+        && entry != null
+        && entry.rule().priority() == 0
+        && packet.get(MatchField.IN_PORT) != Interpreter.UPLINK) {
       return notAdmitted();
     }
     if (entry != null) {
@@ -41,8 +44,11 @@ record Narrator(Names names, Port sender) {
     return switch (visit.table()) {
       case ROUTER -> Names.of(names.subnetOf(sender)) + " has no router";
       case ROUTE -> router(packet) + " has no route to " + ip((int) packet.get(MatchField.IP_DST));
-      case DHCP -> sender.enabled() && packet.get(MatchField.ETH_SRC) == sender.mac() ? Names.of(names.subnetOf(sender)) + " has DHCP off" : notAdmitted();
- case GATEWAY, PING -> router(packet) + " answers only pings";
+      case DHCP ->
+          sender.enabled() && packet.get(MatchField.ETH_SRC) == sender.mac()
+              ? Names.of(names.subnetOf(sender)) + " has DHCP off"
+              : notAdmitted();
+      case GATEWAY, PING -> router(packet) + " answers only pings";
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
       case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
@@ -55,14 +61,18 @@ record Narrator(Names names, Port sender) {
     if (!sender.enabled()) {
       return Names.of(sender) + " is disabled";
     }
-    return "%s may send only from %s and %s%s".formatted(Names.of(sender), mac(sender.mac()), ip(sender.ip()),
-        sender.pairs().isEmpty() ? "" : ", or from its allowed address pairs");
+    return "%s may send only from %s and %s%s"
+        .formatted(
+            Names.of(sender),
+            mac(sender.mac()),
+            ip(sender.ip()),
+            sender.pairs().isEmpty() ? "" : ", or from its allowed address pairs");
   }
 
   private @Nullable String dropRule(Visit visit) {
     return switch (visit.table()) {
       case NEXT_HOP -> ip((int) visit.packet().get(MatchField.IP_DST)) + " is never sent outside";
- case HOP -> "its TTL runs out at " + router(visit.packet());
+      case HOP -> "its TTL runs out at " + router(visit.packet());
       case ROLE -> "its connection was opened the other way round";
       case CONNECTION ->
           "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
@@ -83,13 +93,17 @@ record Narrator(Names names, Port sender) {
     String name = Names.of(cause.resource());
     return switch (visit.table()) {
       case FLOATING -> Names.of(sender) + " has " + name;
-      case TRANSLATED -> name + " translates the source to " + ip((int) packet.get(MatchField.IP_SRC));
+      case TRANSLATED ->
+          name + " translates the source to " + ip((int) packet.get(MatchField.IP_SRC));
       case OUTSIDE -> address(packet) + " belongs to " + name;
       case DHCP, ADMIT -> name + " sends " + describe(packet);
       case ROUTER -> name + " is on " + names.of(Kind.ROUTER, ((Subnet) cause.resource()).router());
       case ROUTE -> route(cause, (int) packet.get(MatchField.IP_DST));
       case ADDRESSES -> {
-        String role = cause.resource() instanceof Port port ? port.ip() == packet.get(Register.ADDRESS) ? " is " : " is shared by " : " is the gateway of ";
+        String role =
+            cause.resource() instanceof Port port
+                ? port.ip() == packet.get(Register.ADDRESS) ? " is " : " is shared by "
+                : " is the gateway of ";
         yield resolving(packet) ? address(packet) + role + name : null;
       }
       case ALLOW ->
@@ -170,7 +184,10 @@ record Narrator(Names names, Port sender) {
 
   /** Whether an address is looked up for its MAC, not for its security groups. */
   private static boolean resolving(Packet packet) {
-    return packet.get(Register.GROUP) == 0 && packet.get(MatchField.CT_STATE) == 0 && (packet.get(Register.ROUTER) != 0 || packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP);
+    return packet.get(Register.GROUP) == 0
+        && packet.get(MatchField.CT_STATE) == 0
+        && (packet.get(Register.ROUTER) != 0
+            || packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP);
   }
 
   private Port filteredPort(Visit visit) {

@@ -16,7 +16,6 @@ final class Packet {
 
   static final MatchField DESTINATION_PORT = MatchField.TCP_DST;
 
-  
   private static final List<MatchField> IP_HEADERS =
       List.of(
           MatchField.ETH_SRC,

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * What happens to one packet.
  *
  * @param verdict {@link #DELIVERED}, {@link #ANSWERED} or {@link #DROPPED}
- * @param port the name of the port that gets it, if it is delivered and does not leave for the outside
+ * @param port the name of the port that gets it, if it is delivered and does not leave for the
+ *     outside
  * @param reply what happens to that port's answer
  */
 public record Trace(

@@ -1,19 +1,19 @@
 package dev.tern.pipeline.trace;
 
-import dev.tern.universal.InterfaceMap;
-import dev.tern.universal.Question;
-import dev.tern.pipeline.Register;
 import dev.tern.model.Addresses;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.MatchField;
 import dev.tern.pipeline.Packets;
+import dev.tern.pipeline.Register;
 import dev.tern.pipeline.Table;
 import dev.tern.pipeline.trace.Interpreter.Exit;
 import dev.tern.pipeline.trace.Interpreter.Visit;
 import dev.tern.pipeline.trace.Interpreter.Walk;
 import dev.tern.pipeline.trace.Trace.Step;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -75,7 +75,9 @@ public final class Tracer {
 
   /** A frame for a shared address is offered to every slot, whether or not a port has it. */
   private static boolean isEmptySlot(Visit visit) {
-    return visit.table() == Table.LOCATE && visit.entry() == null && visit.packet().meets(Packets.TO_A_SLOT);
+    return visit.table() == Table.LOCATE
+        && visit.entry() == null
+        && visit.packet().meets(Packets.TO_A_SLOT);
   }
 
   /** The steps of one trace so far. */
@@ -92,7 +94,14 @@ public final class Tracer {
       }
       if (exit.seat() == Interpreter.AGENT) {
         boolean dhcp = exit.packet().get(Register.QUESTION) == Question.DHCP.code();
-        return new Trace(Trace.ANSWERED, null, dhcp ? "the hypervisor's agent leases it " + Addresses.ip(from.ip()) : "it announces a shared address", steps, null);
+        return new Trace(
+            Trace.ANSWERED,
+            null,
+            dhcp
+                ? "the hypervisor's agent leases it " + Addresses.ip(from.ip())
+                : "it announces a shared address",
+            steps,
+            null);
       }
       if (exit.seat() == Interpreter.UPLINK) {
         return left(exit, new Story().replyFromOutside(from, exit));
@@ -114,7 +123,10 @@ public final class Tracer {
     }
 
     private Trace replyFromOutside(Port asker, Exit left) {
-      Packet reply = left.packet().reply(REPLY_TTL).set(InterfaceMap.MARK, left.packet().get(InterfaceMap.MARK));
+      Packet reply =
+          left.packet()
+              .reply(REPLY_TTL)
+              .set(InterfaceMap.MARK, left.packet().get(InterfaceMap.MARK));
       return arrival(follow(asker, left.switchKey(), Interpreter.UPLINK, reply));
     }
 
@@ -122,12 +134,15 @@ public final class Tracer {
       if (exit == null || exit.seat() == Interpreter.AGENT) {
         return dropped();
       }
-      return exit.seat() == Interpreter.UPLINK ? left(exit, null) : delivered(names.portAt(exit.switchKey(), exit.seat()), null);
+      return exit.seat() == Interpreter.UPLINK
+          ? left(exit, null)
+          : delivered(names.portAt(exit.switchKey(), exit.seat()), null);
     }
 
     private Trace left(Exit exit, @Nullable Trace reply) {
       String source = Addresses.ip((int) exit.packet().get(MatchField.IP_SRC));
-      return new Trace(Trace.DELIVERED, null, "it leaves for the outside, from " + source, steps, reply);
+      return new Trace(
+          Trace.DELIVERED, null, "it leaves for the outside, from " + source, steps, reply);
     }
 
     private Trace delivered(Port to, @Nullable Trace reply) {

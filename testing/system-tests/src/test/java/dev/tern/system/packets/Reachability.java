@@ -93,8 +93,22 @@ final class Reachability {
     boolean unicast = Integer.parseInt(packet.to().mac().substring(0, 2), 16) % 2 == 0;
     return owner(sender, sender.network(), packet.to().ip())
         .filter(_ -> unicast)
-        .or(() -> live(sender, sender.network()).filter(port -> port.mac().equals(packet.to().mac())).findAny())
-        .map(receiver -> carrier.carry(sender, receiver, new Datagram(packet.kind(), packet.from(), packet.to().withMac(receiver.mac()), packet.ttl()), "switched"))
+        .or(
+            () ->
+                live(sender, sender.network())
+                    .filter(port -> port.mac().equals(packet.to().mac()))
+                    .findAny())
+        .map(
+            receiver ->
+                carrier.carry(
+                    sender,
+                    receiver,
+                    new Datagram(
+                        packet.kind(),
+                        packet.from(),
+                        packet.to().withMac(receiver.mac()),
+                        packet.ttl()),
+                    "switched"))
         .orElseGet(
             () ->
                 dropped(

@@ -1,6 +1,8 @@
 package dev.tern.system.stacks;
 
+import dev.tern.node.Json;
 import dev.tern.system.packets.Datagram.End;
+import java.util.List;
 import tools.jackson.databind.JsonNode;
 
 /** A port as its operator sees it. Its MAC follows from its IP, so tenants' ports can be twins. */
@@ -33,7 +35,7 @@ final class Port {
     return op("put", "security_group", "'rules':[" + String.join(",", rules) + "]");
   }
 
-  private JsonNode read() {
+  JsonNode read() {
     return site.client().get("/v1/tenants/%s/ports/%s".formatted(tenant, name));
   }
 
@@ -46,6 +48,12 @@ final class Port {
     site.install(op("patch", "port", fields));
     saved = read();
     return this;
+  }
+
+  /** Saves a patch, and does not wait for the switches. */
+  void save(String fields) {
+    site.client()
+        .change(List.of(Json.MAPPER.readTree(op("patch", "port", fields).replace('\'', '"'))));
   }
 
   Port bind(String switchName) {

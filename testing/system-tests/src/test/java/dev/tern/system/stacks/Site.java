@@ -114,7 +114,17 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
 
   /** Starts a VM that uses a port's MAC and IP, whether or not it has a right to them. */
   Vm unplugged(Port port, String switchName) {
-    var vm = new Vm(rack, "tap" + devices++, port, switchName);
+    return keep(new Vm(rack, "tap" + devices++, port, switchName, "add_machine"));
+  }
+
+  /** Boots a VM that can migrate live. */
+  Vm migrant(Port port) {
+    Vm vm = keep(new Vm(rack, "tap" + devices++, port, port.switchName(), "add_migrant"));
+    vm.plug();
+    return vm;
+  }
+
+  private Vm keep(Vm vm) {
     vms.add(vm);
     return vm;
   }
@@ -148,7 +158,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   private List<String> rules(String switchName) {
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()
-        .filter(line -> !line.matches("table_id=(242|25[04]),.*"))
+        .filter(line -> !line.matches("table_id=(24[2-5]|25[04]),.*"))
         .map(line -> line.replaceAll("(duration|n_packets|n_bytes)=\\w+, ", ""))
         .sorted()
         .toList();

@@ -20,12 +20,13 @@ final class Vm {
   private final String device;
   private Port port;
   private String switchName;
+  private boolean migrates;
 
-  Vm(Rack rack, String device, Port port, String switchName) {
+  Vm(Rack rack, String device, Port port, String switchName, String howMade) {
     this.rack = rack;
     this.device = device;
     this.switchName = switchName;
-    rack.call("add_machine", device, switchName, device, MTU);
+    rack.call(howMade, device, switchName, device, MTU);
     poseAs(port);
   }
 
@@ -84,6 +85,48 @@ final class Vm {
     plug();
   }
 
+  /**
+   * For one that {@link Site#migrant} made: plugs in a second interface, which it does not use yet.
+   */
+  void prepare(String destination) {
+    migrates = true;
+    rack.call("prepare_migration", device, destination);
+    rack.vsctl(
+        destination,
+        List.of(
+            "add-port",
+            "br-int",
+            device,
+            "--",
+            "set",
+            "interface",
+            device,
+            labelled(port.label())));
+    Site.await(
+        this + " is mapped there",
+        () -> new Fabric(rack).mapped(new Fabric.Plug(destination, device), port.label()));
+  }
+
+  /** Goes on at the interface that was prepared. */
+  void switchOver() {
+    rack.call("switch_over", device);
+  }
+
+  /** Starts a program that runs until the VM is destroyed, and gives its process id. */
+  int start(String command) {
+    return rack.call("start_program", device, List.of(command.split(" "))).asInt();
+  }
+
+  /**
+   * Pings every 10 ms. Gives how many were {@code sent}, which were {@code lost}, and the longest
+   * {@code gap} in seconds.
+   */
+  JsonNode pingDuring(String ip, double patienceSeconds, Runnable work) {
+    rack.call("start_pings", device, ip, Rack.KERNEL ? 0.05 : 0.01);
+    work.run();
+    return rack.call("stop_pings", device, patienceSeconds);
+  }
+
   /** Its device vanishes, and nobody unplugs it. */
   void crash() {
     rack.call("remove_machine", device);
@@ -109,7 +152,9 @@ final class Vm {
   }
 
   void destroy() {
-    unplug();
+    Rack.SWITCHES.stream()
+        .filter(name -> name.equals(switchName) || migrates)
+        .forEach(name -> rack.vsctl(name, List.of("--if-exists", "del-port", device)));
     rack.call("remove_machine", device);
   }
 

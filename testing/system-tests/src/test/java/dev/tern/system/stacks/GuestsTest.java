@@ -1,0 +1,574 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static dev.tern.system.stacks.Rules.PINGS_IN;
+import static dev.tern.system.stacks.Rules.in;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Fault;
+import dev.tern.node.Pause;
+import dev.tern.system.Fabric;
+import dev.tern.system.OnRequest;
+import dev.tern.system.Rack;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What a stock guest needs: an address, a way out, live migration, and addresses that move. */
+@RealStacks
+class GuestsTest {
+  private static final String OUTSIDE = "wan";
+  private static final String UPSTREAM = "203.0.113.1";
+  private static final String FAR = "198.51.100.7";
+  private static final String SHARED = "10.0.1.100";
+
+  @RegisterExtension static final Site site = new Site();
+
+  /** It lies in the source tree's target folder, which a kernel's guest can read. */
+  private static Path files;
+
+  @BeforeAll
+  static void addOutside() throws IOException {
+    files = Files.createDirectories(Path.of("target/guests").toAbsolutePath());
+    List<String> gateways = List.of("hv-1", "hv-2");
+    site.rack().call("add_outside", OUTSIDE, "out", gateways);
+    site.rack().call("configure", OUTSIDE, "52:54:00:ff:00:01", UPSTREAM + "/24", "203.0.113.254");
+    outside("ip address add " + FAR + "/32 dev eth0");
+    gateways.forEach(
+        name ->
+            site.rack()
+                .vsctl(
+                    name,
+                    List.of(
+                        "add-port",
+                        "br-int",
+                        "out",
+                        "--",
+                        "set",
+                        "interface",
+                        "out",
+                        Fabric.labelled("uplink/public"))));
+  }
+
+  @BeforeEach
+  void makeTenant() {
+    site.tenant("red");
+  }
+
+  @Test
+  void twoDhcpClientsGetAllThatTheirSubnetSays() throws IOException {
+    site.install(
+        """
+        {'op':'patch','kind':'network','tenant':'red','name':'a','mtu':1400},
+        {'op':'patch','kind':'subnet','tenant':'red','name':'a','dns_servers':['9.9.9.9','1.1.1.1'],
+         'host_routes':[{'destination':'172.16.0.0/12','nexthop':'10.0.1.9'}]}""");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0");
+    vm.run("ip address flush dev eth0");
+    assertThat(vm.run("udhcpc -i eth0 -fnq -O mtu -O staticroutes -s " + script()))
+        .contains(
+            "\nip=10.0.1.2\n",
+            "\nmask=24\n",
+            "\nrouter=10.0.1.1\n",
+            "\nmtu=1400\n",
+            "\ndns=9.9.9.9 1.1.1.1\n",
+            "\nstaticroutes=172.16.0.0/12 10.0.1.9 0.0.0.0/0 10.0.1.1\n");
+    assertThat(dhclient(vm))
+        .contains(
+            "new_ip_address=10.0.1.2\n",
+            "new_routers=10.0.1.1\n",
+            "new_interface_mtu=1400\n",
+            "new_domain_name_servers=9.9.9.9 1.1.1.1\n",
+            "new_dhcp_renewal_time=30\n");
+  }
+
+  @Test
+  void aGuestWhoseSubnetHasMovedIsRefusedItsOldAddress() throws IOException {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0");
+    dhclient(vm);
+    site.install("{'op':'patch','kind':'subnet','tenant':'red','name':'a','cidr':'10.0.7.0/24'}");
+    assertThat(dhclient(vm))
+        .containsSubsequence("DHCPREQUEST for 10.0.1.2", "DHCPNAK", "bound to 10.0.7.2");
+  }
+
+  @Test
+  void aFloodOfRequestsStaysInTheDatapathAndKeepsNobodyFromAnAddress() throws IOException {
+    Vm noisy = site.vm("red", "noisy", "10.0.1.2", "hv-0");
+    Vm quiet = site.vm("red", "quiet", "10.0.1.3", "hv-0");
+    String mac = noisy.port().mac().replace(":", "");
+    byte[] discover =
+        HexFormat.of()
+            .parseHex(
+                "ffffffffffff"
+                    + mac
+                    + "0800"
+                    + "45000110000000004011"
+                    + "79de"
+                    + "00000000ffffffff"
+                    + "0044004300fc0000"
+                    + "01010600"
+                    + "00".repeat(24)
+                    + mac
+                    + "00".repeat(202)
+                    + "63825363350101ff");
+    String script = script();
+    noisy.floodDuring(
+        List.of(discover),
+        () -> {
+          Site.await(
+              "it is shut out",
+              () ->
+                  site.rack()
+                      .appctl("hv-0", "bridge/dump-flows", "br-int")
+                      .contains("table_id=245"));
+          assertThat(quiet.run("udhcpc -i eth0 -fnq -t 20 -T 1 -s " + script))
+              .contains("\nip=10.0.1.3\n");
+        });
+    assertThat(noisy.overheard()).isNotEmpty().hasSizeLessThan(500);
+  }
+
+  @Test
+  void twinTenantsReachTheOutsideAndGetOnlyTheirOwnReplies() {
+    site.tenant("blue");
+    openWayOut("['hv-1']");
+    connect("blue", "203.0.113.20");
+    Vm red = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm blue = site.vm("blue", "vm", "10.0.1.2", "hv-1", ALL_OUT);
+    assertThat(red.pings(FAR, 56)).isTrue();
+    Connection reds = out(red, "tcp", "203.0.113.10");
+    assertThat(reds.ways()).allMatch(way -> way.carries(300_000));
+    assertThat(blue.overheard()).isEmpty();
+    assertThat(out(blue, "tcp", "203.0.113.20").ways()).allMatch(way -> way.carries(300_000));
+    assertThat(reds.ways()).allMatch(way -> way.carries(100));
+    assertThat(out(red, "udp", "203.0.113.10").ways()).allMatch(way -> way.carries(100));
+    assertThat(enter(red, "203.0.113.10", 22, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(
+            site.client()
+                .get("/v1/tenants/red/ports/vm/trace?to=" + FAR)
+                .get("trace")
+                .findValuesAsString("reason"))
+        .containsExactlyInAnyOrder(
+            "it leaves for the outside, from 203.0.113.10", "it reaches port vm");
+    red.port().allow(PINGS_IN);
+    assertThat(Connection.leaking(reds.ways())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hv-0", "hv-1"})
+  void aFloatingIpLetsInWhatTheGroupsAllowAndMovesToAnotherPort(String switchName) {
+    openWayOut("['hv-1']");
+    Vm first = site.vm("red", "first", "10.0.1.2", switchName, in("tcp", 22), ALL_OUT);
+    Vm second = site.vm("red", "second", "10.0.2.2", "hv-2", in("tcp", 22), ALL_OUT);
+    floatTo("first");
+    Connection open = enter(first, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
+    assertThat(open.ways()).allMatch(way -> way.carries(300_000));
+    assertThat(enter(first, "203.0.113.30", 23, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(out(first, "udp", "203.0.113.30").ways()).allMatch(way -> way.carries(100));
+    assertThat(
+            site.rack()
+                .call(
+                    "connect",
+                    "tcp",
+                    second.device(),
+                    "",
+                    0,
+                    first.device(),
+                    "203.0.113.30",
+                    22,
+                    Site.PATIENCE_SECONDS)
+                .isNull())
+        .isFalse();
+    floatTo("second");
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+    assertThat(enter(second, "203.0.113.30", 22, Site.PATIENCE_SECONDS)).isPresent();
+  }
+
+  @Test
+  void whoeverSendsTooMuchAcrossAGatewayIsToldOrHasItCutUp() {
+    openWayOut("['hv-1'],'mtu':1300");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+    floatTo("vm");
+    assertThat(out(vm, "tcp", "203.0.113.30").forwards().carries(100_000)).isTrue();
+    assertThat(vm.run("ip route get " + FAR)).contains("mtu 1300");
+
+    openWayOut("['hv-1']");
+    vm.run("ip link set eth0 mtu 1500"); // Its segment size now hides the limit from the other end.
+    assertThat(
+            enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS)
+                .orElseThrow()
+                .forwards()
+                .carries(100_000))
+        .isTrue();
+    assertThat(outside("ip route get 203.0.113.30")).contains("mtu 1450");
+
+    outside("ip route flush cache");
+    vm.run("ip link set eth0 mtu 1450");
+    assertThat(
+            site.rack()
+                .call("ping", OUTSIDE, "203.0.113.30", 3000, Site.PATIENCE_SECONDS)
+                .asBoolean())
+        .isTrue();
+  }
+
+  @Test
+  void aGatewayThatFallsSilentIsReplaced() {
+    openWayOut("['hv-1','hv-2']");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 22), ALL_OUT);
+    floatTo("vm");
+    Connection open = enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    String dead = gateway();
+    try {
+      JsonNode pings =
+          vm.pingDuring(
+              FAR,
+              0,
+              () -> {
+                site.rack().call("signal_switch", dead, "SIGSTOP");
+                Site.await(
+                    "another takes over",
+                    () ->
+                        !gateway().equals(dead)
+                            && site.rack().call("ping", vm.device(), FAR, 56, 0.2).asBoolean());
+              });
+      System.out.println("the outside was out of reach for " + pings.get("gap") + " s");
+      assertThat(open.ways()).allMatch(way -> way.carries(1000));
+    } finally {
+      site.rack().call("signal_switch", dead, "SIGCONT");
+    }
+  }
+
+  @Test
+  void aLiveMigrationLosesNothingWhileTheSenderLags() {
+    migrate(/* lagging= */ true);
+  }
+
+  @Test
+  @OnRequest
+  void aLiveMigrationLosesNothingWhileAControllerFails() {
+    migrate(/* lagging= */ false);
+  }
+
+  private static void migrate(boolean lagging) {
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", in("tcp", 80), ALL_OUT);
+    Vm vm =
+        site.migrant(
+            site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22), Rules.out("tcp", 80))
+                .bind("hv-1"));
+    List<Connection> open =
+        new ArrayList<>(List.of(client.connect("tcp", vm, 22), vm.connect("tcp", client, 80)));
+    Runnable talk =
+        () -> {
+          open.add(client.connect("tcp", vm, 22));
+          // More than a tracker's window in all, but no burst that fills a queue and drops a ping.
+          for (int round = 0; round < 10; round++) {
+            open.forEach(each -> assertThat(each.ways()).allMatch(way -> way.carries(10_000)));
+          }
+        };
+    site.rack().call("hold_controllers", "hv-0", lagging);
+    try {
+      JsonNode pings =
+          client.pingDuring(
+              vm.port().ip(),
+              Site.PATIENCE_SECONDS,
+              () -> {
+                vm.port().save("'migrating_to':'hv-2'");
+                vm.prepare("hv-2");
+                awaitRule("hv-1", "clone(set_field:02:74:72:01");
+                awaitRule("hv-2", "dl_dst=02:74:72:01");
+                talk.run();
+                vm.switchOver();
+                if (!lagging) {
+                  site.cluster()
+                      .chaos()
+                      .inflict(
+                          Fault.KILL,
+                          site.cluster().local().controllers().reversed().subList(0, 1));
+                }
+                talk.run();
+                vm.port().save("'switch':'hv-2'");
+                Site.await(
+                    "the source has let go",
+                    () -> !rules("hv-1").contains("clone(set_field:02:74:72:01"));
+                talk.run();
+                site.rack().call("hold_controllers", "hv-0", false);
+                Site.await("all know", () -> !vm.port().read().has("migrated_from"));
+                talk.run();
+              });
+      assertThat(pings.get("lost")).isEmpty();
+      assertThat(vm.port().up()).isTrue();
+    } finally {
+      site.rack().call("hold_controllers", "hv-0", false);
+    }
+  }
+
+  @Test
+  void anAbandonedMigrationLeavesTheSourceWorking() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-2", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22)).bind("hv-1"));
+    Connection open = client.connect("tcp", vm, 22);
+    JsonNode pings =
+        client.pingDuring(
+            vm.port().ip(),
+            Site.PATIENCE_SECONDS,
+            () -> {
+              vm.port().patch("'migrating_to':'hv-2'");
+              vm.prepare("hv-2");
+              vm.port().patch("'migrating_to':null");
+              assertThat(open.ways()).allMatch(way -> way.carries(10_000));
+            });
+    assertThat(pings.get("lost")).isEmpty();
+  }
+
+  @Test
+  void anApplianceCarriesAStaticRouteBothWays() {
+    site.install(
+        "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'192.168.5.0/24','nexthop':'10.0.1.9'}]}");
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
+    Vm appliance = site.vm("red", "appliance", "10.0.1.9", "hv-1", ALL_IN);
+    appliance.run("ip address add 192.168.5.5/32 dev eth0");
+    assertThat(pings(client, "192.168.5.5")).isFalse();
+    appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    assertThat(client.pings("192.168.5.5", 56)).isTrue();
+  }
+
+  @Test
+  void aSharedAddressGoesToWhoeverAnnouncedItLast() {
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);
+    List<Vm> sharers =
+        List.of(sharer("one", "10.0.1.3", "hv-0"), sharer("two", "10.0.1.4", "hv-1"));
+    sharers.forEach(each -> each.run("ip address add " + SHARED + "/24 dev eth0"));
+    for (List<Vm> order : List.of(sharers, sharers.reversed())) {
+      Vm owner = order.getFirst();
+      Vm other = order.getLast();
+      String mac = owner.port().mac().replace(":", "");
+      owner.inject(
+          HexFormat.of()
+              .parseHex(
+                  "ffffffffffff"
+                      + mac
+                      + "08060001080006040001"
+                      + mac
+                      + "0a000164"
+                      + "0000000000000a000164"));
+      Site.await(
+          "only " + owner + " gets its packets",
+          () -> {
+            other.overheard();
+            return pings(neighbour, SHARED) && other.overheard().isEmpty();
+          });
+    }
+  }
+
+  @Test
+  @OnRequest
+  void keepalivedMovesItsAddressAndDhcpIsAnsweredWithNoController() throws IOException {
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm routed = site.vm("red", "routed", "10.0.2.2", "hv-2", ALL_OUT);
+    Vm master = sharer("master", "10.0.1.3", "hv-1");
+    Vm backup = sharer("backup", "10.0.1.4", "hv-2");
+    site.killControllers();
+    assertThat(dhclient(neighbour)).contains("bound to 10.0.1.2");
+    int process = keepalived(master, 200);
+    Site.await("the master has it", () -> pings(neighbour, SHARED));
+    keepalived(backup, 100);
+    Pause.sleep(
+        Duration.ofMillis(
+            Rack.KERNEL ? 10_000 : 1000)); // Unless it hears the master, it takes over.
+    assertThat(backup.run("ip address")).doesNotContain(SHARED);
+    backup.overheard();
+    assertThat(routed.pings(SHARED, 56)).isTrue();
+    assertThat(backup.overheard()).noneMatch(frame -> frame.startsWith("01", 46));
+
+    JsonNode pings =
+        neighbour.pingDuring(
+            SHARED,
+            0,
+            () -> {
+              Site.await("it is answered", () -> pings(routed, SHARED));
+              master.run("kill " + process);
+              Site.await(
+                  "the backup has it",
+                  () -> backup.run("ip address").contains(SHARED) && pings(routed, SHARED));
+              Site.await("the neighbour reaches it", () -> pings(neighbour, SHARED));
+            });
+    System.out.println("the shared address was out of reach for " + pings.get("gap") + " s");
+  }
+
+  @Test
+  void aNeighbourReachesAnAddressThatHasPassedToAnotherPort() {
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm old = site.vm("red", "old", "10.0.1.3", "hv-1", ALL_IN);
+    assertThat(neighbour.pings(old)).isTrue();
+    neighbour.run("ip neighbour replace 10.0.1.3 dev eth0 lladdr " + old.port().mac());
+    old.port().patch("'ip':'10.0.1.30'");
+    Vm heir =
+        site.boot(
+            site.port("red", "heir", "10.0.1.4", ALL_IN).patch("'ip':'10.0.1.3'").bind("hv-2"));
+    old.overheard();
+    assertThat(neighbour.pings(heir)).isTrue();
+    assertThat(old.overheard()).isEmpty();
+  }
+
+  @Test
+  void aRuleNamesAnIcmpType() {
+    String echo = "{'direction':'%s','protocol':1,'icmp_type':%d,'icmp_code':0}";
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", echo.formatted("egress", 8));
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", echo.formatted("ingress", 13));
+    assertThat(pings(client, server.port().ip())).isFalse();
+    assertThat(client.pings("10.0.1.1", 56)).isTrue();
+    server.port().allow(echo.formatted("ingress", 8));
+    assertThat(client.pings(server)).isTrue();
+    assertThat(client.pings(server.port().ip(), 3000)).isTrue();
+  }
+
+  private static Vm sharer(String name, String ip, String switchName) {
+    String vrrp = "{'direction':'%s','protocol':'vrrp'}";
+    Vm vm =
+        site.vm(
+            "red",
+            name,
+            ip,
+            switchName,
+            PINGS_IN,
+            vrrp.formatted("ingress"),
+            vrrp.formatted("egress"));
+    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+    return vm;
+  }
+
+  private static int keepalived(Vm vm, int priority) throws IOException {
+    Path settings =
+        Files.writeString(
+            files.resolve("keepalived-" + priority),
+            """
+        global_defs {
+          vrrp_version 3
+        }
+        vrrp_instance shared {
+          interface eth0
+          virtual_router_id 7
+          priority %d
+          advert_int %s
+          virtual_ipaddress {
+            %s/24
+          }
+        }
+        """
+                .formatted(priority, Rack.KERNEL ? "1" : "0.2", SHARED));
+    return vm.start(
+        "keepalived -nP -f %s -p %s -r %s"
+            .formatted(settings, scratch(vm, "pid"), scratch(vm, "vrrp")));
+  }
+
+  /** Runs it until it is bound. It starts from the lease that it had, if any. */
+  private static String dhclient(Vm vm) throws IOException {
+    String run =
+        "dhclient -d -v -1 -sf %s -lf %s -pf /dev/null eth0"
+            .formatted(script(), scratch(vm, "leases"));
+    String shell =
+        "touch %s; { %s 2>&1 & echo $!; wait; } | { read -r pid; sed '/^bound to/q'; kill $pid; }"
+            .formatted(scratch(vm, "leases"), run);
+    return site.rack().run(vm.device(), List.of("sh", "-c", shell));
+  }
+
+  /** A file that lasts as long as the rack. */
+  private static String scratch(Vm vm, String ending) {
+    return site.rack().run("hv-0", List.of("printenv", "OVS_RUNDIR")).strip()
+        + "/"
+        + vm.device()
+        + "."
+        + ending;
+  }
+
+  /** For a DHCP client to call. It prints what the client has learned. */
+  private static String script() throws IOException {
+    Path script = Files.writeString(files.resolve("print"), "#!/bin/sh\nenv >&2\n");
+    return Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"))
+        .toString();
+  }
+
+  private static void openWayOut(String switches) {
+    site.install(
+        "{'op':'put','kind':'external_network','name':'public','cidr':'203.0.113.0/24','down_switches':[],'switches':%s}"
+            .formatted(switches));
+    connect("red", "203.0.113.10");
+    outside("ip route flush cache");
+  }
+
+  private static void connect(String tenant, String ip) {
+    site.install(
+        "{'op':'patch','kind':'router','tenant':'%s','name':'r','external_network':'public','external_ip':'%s'}"
+            .formatted(tenant, ip));
+  }
+
+  private static void floatTo(String port) {
+    site.install(
+        "{'op':'put','kind':'floating_ip','tenant':'red','name':'f','external_network':'public','ip':'203.0.113.30','port':'%s'}"
+            .formatted(port));
+  }
+
+  private static String gateway() {
+    return site.client().get("/v1/tenants/red/routers/r").get("gateway_switch").asString();
+  }
+
+  /** A connection to the far host, which answers datagrams only from the address that is given. */
+  private static Connection out(Vm vm, String protocol, String seenAs) {
+    return connection(
+            protocol,
+            vm.device(),
+            seenAs,
+            40_000,
+            OUTSIDE,
+            protocol.equals("udp") ? UPSTREAM : FAR,
+            443,
+            Site.PATIENCE_SECONDS)
+        .orElseThrow();
+  }
+
+  private static Optional<Connection> enter(Vm vm, String ip, int service, double seconds) {
+    return connection("tcp", OUTSIDE, UPSTREAM, 0, vm.device(), ip, service, seconds);
+  }
+
+  private static Optional<Connection> connection(Object... arguments) {
+    JsonNode ends = site.rack().call("connect", arguments);
+    return ends.isNull()
+        ? Optional.empty()
+        : Optional.of(
+            new Connection(
+                site.rack(),
+                List.of(arguments).toString(),
+                ends.get(0).asInt(),
+                ends.get(1).asInt()));
+  }
+
+  private static String outside(String command) {
+    return site.rack().run(OUTSIDE, List.of(command.split(" ")));
+  }
+
+  private static boolean pings(Vm vm, String ip) {
+    return site.rack().call("ping", vm.device(), ip, 56, Site.SILENCE_SECONDS).asBoolean();
+  }
+
+  private static String rules(String switchName) {
+    return site.rack().appctl(switchName, "bridge/dump-flows", "br-int");
+  }
+
+  private static void awaitRule(String switchName, String text) {
+    Site.await(switchName + " has " + text, () -> rules(switchName).contains(text));
+    site.forgetCachedVerdicts();
+  }
+}
