@@ -11,6 +11,8 @@ import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.jraft.DirectAppends;
+import dev.tern.consensus.gate.Eras;
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
@@ -123,7 +125,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       proposer =
           new Proposer<>(
               loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
-      barriers = new ReadBarriers(loop, node, applyThread);
+      barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
       membership = new Membership(loop, self, node, peers, () -> leader);
       if (!RaftNodes.start(
           node,
@@ -153,6 +155,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           peers.start(cluster);
           loop.every(settings.tickNanos(), this::tick);
         });
+  }
+
+  /** Until then, the state has numbers and tokens that a new history is about to end. */
+  private boolean historyStarted() {
+    LogEnd applied = applier.applied();
+    return applied.index() > 1 && Eras.of(applied.term()) >= Eras.of(folder.promises().term());
   }
 
   private boolean mayTimeOut() {
@@ -192,7 +200,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
             * timeoutMillis
             / settings.electionTimeoutMillis());
     doorkeeper.tick();
-    catchUp.tick(applier.appliedIndex());
+    catchUp.tick(applier.applied().index());
     if (calls.installing()) {
       catchUp.fellBehind();
     }
@@ -314,7 +322,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         current == null ? null : current.name(),
         folder.promises().term(),
         folder.promises().log().index(),
-        applier.appliedIndex(),
+        applier.applied().index(),
         doorkeeper.lastMembers(),
         availability.refusal());
   }
@@ -350,7 +358,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           // A member that follows a leader gets all that was saved.
           if (leader == null) {
             LOG.warn("an operator vouches for the data folder");
-            doorkeeper.gate.trust(Instant.now().getEpochSecond());
+            if (!doorkeeper.gate.trust(Instant.now().getEpochSecond())) {
+              throw new RejectedException(
+                  Kind.INVALID,
+                  self + " is empty, and has heard of no disk to go on from; start that member");
+            }
           }
         },
         loop);

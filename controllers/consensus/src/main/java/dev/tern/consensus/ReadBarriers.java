@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 
 /**
  * Linearizable reads by Raft's read index, on the loop. Readers that arrive while one question to
@@ -26,13 +27,15 @@ final class ReadBarriers {
   private final Loop loop;
   private final NodeImpl node;
   private final Executor applyThread;
+  private final BooleanSupplier historyStarted;
   private final Semaphore room = new Semaphore(MAX_WAITING);
   private final Queue<Reader> waiting = new ArrayDeque<>();
   private long lastReader;
   private long lastQuestion;
   private boolean asking;
 
-  ReadBarriers(Loop loop, NodeImpl node, Executor applyThread) {
+  ReadBarriers(Loop loop, NodeImpl node, Executor applyThread, BooleanSupplier historyStarted) {
+    this.historyStarted = historyStarted;
     this.loop = loop;
     this.node = node;
     this.applyThread = applyThread;
@@ -96,7 +99,7 @@ final class ReadBarriers {
   /** After a failure, the next tick asks again. */
   private void answered(long question, long upTo, boolean applied) {
     asking &= question != lastQuestion;
-    if (!applied || !Replies.mayConfirmRead(node)) {
+    if (!applied || !Replies.mayConfirmRead(node) || !historyStarted.getAsBoolean()) {
       return;
     }
     List<Reader> passed = new ArrayList<>();

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,7 +94,12 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
       throw new IOException(
           damage + "; there is no other input controller to repair it from, so restore a backup");
     }
-    Path aside = folder.resolve("damaged-" + System.currentTimeMillis());
+    Path aside =
+        LongStream.iterate(System.currentTimeMillis(), millis -> millis + 1)
+            .mapToObj(millis -> folder.resolve("damaged-" + millis))
+            .filter(path -> !Files.exists(path))
+            .findFirst()
+            .orElseThrow();
     LOG.warn("{}; keeping it in {}, and fetching what is lost from the leader", damage, aside);
     Forgetful.mark(folder);
     Durable.createFolder(aside);

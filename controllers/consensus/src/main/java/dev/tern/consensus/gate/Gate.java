@@ -110,7 +110,7 @@ public final class Gate {
       return;
     }
     if (round.confirmsLeader(self)) {
-      prove(round.bestLogOfMembers(), null, 0);
+      prove(round.bestLogOfMembers(), 0);
     } else if (round.missingFrom(round).isEmpty()) {
       // An entry can be committed between two answers of one round, and be in neither.
       if (round.missingFrom(lastRound).isEmpty()) {
@@ -124,31 +124,34 @@ public final class Gate {
   private void heardEveryoneTwice() {
     LogEnd best = round.bestLog();
     long nextEra = Eras.termAfter(Eras.of(best.term()));
-    if (best.index() <= 1) {
+    if (best.equals(LogEnd.EMPTY) && !mayFound && !round.hasFounder(self)) {
+      // A disk may yet turn up, and it would have to start a new history.
+      return;
+    }
+    if (best.equals(LogEnd.EMPTY) || (best.index() == 1 && round.bestLogIsWhole())) {
       // The cluster is being founded or restored, so a history starts in any case.
       effects.madeUp();
-      prove(best, null, 0);
+      prove(best, 0);
     } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
       // Answers from different moments can make a cluster that is coming up look lost.
       if (round.repeats(lastRound)) {
-        prove(best, round.bestOutsider(), nextEra);
+        prove(best, nextEra);
       } else {
         nextRound();
       }
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
-      prove(best, round.bestOutsider(), 0);
+      prove(best, 0);
     } else {
-      prove(round.bestLogOfMembers(), null, 0);
+      prove(round.bestLogOfMembers(), 0);
     }
   }
 
   /**
    * Acts on a proof.
    *
-   * @param outsider who has that log, if no member has
    * @param forcedTerm the least term in which a new history starts, or 0 if none need start
    */
-  private void prove(LogEnd log, @Nullable String outsider, long forcedTerm) {
+  private void prove(LogEnd log, long forcedTerm) {
     Promises known = round.clusters().contains(noted.cluster()) ? noted : Promises.NONE;
     LogEnd bound = log.max(known.log());
     long term = Math.max(Math.max(round.highestTerm(), known.term()), forcedTerm);
@@ -163,7 +166,7 @@ public final class Gate {
       floor = bound;
     }
     state = State.CATCHING_UP;
-    recalled = outsider;
+    recalled = round.outsiderWith(floor);
     nextRound();
     saved(ownLog);
   }
@@ -192,10 +195,14 @@ public final class Gate {
    * The operator's override: go on from the best disk that was heard of since the last override.
    *
    * @param nowSeconds stands in for the eras of the members that were not heard
+   * @return false if all of those are empty, and nothing was done
    */
-  public void trust(long nowSeconds) {
+  public boolean trust(long nowSeconds) {
     if (state != State.OPEN) {
       round.add(self, effects.report());
+      if (round.bestLog().max(lastRound.bestLog()).equals(LogEnd.EMPTY)) {
+        return false;
+      }
       lastRound.addAll(round);
       long known = Math.max(Math.max(lastRound.highestTerm(), spentTerm), noted.term());
       spendVote(Eras.termAfter(Math.max(Eras.of(known), nowSeconds)));
@@ -203,11 +210,12 @@ public final class Gate {
       state = State.CATCHING_UP;
       noted = Promises.NONE;
       floor = lastRound.bestLog();
-      recalled = lastRound.bestOutsider();
+      recalled = lastRound.outsiderWith(floor);
       nextRound();
       lastRound = new Round();
       saved(ownLog);
     }
+    return true;
   }
 
   private void open() {
@@ -217,7 +225,7 @@ public final class Gate {
     effects.opened();
   }
 
-  /** Whether to ask this peer to be a member again, since a forced recovery needs its log. */
+  /** Whether to ask this peer to be a member again, since no member has the log that is needed. */
   public boolean recalls(String peer) {
     return peer.equals(recalled);
   }
@@ -245,11 +253,16 @@ public final class Gate {
                   ? "%s once had log entry %d of term %d, which no disk has now; see trust-disk"
                   : "%s is catching up to log entry %d of term %d")
               .formatted(self, floor.index(), floor.term());
-      case SHUT ->
-          round.clusters().size() > 1
-              ? "the data folders of the input controllers come from different clusters"
-              : "%s cannot tell whether its disk is old until it hears from %s"
-                  .formatted(self, String.join(" and ", round.missingFrom(round)));
+      case SHUT -> {
+        if (round.clusters().size() > 1) {
+          yield "the data folders of the input controllers come from different clusters";
+        }
+        List<String> missing = round.missingFrom(round);
+        yield missing.isEmpty()
+            ? "every data folder is empty: restore a backup, or start a new cluster with --found"
+            : "%s cannot tell whether its disk is old until it hears from %s"
+                .formatted(self, String.join(" and ", missing));
+      }
     };
   }
 }

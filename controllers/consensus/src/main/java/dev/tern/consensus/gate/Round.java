@@ -72,6 +72,21 @@ final class Round {
     return report != null && report.forgetful();
   }
 
+  boolean bestLogIsWhole() {
+    return reports.values().stream().anyMatch(each -> each.log().equals(bestLog()) && !each.forgetful());
+  }
+
+  /** Among empty members, the first to pass its gate was told to found a cluster. */
+  boolean hasFounder(String asker) {
+    return reports.entrySet().stream()
+        .anyMatch(
+            each ->
+                !each.getKey().equals(asker)
+                    && each.getValue().standing() != Standing.UNPROVEN
+                    && !each.getValue().forgetful()
+                    && Eras.of(each.getValue().term()) == 0);
+  }
+
   LogEnd bestLog() {
     return best(reports.values().stream());
   }
@@ -87,10 +102,10 @@ final class Round {
             .map(Map.Entry::getValue));
   }
 
-  /** Who has the best log, if no member has. */
-  @Nullable String bestOutsider() {
+  /** Who has the best log, if that reaches the floor and no member's does. */
+  @Nullable String outsiderWith(LogEnd floor) {
     LogEnd best = bestLog();
-    return bestLogOfMembers().reaches(best)
+    return bestLogOfMembers().reaches(floor) || !best.reaches(floor)
         ? null
         : reports.entrySet().stream()
             .filter(each -> each.getValue().log().equals(best))

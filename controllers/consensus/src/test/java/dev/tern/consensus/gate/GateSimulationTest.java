@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.consensus.gate.GateWorld.Violation;
 import dev.tern.consensus.gate.GateWorld.Weakness;
 import dev.tern.node.sim.Seeds;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class GateSimulationTest {
   private static final long SEEDS = 1000;
+
+  private static GateWorld fixedMembers(long seed, Weakness weakness) {
+    return new GateWorld(seed, seed % 2 == 0 ? 3 : 5, weakness, false, _ -> new MemoryDisk());
+  }
 
   @Test
   void nothingCommittedIsLostAndTheClusterRecovers() {
@@ -21,14 +30,58 @@ class GateSimulationTest {
     Seeds.play(
         SEEDS,
         seed -> {
-          var world = new GateWorld(seed, seed % 2 == 0 ? 3 : 5, Weakness.NONE);
-          world.run();
-          entries.add(world.entriesCommitted());
-          disksLost.add(world.disksLost);
+          GateWorld world = fixedMembers(seed, Weakness.NONE);
+          var adversary = new Adversary(world);
+          adversary.play();
+          assertThat(world.wordsNeeded).isZero();
+          entries.add(world.history.newest().size());
+          disksLost.add(adversary.disksLost);
         });
     long seeds = Seeds.of(SEEDS).count();
     System.out.printf("%d seeds: %s entries committed, %s disks lost%n", seeds, entries, disksLost);
     assertThat(disksLost.sum()).isGreaterThanOrEqualTo(seeds);
+  }
+
+  /** If most disks may be lost, entries may be too, but only where a new history starts. */
+  @ParameterizedTest
+  @CsvSource({"memory, false, 400", "memory, true, 400", "files, false, 20", "files, true, 20"})
+  void everythingAtOnce(String disks, boolean mostDisks, long usualSeeds) throws IOException {
+    var entries = new LongAdder();
+    var changes = new LongAdder();
+    var disksLost = new LongAdder();
+    var failedWrites = new LongAdder();
+    var losses = new LongAdder();
+    // A sync costs nothing there.
+    Path root = Files.createTempDirectory(Path.of("/dev/shm"), "tern-gate");
+    try {
+      Seeds.play(
+          usualSeeds,
+          seed -> {
+            Path folder = root.resolve(Long.toString(seed));
+            try (var world =
+                new GateWorld(
+                    seed,
+                    3 + (int) (seed % 3),
+                    Weakness.NONE,
+                    mostDisks,
+                    name -> disks.equals("files") ? new FolderDisk(folder, name) : new MemoryDisk())) {
+              var adversary = new Adversary(world).withEverything();
+              adversary.play();
+              entries.add(world.history.newest().size());
+              changes.add(adversary.changes);
+              disksLost.add(adversary.disksLost);
+              failedWrites.add(world.failedWrites);
+              losses.add(world.history.losses());
+            }
+          });
+    } finally {
+      PathUtils.deleteDirectory(root);
+    }
+    System.out.printf(
+        "%d seeds on %s: %s entries, %s changes of members, %s disks lost, %s failed writes, %s new"
+            + " histories that lost entries%n",
+        Seeds.of(usualSeeds).count(), disks, entries, changes, disksLost, failedWrites, losses);
+    assertThat(disksLost.sum()).isPositive();
   }
 
   /** The other weaknesses need orders too rare to count on here; see {@link GateStoriesTest}. */
@@ -40,7 +93,7 @@ class GateSimulationTest {
 
   private static boolean breaks(long seed, Weakness weakness) {
     try {
-      new GateWorld(seed, seed % 2 == 0 ? 3 : 5, weakness).run();
+      new Adversary(fixedMembers(seed, weakness)).play();
       return false;
     } catch (Violation e) {
       return !e.getMessage().startsWith("no progress");

@@ -1,9 +1,11 @@
 package dev.tern.consensus.gate;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.consensus.gate.GateWorld.Violation;
 import dev.tern.consensus.gate.GateWorld.Weakness;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +22,7 @@ class GateStoriesTest {
   }
 
   private static void play(int members, Weakness weakness, Consumer<GateWorld> story) {
-    var world = new GateWorld(0, members, weakness);
+    var world = new GateWorld(0, members, weakness, false, _ -> new MemoryDisk());
     for (int round = 0; round < 2; round++) {
       world.names.forEach(name -> world.ask(name, world.peersOf(name).toArray(String[]::new)));
     }
@@ -29,6 +31,7 @@ class GateStoriesTest {
     world.member("a").sync();
     story.accept(world);
     world.heal();
+    assertThat(world.wordsNeeded).isZero();
   }
 
   @Test
@@ -114,6 +117,90 @@ class GateStoriesTest {
           world.ask("c", "a", "b", "a", "b");
           world.reboot("a", false);
         });
+  }
+
+  private static GateWorld founded(int members, boolean mayLose) {
+    var world = new GateWorld(0, members, Weakness.NONE, mayLose, _ -> new MemoryDisk());
+    world.heal();
+    return world;
+  }
+
+  /** Lets those that run do all they can. */
+  private static void work(GateWorld world, String... candidates) {
+    for (int round = 0; round < 12; round++) {
+      world.work(candidates[round % candidates.length]);
+    }
+  }
+
+  private static void lead(GateWorld world, String name) {
+    world.member(name).campaign();
+    work(world, name);
+  }
+
+  private static void losePower(GateWorld world) {
+    for (String name : world.names) {
+      world.stop(name);
+      world.disks.get(name).loseNote();
+    }
+  }
+
+  @Test
+  void aMemberThatMissedTheGrowthMeetsTwoEmptyOnes() {
+    GateWorld world = founded(3, false);
+    lead(world, "a");
+    world.stop("c");
+    world.list(GateWorld.MACHINES);
+    world.start("d");
+    world.start("e");
+    for (int size = 4; size <= 5; size++) {
+      world.member("a").change(GateWorld.MACHINES.subList(0, size));
+      work(world, "a");
+    }
+    losePower(world);
+    world.reboot("a", true);
+    world.reboot("b", true);
+    world.start("c");
+    work(world, "c");
+    world.heal();
+  }
+
+  @Test
+  void aLeaderThatRemovedItselfHasTheBestLogAndCannotStand() {
+    GateWorld world = founded(4, false);
+    lead(world, "a");
+    world.member("a").change(List.of("b", "c", "d"));
+    world.pass("ab", "ac", "ad", "ba", "ca", "da");
+    world.member("a").sync();
+    world.wires.dropFrom("a");
+    losePower(world);
+    world.heal();
+    assertThat(world.history.newest().getLast().voters().current()).doesNotContain("a");
+  }
+
+  /** The best log ends in a change that was never committed, and the old members saved on. */
+  @Test
+  void mostOfTheFormerMembersForget() {
+    GateWorld world = founded(3, true);
+    lead(world, "a");
+    world.list(List.of("a", "b", "c", "d"));
+    world.start("d");
+    world.member("a").change(world.listed());
+    world.member("a").sync();
+    world.stop("a");
+    world.member("b").campaign();
+    for (int round = 0; round < 4; round++) {
+      world.pass("bc", "cb");
+      world.member("b").sync();
+    }
+    world.ask("d", "b", "c");
+    world.act("d", member -> member.disk.madeUp());
+    losePower(world);
+    world.reboot("b", true);
+    world.reboot("c", true);
+    world.disks.get("d").open();
+    world.disks.get("d").saveLog(world.disks.get("a").open().subList(0, 2));
+    world.heal();
+    assertThat(world.history.losses()).isOne();
   }
 
   @Test

@@ -1,26 +1,17 @@
 package dev.tern.consensus.gate;
 
-import dev.tern.consensus.gate.ModelMember.Disk;
-import dev.tern.consensus.gate.ModelMember.Entry;
-import dev.tern.consensus.gate.ModelMember.Machine;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
-/**
- * Three or five {@link ModelMember}s under a seeded adversary, which has no clock: any message may
- * be lost, repeated or held for any time. Any member may crash or reboot, and a minority at a time
- * may be without its true disk.
- */
-final class GateWorld {
+/** Up to five machines that run {@link ModelMember}s, for a story or an {@link Adversary}. */
+final class GateWorld implements AutoCloseable {
   /** A safeguard to leave out, to show that the simulation notices. */
   enum Weakness {
     NONE,
@@ -40,183 +31,136 @@ final class GateWorld {
     }
   }
 
-  private record Message(String from, String to, Runnable arrive) {}
-
-  private static final int STEPS = 6000;
+  static final List<String> MACHINES = List.of("a", "b", "c", "d", "e");
+  private static final boolean REPLAY = System.getProperty("tern.seed") != null;
 
   final Weakness weakness;
-  final List<String> names;
-  private final SplittableRandom random;
-  private final Map<String, Machine> machines = new TreeMap<>();
-  private final Map<String, ModelMember> running = new TreeMap<>();
-  private final Map<String, List<Disk>> copies = new HashMap<>();
-  private final Set<String> forgetful = new HashSet<>();
-  private final Set<String> paused = new HashSet<>();
-  private final Set<String> cutLinks = new HashSet<>();
-  private final List<Message> inFlight = new ArrayList<>();
-  private final List<Message> held = new ArrayList<>();
-  private final Map<Long, String> leaders = new HashMap<>();
-  private final TreeMap<Long, List<Entry>> committedByTerm = new TreeMap<>();
-  private List<Entry> committed = List.of();
+  final boolean mayLose;
+  final SplittableRandom random;
+  final Wires wires;
+  final History history;
+  final Map<String, ModelMember> running = new TreeMap<>();
+  final Map<String, Disk> disks = new HashMap<>();
+
+  /** The machines that have ever been in the cluster file. */
+  List<String> names = List.of();
+
+  /** The cluster file, which a process reads when it starts. */
+  private List<String> listed = List.of();
+
+  private final Map<String, String> told = new HashMap<>();
   private long lastValue;
-  private int lossPercent;
-  int disksLost;
-
-  GateWorld(long seed, int members, Weakness weakness) {
-    this.weakness = weakness;
-    random = new SplittableRandom(seed);
-    names = List.of("a", "b", "c", "d", "e").subList(0, members);
-    for (String name : names) {
-      machines.put(name, new Machine());
-      copies.put(name, new ArrayList<>(List.of(Disk.EMPTY)));
-      start(name);
-    }
-  }
-
-  void run() {
-    // Each seed has its own mix, since even weights seldom build up the rare orders.
-    List<Runnable> actions = new ArrayList<>();
-    weigh(actions, 300, 300, this::deliver);
-    weigh(actions, 100, 400, () -> act(member -> member.ask(any(peersOf(member.name)))));
-    weigh(actions, 5, 40, () -> act(member -> member.replicate(any(peersOf(member.name)))));
-    weigh(actions, 5, 60, () -> act(ModelMember::propose));
-    weigh(actions, 2, 60, () -> act(ModelMember::sync));
-    weigh(actions, 2, 12, () -> act(ModelMember::campaign));
-    weigh(actions, 1, 12, () -> loseDisk(any(names)));
-    weigh(actions, 0, 4, () -> crash(any(names)));
-    weigh(actions, 20, 60, () -> start(any(names)));
-    weigh(actions, 0, 3, () -> toggle(paused, any(names)));
-    weigh(actions, 0, 20, () -> toggle(cutLinks, any(names) + any(names)));
-    weigh(actions, 2, 2, this::copyDisk);
-    weigh(actions, 0, 100, () -> move(inFlight, held));
-    weigh(actions, 1, 20, () -> move(held, inFlight));
-    lossPercent = random.nextInt(10);
-    for (int step = 0; step < STEPS; step++) {
-      any(actions).run();
-    }
-    heal();
-  }
-
-  private void move(List<Message> from, List<Message> to) {
-    if (!from.isEmpty()) {
-      to.add(from.remove(random.nextInt(from.size())));
-    }
-    if (held.size() > 16) {
-      inFlight.add(held.removeFirst());
-    }
-  }
+  private long clockSeconds = 1000;
+  int failedWrites;
+  int wordsNeeded;
 
   /**
-   * For a scripted story: delivers all that is on its way over each link, such as "ab", in turn.
+   * Starts the founders.
+   *
+   * @param mayLose whether most disks may be lost, and an operator may force a recovery
    */
-  void pass(String... links) {
-    for (String link : links) {
-      List<Message> due = inFlight.stream().filter(m -> link.equals(m.from + m.to)).toList();
-      inFlight.removeAll(due);
-      due.forEach(message -> message.arrive.run());
-    }
+  GateWorld(
+      long seed, int founders, Weakness weakness, boolean mayLose, Function<String, Disk> newDisk) {
+    this.weakness = weakness;
+    this.mayLose = mayLose;
+    random = new SplittableRandom(seed);
+    wires = new Wires(random);
+    history = new History(mayLose);
+    MACHINES.forEach(name -> disks.put(name, newDisk.apply(name)));
+    list(MACHINES.subList(0, founders));
+    names.forEach(this::start);
   }
 
-  /** For a scripted story: the member asks each of these peers, and is answered. */
-  void ask(String name, String... peers) {
-    for (String peer : peers) {
-      member(name).ask(peer);
-      pass(name + peer, peer + name);
-    }
+  void list(List<String> members) {
+    listed = members;
+    names = Stream.concat(names.stream(), members.stream()).distinct().sorted().toList();
   }
 
-  void reboot(String name, boolean wiped) {
-    running.remove(name);
-    machines.get(name).note = null;
-    machines.get(name).disk = wiped ? Disk.EMPTY : machines.get(name).disk;
-    start(name);
+  List<String> listed() {
+    return listed;
   }
 
   ModelMember member(String name) {
     return running.get(name);
   }
 
-  private void weigh(List<Runnable> actions, int least, int most, Runnable action) {
-    for (int left = random.nextInt(least, most + 1); left > 0; left--) {
-      actions.add(action);
+  List<String> peersOf(String name) {
+    return names.stream().filter(other -> !other.equals(name)).toList();
+  }
+
+  long nextValue() {
+    return ++lastValue;
+  }
+
+  void start(String name) {
+    if (!running.containsKey(name)) {
+      boolean found = history.newest().isEmpty();
+      guard(
+          name,
+          () -> running.put(name, new ModelMember(this, name, disks.get(name), listed, found)));
     }
   }
 
-  /** Once the faults stop, every gate opens and a new entry is committed. */
-  void heal() {
-    lossPercent = 0;
-    paused.clear();
-    cutLinks.clear();
-    names.forEach(this::start);
-    long before = lastValue;
-    for (int round = 0; round < 100; round++) {
-      for (ModelMember member : running.values()) {
-        peersOf(member.name).forEach(member::ask);
-        member.propose();
-        member.sync();
-      }
-      while (!inFlight.isEmpty()) {
-        deliver();
-      }
-      if (running.values().stream().allMatch(member -> member.gate.state() == Gate.State.OPEN)
-          && !committed.isEmpty()
-          && committed.getLast().value() > before) {
-        return;
-      }
-      if (running.values().stream().noneMatch(member -> member.leader)) {
-        running.get(names.get(round % names.size())).campaign();
-      }
-    }
-    throw new Violation("no progress after the faults stopped");
-  }
-
-  private void start(String name) {
-    running.computeIfAbsent(name, _ -> new ModelMember(this, name, machines.get(name)));
-  }
-
-  private void crash(String name) {
-    recovered();
+  /** Once most disks can be lost, terms can repeat, and only closed links keep them apart. */
+  void stop(String name) {
     running.remove(name);
-    if (random.nextBoolean()) {
-      machines.get(name).note = null;
+    disks.get(name).close();
+    tell(name);
+    if (mayLose) {
+      wires.dropFrom(name);
     }
   }
 
-  private void copyDisk() {
-    String name = any(names);
-    copies.get(name).add(machines.get(name).disk);
+  void reboot(String name, boolean wiped) {
+    stop(name);
+    disks.get(name).loseNote();
+    if (wiped) {
+      disks.get(name).wipe();
+    }
+    start(name);
   }
 
-  private void loseDisk(String name) {
-    recovered();
-    if (forgetful.contains(name) || forgetful.size() < names.size() / 2) {
-      crash(name);
-      forgetful.add(name);
-      machines.get(name).disk = random.nextBoolean() ? Disk.EMPTY : any(copies.get(name));
-      disksLost++;
-      start(name);
+  /** The member holds committed entries that its leader lacks. It stops, and is started empty. */
+  void forked(String name) {
+    if (!mayLose) {
+      throw new Violation("a committed entry was replaced at " + name);
+    }
+    stop(name);
+    disks.get(name).wipe();
+    disks.get(name).loseNote();
+  }
+
+  void act(String name, Consumer<ModelMember> action) {
+    ModelMember member = running.get(name);
+    if (member != null) {
+      guard(name, () -> action.accept(member));
     }
   }
 
-  /** A member counts as whole again as soon as its own gate says so. */
-  private void recovered() {
-    forgetful.removeIf(
-        name -> running.containsKey(name) && running.get(name).gate.state() == Gate.State.OPEN);
+  private void guard(String name, Runnable action) {
+    try {
+      action.run();
+    } catch (Disk.Failure e) {
+      failedWrites++;
+      stop(name);
+    }
+    tell(name);
   }
 
-  private void toggle(Set<String> faults, String which) {
-    if (random.nextInt(3) == 0) {
-      faults.add(which);
-    } else {
-      faults.remove(which);
+  /** When one seed is replayed, prints each change of a member. */
+  private void tell(String name) {
+    if (REPLAY) {
+      String now = name + " " + (running.containsKey(name) ? member(name) : "is down");
+      if (!now.equals(told.put(name, now))) {
+        System.out.println(now);
+      }
     }
   }
 
-  private void act(Consumer<ModelMember> action) {
-    ModelMember member = running.get(any(names));
-    if (member != null && !paused.contains(member.name)) {
-      action.accept(member);
-    }
+  /** The operator's word, on a machine whose clock may be far ahead of the last one's. */
+  void trust(String name) {
+    clockSeconds += random.nextLong(100, 1_000_000);
+    act(name, member -> member.gate.trust(clockSeconds));
   }
 
   /** A request reaches whichever process has the name; a reply, only the process that asked. */
@@ -225,85 +169,93 @@ final class GateWorld {
       String to,
       Function<ModelMember, T> handler,
       BiConsumer<ModelMember, T> replied) {
-    Runnable request =
-        () -> {
-          ModelMember target = running.get(to);
-          if (target != null) {
-            T reply = handler.apply(target);
-            Runnable response =
-                () -> {
-                  if (running.get(from.name) == from) {
-                    replied.accept(target, reply);
-                  }
-                };
-            inFlight.add(new Message(to, from.name, response));
-          }
+    Consumer<ModelMember> answer =
+        target -> {
+          T reply = handler.apply(target);
+          Consumer<ModelMember> take =
+              asker -> {
+                if (asker == from) {
+                  replied.accept(target, reply);
+                }
+              };
+          wires.send(to, from.name, () -> act(from.name, take));
         };
-    inFlight.add(new Message(from.name, to, request));
+    wires.send(from.name, to, () -> act(to, answer));
   }
 
-  private void deliver() {
-    if (inFlight.isEmpty()) {
-      return;
-    }
-    int at = random.nextInt(inFlight.size());
-    Message message = inFlight.get(at);
-    boolean blocked = paused.contains(message.to) || cutLinks.contains(message.from + message.to);
-    if (blocked && inFlight.size() < 12) {
-      return;
-    }
-    boolean repeated = !blocked && random.nextInt(100) < lossPercent;
-    if (!repeated) {
-      inFlight.set(at, inFlight.getLast());
-      inFlight.removeLast();
-    }
-    if (!blocked && random.nextInt(100) >= lossPercent) {
-      message.arrive.run();
+  /** For a story: delivers all that is on its way over each link, such as "ab", in turn. */
+  void pass(String... links) {
+    Stream.of(links).forEach(wires::pass);
+  }
+
+  /** For a story: the member asks each of these peers, and is answered. */
+  void ask(String name, String... peers) {
+    for (String peer : peers) {
+      act(name, member -> member.ask(peer));
+      pass(name + peer, peer + name);
     }
   }
 
-  void elected(ModelMember leader, List<Entry> log) {
-    String earlier = leaders.put(leader.term(), leader.name);
-    if (earlier != null) {
-      throw new Violation(earlier + " and " + leader.name + " both led term " + leader.term());
+  /** All that run do what is due, and every message arrives. This one stands, if nobody leads. */
+  void work(String candidate) {
+    if (running.values().stream().noneMatch(member -> member.leader)) {
+      act(candidate, ModelMember::preVote);
     }
-    for (List<Entry> saved : committedByTerm.headMap(leader.term()).values()) {
-      if (!startsWith(log, saved)) {
-        throw new Violation(leader.name + " was elected without a committed entry");
+    for (String name : names) {
+      peersOf(name).forEach(peer -> act(name, member -> member.ask(peer)));
+      act(name, ModelMember::propose);
+      act(name, ModelMember::sync);
+    }
+    wires.deliverAll();
+  }
+
+  /**
+   * Once the faults stop, a new entry is committed and every member's gate opens. The operator does
+   * only what a member asks for.
+   */
+  void heal() {
+    disks.values().forEach(disk -> disk.failAfter(-1));
+    wires.lossPercent = 0;
+    long before = lastValue;
+    for (int round = 0; round < 200; round++) {
+      names.forEach(this::start);
+      work(names.get(round % names.size()));
+      List<Entry> saved = history.newest();
+      if (!saved.isEmpty() && saved.getLast().value() > before) {
+        if (saved.getLast().voters().all().allMatch(this::open)) {
+          return;
+        }
+      } else if (round % 10 == 9) {
+        running.values().forEach(ModelMember::stepDown);
+      }
+      if (round % 40 == 39) {
+        if (mayLose && running.values().stream().allMatch(member -> member.log().size() <= 1)) {
+          return;
+        }
+        List<String> asking = names.stream().filter(name -> waitingFor(name).contains("trust")).toList();
+        wordsNeeded += asking.size();
+        asking.forEach(this::trust);
       }
     }
+    throw new Violation(
+        "no progress after the faults stopped: "
+            + running);
   }
 
-  void committed(long term, List<Entry> log) {
-    committedByTerm.put(term, log);
-    if (startsWith(log, committed)) {
-      committed = log;
-    } else if (!startsWith(committed, log)) {
-      throw new Violation("a committed entry was replaced in term " + term);
+  private String waitingFor(String name) {
+    return running.containsKey(name) ? String.valueOf(member(name).gate.waitingFor()) : "";
+  }
+
+  boolean open(String name) {
+    return running.containsKey(name) && member(name).gate.state() == Gate.State.OPEN;
+  }
+
+  @Override
+  public void close() {
+    for (Disk disk : disks.values()) {
+      disk.close();
+      disk.wipe();
+      disk.loseNote();
     }
-  }
-
-  private static boolean startsWith(List<Entry> log, List<Entry> prefix) {
-    return log.size() >= prefix.size() && log.subList(0, prefix.size()).equals(prefix);
-  }
-
-  int entriesCommitted() {
-    return committed.size();
-  }
-
-  long nextValue() {
-    return ++lastValue;
-  }
-
-  boolean majority(long count) {
-    return count > names.size() / 2;
-  }
-
-  List<String> peersOf(String name) {
-    return names.stream().filter(other -> !other.equals(name)).toList();
-  }
-
-  private <T> T any(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
   }
 }

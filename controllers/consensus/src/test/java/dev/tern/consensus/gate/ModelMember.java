@@ -9,101 +9,126 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One process of a textbook Raft member behind the real {@link Gate} and {@link Ballot}. Like
- * JRaft, a leader sends entries before its own disk has them, and remembers acknowledgements from
- * processes that have since died.
+ * JRaft, a leader sends entries before its own disk has them, remembers acknowledgements from
+ * processes that have since died, and changes the members through a joint configuration.
  */
 final class ModelMember implements Gate.Effects {
-  record Entry(long term, long value) {}
-
   private record Reply(boolean granted, long term) {}
 
-  record Disk(long term, String vote, List<Entry> log) {
-    static final Disk EMPTY = new Disk(0, "", List.of());
-
-    Promises promises() {
-      return new Promises(log.isEmpty() ? 0 : 1, term, vote, end(log));
-    }
-  }
-
-  /** What outlives a process. */
-  static final class Machine {
-    Disk disk = Disk.EMPTY;
-    Note note;
-  }
-
   final String name;
-  final Machine machine;
+  final Disk disk;
   final Gate gate;
   private final GateWorld world;
+  private final List<String> listed;
   private final Ballot ballot = new Ballot();
   private final Set<String> votes = new TreeSet<>();
   private final Map<String, Integer> acknowledged = new HashMap<>();
   private final Map<String, Report> reports = new TreeMap<>();
   private List<Entry> log;
-  private boolean candidate;
-  private boolean noting;
-  boolean leader;
-  int committed;
 
-  ModelMember(GateWorld world, String name, Machine machine) {
+  /** Stands in for the log's voters, after this member was recalled. */
+  private Voters rejoined;
+
+  private boolean candidate;
+  private int committed;
+  boolean leader;
+
+  ModelMember(GateWorld world, String name, Disk disk, List<String> listed, boolean mayFound) {
     this.world = world;
     this.name = name;
-    this.machine = machine;
-    log = machine.disk.log;
+    this.disk = disk;
+    this.listed = listed;
+    log = disk.open();
+    committed = disk.snapshotLength();
     Note note =
-        world.weakness == Weakness.NO_GATE ? new Note(machine.disk.promises(), true) : machine.note;
-    gate = new Gate(name, machine.disk.promises(), world.names, note, true, this);
+        world.weakness == Weakness.NO_GATE ? new Note(disk.promises(), true) : disk.noteAtStart();
+    gate = new Gate(name, disk.promises(), voters().current(), note, mayFound, this);
     gate.start();
   }
 
-  private static LogEnd end(List<Entry> log) {
-    return log.isEmpty() ? LogEnd.EMPTY : new LogEnd(log.getLast().term, log.size());
-  }
-
   long term() {
-    return machine.disk.term;
+    return disk.promises().term();
   }
 
-  private void save(long term, String vote) {
-    machine.disk = new Disk(term, vote, log);
-    if (noting) {
-      machine.note = new Note(machine.disk.promises(), true);
+  List<Entry> log() {
+    return log;
+  }
+
+  Voters voters() {
+    if (rejoined != null) {
+      return rejoined;
     }
-    gate.saved(end(log));
+    return log.isEmpty() ? new Voters(listed, List.of()) : log.getLast().voters();
+  }
+
+  private static boolean quorum(Voters voters, Predicate<String> agrees) {
+    return Voters.majority(voters.current(), agrees)
+        && (voters.former().isEmpty() || Voters.majority(voters.former(), agrees));
+  }
+
+  private void saveLog() {
+    disk.saveLog(log);
+    gate.saved(Entry.end(log));
+  }
+
+  void stepDown() {
+    if (leader) {
+      disk.saveLog(log);
+    }
+    leader = false;
+    candidate = false;
   }
 
   private void meet(long term) {
     if (term > term()) {
-      leader = false;
-      candidate = false;
-      save(term, "");
+      stepDown();
+      disk.saveVote(term, "");
     }
   }
 
   @Override
   public void spendVote(long term) {
-    machine.note = new Note(machine.note == null ? Promises.NONE : machine.note.promises(), false);
+    disk.doubtNote();
     if (world.weakness != Weakness.KEEPS_OLD_TERM) {
-      // Not through save, which would call the gate back.
-      boolean fresh = term > term() || machine.disk.vote.isEmpty();
-      machine.disk = new Disk(Math.max(term, term()), fresh ? name : machine.disk.vote, log);
+      meet(term);
+      if (term > 0 && term == term() && disk.promises().vote().isEmpty()) {
+        disk.saveVote(term, name);
+      }
     }
   }
 
   @Override
+  public void madeUp() {
+    disk.madeUp();
+  }
+
+  @Override
   public void opened() {
-    noting = true;
-    machine.note = new Note(machine.disk.promises(), true);
+    disk.keepNote();
   }
 
   void ask(String peer) {
     long round = gate.round();
+    boolean recall = gate.recalls(peer);
     if (gate.state() != Gate.State.OPEN) {
-      world.call(this, peer, ModelMember::report, (_, report) -> heard(peer, round, report));
+      world.call(this, peer, it -> it.asked(recall), (_, report) -> heard(peer, round, report));
     }
+  }
+
+  private Report asked(boolean recall) {
+    if (recall && gate.state() == Gate.State.OPEN && !voters().contains(name) && !leader) {
+      rejoined =
+          new Voters(
+              Stream.concat(voters().current().stream(), Stream.of(name)).sorted().toList(),
+              List.of());
+      meet(term() + 1);
+    }
+    return report();
   }
 
   private void heard(String peer, long round, Report report) {
@@ -115,46 +140,93 @@ final class ModelMember implements Gate.Effects {
   }
 
   @Override
-  public void madeUp() {}
-
-  @Override
   public Report report() {
     Standing standing =
         leader ? Standing.LEADER : gate.mayFollow() ? Standing.FOLLOWER : Standing.UNPROVEN;
-    Promises disk = machine.disk.promises();
+    Promises saved = disk.promises();
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
-    return new Report(
-        disk.cluster(),
-        term(),
-        unsynced ? end(log) : disk.log(),
-        standing,
-        new Voters(world.names, List.of()),
-        world.names,
-        false);
+    LogEnd end = unsynced ? Entry.end(log) : saved.log();
+    return new Report(saved.cluster(), term(), end, standing, voters(), listed, disk.forgetful());
   }
 
-  void campaign() {
-    if (leader || !gate.mayCampaign(end(log))) {
+  @Override
+  public String toString() {
+    return "%s%s%s, term %d, log %d/%d, committed %d, voters %s%s, file %s: %s"
+        .formatted(
+            gate.state(),
+            leader ? " leader" : "",
+            disk.forgetful() ? " forgetful" : "",
+            term(),
+            Entry.end(log).term(),
+            log.size(),
+            committed,
+            String.join("", voters().current()),
+            voters().former(),
+            String.join("", listed),
+            gate.waitingFor());
+  }
+
+  private boolean mayStand() {
+    return !leader && voters().contains(name) && gate.mayCampaign(Entry.end(log));
+  }
+
+  private List<String> otherVoters() {
+    return voters().all().distinct().filter(other -> !other.equals(name)).toList();
+  }
+
+  private Reply reply(boolean granted) {
+    return new Reply(granted, gate.mayFollow() ? term() : 0);
+  }
+
+  /** What a timeout does. It raises no term unless a majority would vote. */
+  void preVote() {
+    if (!mayStand()) {
       return;
     }
     long term = term() + 1;
-    LogEnd end = end(log);
-    save(term, name);
-    candidate = true;
-    votes.clear();
-    votes.add(name);
-    for (String peer : world.peersOf(name)) {
+    LogEnd end = Entry.end(log);
+    Set<String> willing = new TreeSet<>(Set.of(name));
+    for (String peer : otherVoters()) {
       world.call(
           this,
           peer,
           voter ->
-              new Reply(voter.vote(name, term, end), voter.gate.mayFollow() ? voter.term() : 0),
+              voter.reply(
+                  voter.gate.mayVote(term, end)
+                      && term >= voter.term()
+                      && end.reaches(Entry.end(voter.log))),
+          (_, reply) -> {
+            meet(reply.term);
+            if (reply.granted
+                && willing.add(peer)
+                && term == term() + 1
+                && quorum(voters(), willing::contains)) {
+              campaign();
+            }
+          });
+    }
+  }
+
+  void campaign() {
+    if (!mayStand()) {
+      return;
+    }
+    long term = term() + 1;
+    LogEnd end = Entry.end(log);
+    disk.saveVote(term, name);
+    candidate = true;
+    votes.clear();
+    votes.add(name);
+    for (String peer : otherVoters()) {
+      world.call(
+          this,
+          peer,
+          voter -> voter.reply(voter.vote(name, term, end)),
           (voter, reply) -> {
             meet(reply.term);
-            boolean granted = reply.granted;
-            if (granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
+            if (reply.granted && world.weakness == Weakness.COUNTS_VOTES_AT_ONCE) {
               count(peer, term);
-            } else if (granted) {
+            } else if (reply.granted) {
               ballot.granted(term, task -> echo(voter, task), () -> count(peer, term));
             }
           });
@@ -178,46 +250,78 @@ final class ModelMember implements Gate.Effects {
       return false;
     }
     meet(term);
-    if (term == term() && machine.disk.vote.isEmpty() && theirs.reaches(end(log))) {
-      save(term, asker);
+    if (term == term() && disk.promises().vote().isEmpty() && theirs.reaches(Entry.end(log))) {
+      disk.saveVote(term, asker);
     }
-    return term == term() && machine.disk.vote.equals(asker);
+    return term == term() && disk.promises().vote().equals(asker);
   }
 
   private void count(String voter, long term) {
-    if (candidate && term == term() && votes.add(voter) && world.majority(votes.size())) {
+    if (candidate && term == term() && votes.add(voter) && quorum(voters(), votes::contains)) {
       candidate = false;
       leader = true;
       acknowledged.clear();
-      world.elected(this, log);
+      world.history.elected(name, term, log);
       propose();
     }
   }
 
   void propose() {
     if (leader) {
-      log = new ArrayList<>(log);
-      log.add(new Entry(term(), world.nextValue()));
-      world.peersOf(name).forEach(this::replicate);
+      add(voters());
     }
+  }
+
+  private void add(Voters voters) {
+    log = new ArrayList<>(log);
+    log.add(new Entry(term(), world.nextValue(), voters));
+    rejoined = null;
+    otherVoters().forEach(this::replicate);
+  }
+
+  /** Whether it leads, and no change of members is under way. */
+  boolean mayChange() {
+    return leader
+        && voters().former().isEmpty()
+        && committed > 0
+        && log.get(committed - 1).term() == term()
+        && log.get(committed - 1).voters().equals(voters());
+  }
+
+  void change(List<String> members) {
+    add(new Voters(members, voters().current()));
   }
 
   /** The leader's own disk finishes its writes. */
   void sync() {
     if (leader) {
-      save(term(), machine.disk.vote);
+      saveLog();
       acknowledge(name, log.size());
     }
   }
 
+  void snapshot() {
+    if (committed > disk.snapshotLength()) {
+      saveLog();
+      disk.saveSnapshot(log.subList(0, committed));
+    }
+  }
+
   void replicate(String peer) {
+    replicate(peer, log.size());
+  }
+
+  /** Sends no more than this many entries, counted from the first. */
+  void replicate(String peer, int length) {
     long term = term();
-    List<Entry> entries = log;
-    if (leader) {
+    int snapshot = disk.snapshotLength();
+    int known = committed;
+    List<Entry> entries = log.subList(0, Math.clamp(length, snapshot, log.size()));
+    if (leader && voters().contains(peer)) {
       world.call(
           this,
           peer,
-          follower -> follower.append(term, entries),
+          follower -> follower.append(term, entries, snapshot, known),
           (_, theirTerm) -> {
             meet(theirTerm);
             if (leader && theirTerm == term && term() == term) {
@@ -227,28 +331,47 @@ final class ModelMember implements Gate.Effects {
     }
   }
 
-  /** Takes the leader's whole log. Returns this member's term, or 0 if it takes no part. */
-  private long append(long term, List<Entry> entries) {
+  /** Returns this member's term, or 0 if it takes no part. */
+  private long append(long term, List<Entry> entries, int snapshot, int known) {
     if (!gate.mayFollow()) {
       return 0;
     }
     meet(term);
     if (term == term()) {
       candidate = false;
-      if (entries.size() > log.size() || !log.subList(0, entries.size()).equals(entries)) {
+      int shared = Entry.shared(log, entries);
+      if (shared < entries.size()) {
+        if (shared < committed) {
+          world.forked(name);
+          return 0;
+        }
+        if (shared < snapshot) {
+          disk.saveSnapshot(entries.subList(0, snapshot));
+        }
         log = entries;
-        save(term, machine.disk.vote);
+        rejoined = null;
+        saveLog();
       }
+      committed = Math.max(committed, Math.min(known, entries.size()));
     }
     return term();
   }
 
+  /** As in JRaft, each entry has a ballot of its own, and one that is won commits all before it. */
   private void acknowledge(String member, int length) {
     acknowledged.merge(member, length, Math::max);
-    long holders = acknowledged.values().stream().filter(held -> held >= length).count();
-    if (length > committed && world.majority(holders) && log.get(length - 1).term == term()) {
-      committed = length;
-      world.committed(term(), log.subList(0, length));
+    for (int upTo = length; upTo > committed && log.get(upTo - 1).term() == term(); upTo--) {
+      int needed = upTo;
+      Voters voters = log.get(upTo - 1).voters();
+      if (quorum(voters, each -> acknowledged.getOrDefault(each, 0) >= needed)) {
+        committed = upTo;
+        world.history.committed(log.subList(0, upTo));
+        if (voters.equals(voters()) && !voters.former().isEmpty()) {
+          add(new Voters(voters.current(), List.of()));
+        } else if (!voters.contains(name)) {
+          stepDown();
+        }
+      }
     }
   }
 }
