@@ -14,7 +14,6 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class GateSimulationTest {
   private static final long SEEDS = 1000;
@@ -84,11 +83,14 @@ class GateSimulationTest {
     assertThat(disksLost.sum()).isPositive();
   }
 
-  /** The other weaknesses need orders too rare to count on here; see {@link GateStoriesTest}. */
+  /**
+   * To save time, each search begins at the first seed that is known to notice. The other weaknesses
+   * need orders too rare to count on here; see {@link GateStoriesTest}.
+   */
   @ParameterizedTest
-  @EnumSource(names = {"NO_GATE", "KEEPS_OLD_TERM", "REPORTS_ONLY_DISK"})
-  void noticesAMissingSafeguard(Weakness weakness) {
-    assertThat(LongStream.range(0, 20_000).anyMatch(seed -> breaks(seed, weakness))).isTrue();
+  @CsvSource({"NO_GATE, 0", "KEEPS_OLD_TERM, 4312", "REPORTS_ONLY_DISK, 11744"})
+  void noticesAMissingSafeguard(Weakness weakness, long first) {
+    assertThat(LongStream.range(first, 20_000).anyMatch(seed -> breaks(seed, weakness))).isTrue();
   }
 
   private static boolean breaks(long seed, Weakness weakness) {
