@@ -11,12 +11,12 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A note that vouches for the disk starts it open. While it is shut the member takes no part in
- * Raft. A proof is a leader that a majority confirms, or two answers from everyone whom any disk or
- * cluster file names. It bounds what the former self can have promised: a term, which the member
- * enters with its vote spent, and a floor for the log. While catching up it votes as if its log
- * ended at the floor, so a cluster whose members all restarted can still elect the holder of the
- * best log. It also goes on asking, since a later proof may give a lower floor: the first can
- * include an entry that is now gone from every member.
+ * Raft. A proof is a leader that a majority confirms, or the same answer twice from everyone whom
+ * any disk or cluster file names. It bounds what the former self can have promised: a term, which
+ * the member enters with its vote spent, and a floor for the log. While catching up it votes as if
+ * its log ended at the floor, so a cluster whose members all restarted can still elect the holder
+ * of the best log. It also goes on asking, since a later proof may give a lower floor: the first
+ * can include an entry that is now gone from every member.
  *
  * <p>A recovery is forced if an operator's word stands in for the proof, or most members are {@link
  * Report#forgetful}. Saved entries may then be lost, so the member enters a new one of the {@link
@@ -111,9 +111,10 @@ public final class Gate {
     }
     if (round.confirmsLeader(self)) {
       prove(round.bestLogOfMembers(), 0);
-    } else if (round.missingFrom(round).isEmpty()) {
-      // An entry can be committed between two answers of one round, and be in neither.
-      if (round.missingFrom(lastRound).isEmpty()) {
+    } else if (round.missing().isEmpty()) {
+      // An entry can be committed between two answers, and be in neither. A leader that is doing so
+      // does not answer the same after it has lost the entry.
+      if (round.repeats(lastRound)) {
         heardEveryoneTwice();
       } else {
         nextRound();
@@ -133,12 +134,7 @@ public final class Gate {
       effects.madeUp();
       prove(best, 0);
     } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
-      // Answers from different moments can make a cluster that is coming up look lost.
-      if (round.repeats(lastRound)) {
-        prove(best, nextEra);
-      } else {
-        nextRound();
-      }
+      prove(best, nextEra);
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
       prove(best, 0);
     } else {
@@ -257,7 +253,7 @@ public final class Gate {
         if (round.clusters().size() > 1) {
           yield "the data folders of the input controllers come from different clusters";
         }
-        List<String> missing = round.missingFrom(round);
+        List<String> missing = round.missing();
         yield missing.isEmpty()
             ? "every data folder is empty: restore a backup, or start a new cluster with --found"
             : "%s cannot tell whether its disk is old until it hears from %s"

@@ -29,9 +29,9 @@ final class Round {
         .sorted();
   }
 
-  /** Those that this round names, and that did not answer in the given one. */
-  List<String> missingFrom(Round round) {
-    return named().filter(name -> !round.reports.containsKey(name)).toList();
+  /** Those that are named, and have not answered. */
+  List<String> missing() {
+    return named().filter(name -> !reports.containsKey(name)).toList();
   }
 
   /** If so, the answers were all true at one moment. */
@@ -73,7 +73,8 @@ final class Round {
   }
 
   boolean bestLogIsWhole() {
-    return reports.values().stream().anyMatch(each -> each.log().equals(bestLog()) && !each.forgetful());
+    return reports.values().stream()
+        .anyMatch(each -> each.log().equals(bestLog()) && !each.forgetful());
   }
 
   /** Among empty members, the first to pass its gate was told to found a cluster. */

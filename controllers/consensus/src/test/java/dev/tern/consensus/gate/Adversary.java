@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Plays a {@link GateWorld} from its seed. Any member may crash or reboot. Unless the world may lose
- * entries, only a minority at a time is without its true disk.
+ * Plays a {@link GateWorld} from its seed. Any member may crash or reboot. Unless the world may
+ * lose entries, only a minority at a time is without its true disk.
  */
 final class Adversary {
   private static final int STEPS = 6000;
@@ -103,7 +103,9 @@ final class Adversary {
     }
   }
 
-  /** A new member is listed first. One that was removed is taken out of the file some time later. */
+  /**
+   * A new member is listed first. One that was removed is taken out of the file some time later.
+   */
   private void changeMembers(ModelMember leader) {
     if (!leader.mayChange() || !leader.log().contains(world.history.newest().getLast())) {
       return;

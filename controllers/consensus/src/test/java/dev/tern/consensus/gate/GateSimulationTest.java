@@ -63,7 +63,8 @@ class GateSimulationTest {
                     3 + (int) (seed % 3),
                     Weakness.NONE,
                     mostDisks,
-                    name -> disks.equals("files") ? new FolderDisk(folder, name) : new MemoryDisk())) {
+                    name ->
+                        disks.equals("files") ? new FolderDisk(folder, name) : new MemoryDisk())) {
               var adversary = new Adversary(world).withEverything();
               adversary.play();
               entries.add(world.history.newest().size());
@@ -84,11 +85,11 @@ class GateSimulationTest {
   }
 
   /**
-   * To save time, each search begins at the first seed that is known to notice. The other weaknesses
-   * need orders too rare to count on here; see {@link GateStoriesTest}.
+   * To save time, each search begins at the first seed that is known to notice. The other
+   * weaknesses need orders too rare to count on here; see {@link GateStoriesTest}.
    */
   @ParameterizedTest
-  @CsvSource({"NO_GATE, 0", "KEEPS_OLD_TERM, 4312", "REPORTS_ONLY_DISK, 11744"})
+  @CsvSource({"NO_GATE, 0", "KEEPS_OLD_TERM, 6046", "REPORTS_ONLY_DISK, 7740"})
   void noticesAMissingSafeguard(Weakness weakness, long first) {
     assertThat(LongStream.range(first, 20_000).anyMatch(seed -> breaks(seed, weakness))).isTrue();
   }

@@ -23,7 +23,7 @@ class GateStoriesTest {
 
   private static void play(int members, Weakness weakness, Consumer<GateWorld> story) {
     var world = new GateWorld(0, members, weakness, false, _ -> new MemoryDisk());
-    for (int round = 0; round < 2; round++) {
+    for (int round = 0; round < 4; round++) {
       world.names.forEach(name -> world.ask(name, world.peersOf(name).toArray(String[]::new)));
     }
     world.member("a").campaign();
@@ -133,8 +133,9 @@ class GateStoriesTest {
   }
 
   private static void lead(GateWorld world, String name) {
-    world.member(name).campaign();
+    world.running.values().forEach(ModelMember::stepDown);
     work(world, name);
+    assertThat(world.member(name).leader).isTrue();
   }
 
   private static void losePower(GateWorld world) {
@@ -142,6 +143,30 @@ class GateStoriesTest {
       world.stop(name);
       world.disks.get(name).loseNote();
     }
+  }
+
+  /** Member c has rebooted, so b's first round finds no majority that confirms the leader. */
+  @Test
+  void anEntryIsCommittedBetweenTwoAnswersOfTheSecondRound() {
+    play(
+        3,
+        Weakness.NONE,
+        world -> {
+          world.member("a").propose();
+          world.pass("ab", "ba");
+          world.wires.dropFrom("a");
+          world.reboot("b", true);
+          world.reboot("c", false);
+          world.ask("b", "a", "c", "c");
+          world.ask("c", "a", "b", "a", "b");
+          world.member("a").replicate("c");
+          world.pass("ac", "ca");
+          world.stop("a");
+          world.start("a");
+          world.ask("b", "a");
+          world.member("a").campaign();
+          world.pass("ab", "ba");
+        });
   }
 
   @Test

@@ -232,14 +232,13 @@ final class GateWorld implements AutoCloseable {
         if (mayLose && running.values().stream().allMatch(member -> member.log().size() <= 1)) {
           return;
         }
-        List<String> asking = names.stream().filter(name -> waitingFor(name).contains("trust")).toList();
+        List<String> asking =
+            names.stream().filter(name -> waitingFor(name).contains("trust")).toList();
         wordsNeeded += asking.size();
         asking.forEach(this::trust);
       }
     }
-    throw new Violation(
-        "no progress after the faults stopped: "
-            + running);
+    throw new Violation("no progress after the faults stopped: " + running);
   }
 
   private String waitingFor(String name) {
