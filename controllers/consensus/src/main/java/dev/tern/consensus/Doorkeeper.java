@@ -18,6 +18,7 @@ import dev.tern.node.Fatal;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -154,6 +155,11 @@ final class Doorkeeper implements Gate.Effects {
     }
     return new Report(
         disk.cluster(), disk.term(), log, standing, voters(), listed, folder.forgetful());
+  }
+
+  @Override
+  public long nowSeconds() {
+    return Instant.now().getEpochSecond();
   }
 
   @Override

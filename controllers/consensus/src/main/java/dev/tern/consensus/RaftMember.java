@@ -32,7 +32,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -358,7 +357,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           // A member that follows a leader gets all that was saved.
           if (leader == null) {
             LOG.warn("an operator vouches for the data folder");
-            if (!doorkeeper.gate.trust(Instant.now().getEpochSecond())) {
+            if (!doorkeeper.gate.trust()) {
               throw new RejectedException(
                   Kind.INVALID,
                   self + " is empty, and has heard of no disk to go on from; start that member");

@@ -35,6 +35,9 @@ public final class Gate {
     /** What it would tell a peer now. */
     Report report();
 
+    /** The wall clock. */
+    long nowSeconds();
+
     /** Durably enter this term, if in a lower one, and vote for no one else in it. */
     void spendVote(long term);
 
@@ -134,7 +137,8 @@ public final class Gate {
       effects.madeUp();
       prove(best, 0);
     } else if (round.majorityForgot() && (state == State.SHUT || !best.reaches(floor))) {
-      prove(best, nextEra);
+      // The clock stands in for the eras of disks that nobody names.
+      prove(best, round.highestTerm() >= nextEra ? nextEra : eraAfter(best.term()));
     } else if (round.highestTerm() >= nextEra || round.majorityForgot()) {
       prove(best, 0);
     } else {
@@ -167,6 +171,10 @@ public final class Gate {
     saved(ownLog);
   }
 
+  private long eraAfter(long term) {
+    return Eras.termAfter(Math.max(Eras.of(term), effects.nowSeconds()));
+  }
+
   private void spendVote(long term) {
     spentTerm = term;
     effects.spendVote(term);
@@ -189,11 +197,11 @@ public final class Gate {
 
   /**
    * The operator's override: go on from the best disk that was heard of since the last override.
+   * The clock stands in for the eras of the members that were not heard.
    *
-   * @param nowSeconds stands in for the eras of the members that were not heard
    * @return false if all of those are empty, and nothing was done
    */
-  public boolean trust(long nowSeconds) {
+  public boolean trust() {
     if (state != State.OPEN) {
       round.add(self, effects.report());
       if (round.bestLog().max(lastRound.bestLog()).equals(LogEnd.EMPTY)) {
@@ -201,7 +209,7 @@ public final class Gate {
       }
       lastRound.addAll(round);
       long known = Math.max(Math.max(lastRound.highestTerm(), spentTerm), noted.term());
-      spendVote(Eras.termAfter(Math.max(Eras.of(known), nowSeconds)));
+      spendVote(eraAfter(known));
       effects.madeUp();
       state = State.CATCHING_UP;
       noted = Promises.NONE;

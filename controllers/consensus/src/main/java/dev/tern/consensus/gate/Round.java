@@ -24,9 +24,16 @@ final class Round {
   /** Any disk may be old, so no one list of members is believed. */
   private Stream<String> named() {
     return reports.values().stream()
-        .flatMap(each -> Stream.concat(each.voters().all(), each.listed().stream()))
+        .flatMap(each -> Stream.concat(each.voters().all(), listed(each)))
         .distinct()
         .sorted();
+  }
+
+  /** A member that is whole may have run for long, with a file that names machines long gone. */
+  private static Stream<String> listed(Report report) {
+    return report.standing() == Standing.UNPROVEN || report.forgetful()
+        ? report.listed().stream()
+        : Stream.of();
   }
 
   /** Those that are named, and have not answered. */

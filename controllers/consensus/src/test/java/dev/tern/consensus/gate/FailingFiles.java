@@ -142,64 +142,60 @@ final class FailingFiles extends FileSystemProvider {
 
   // A data folder uses nothing below.
 
-  private static <T> T unused() {
+  @Override
+  public String getScheme() {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public String getScheme() {
-    return unused();
-  }
-
-  @Override
   public FileSystem newFileSystem(URI uri, Map<String, ?> environment) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public FileSystem getFileSystem(URI uri) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public Path getPath(URI uri) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public void copy(Path from, Path to, CopyOption... options) {
-    unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean isSameFile(Path one, Path other) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public boolean isHidden(Path path) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public FileStore getFileStore(Path path) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public <V extends FileAttributeView> V getFileAttributeView(
       Path path, Class<V> type, LinkOption... options) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public Map<String, Object> readAttributes(Path path, String names, LinkOption... options) {
-    return unused();
+    throw new UnsupportedOperationException();
   }
 
   @Override
   public void setAttribute(Path path, String name, Object value, LinkOption... options) {
-    unused();
+    throw new UnsupportedOperationException();
   }
 
   private final class Whole extends FileSystem {
@@ -223,42 +219,42 @@ final class FailingFiles extends FileSystemProvider {
 
     @Override
     public String getSeparator() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public Iterable<Path> getRootDirectories() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public Iterable<FileStore> getFileStores() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public Set<String> supportedFileAttributeViews() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public Path getPath(String first, String... more) {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public PathMatcher getPathMatcher(String pattern) {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public UserPrincipalLookupService getUserPrincipalLookupService() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
 
     @Override
     public WatchService newWatchService() {
-      return unused();
+      throw new UnsupportedOperationException();
     }
   }
 }

@@ -81,7 +81,7 @@ class GateStoriesTest {
           world.pass("ac", "ca");
           world.reboot("a", false);
           world.ask("b", "a");
-          world.member("a").gate.trust(0);
+          world.member("a").gate.trust();
           world.member("a").campaign();
           world.pass("ab", "ba");
         });
@@ -170,6 +170,27 @@ class GateStoriesTest {
   }
 
   @Test
+  void oneWipedMemberCannotConfirmADeposedLeaderToAnother() {
+    play(
+        5,
+        Weakness.NONE,
+        world -> {
+          world.member("e").campaign();
+          for (int round = 0; round < 4; round++) {
+            world.pass("eb", "ec", "be", "ce");
+            world.member("e").sync();
+          }
+          world.wires.dropFrom("e");
+          world.reboot("b", true);
+          world.reboot("c", true);
+          world.ask("b", "a", "c", "d");
+          world.member("a").propose();
+          world.member("a").sync();
+          world.pass("ab", "ad", "ba", "da");
+        });
+  }
+
+  @Test
   void aMemberThatMissedTheGrowthMeetsTwoEmptyOnes() {
     GateWorld world = founded(3, false);
     lead(world, "a");
@@ -187,6 +208,20 @@ class GateStoriesTest {
     world.start("c");
     work(world, "c");
     world.heal();
+  }
+
+  @Test
+  void nobodyWaitsForAMachineThatOnlyARunningMembersOldFileNames() {
+    GateWorld world = founded(4, false);
+    lead(world, "a");
+    world.member("a").change(List.of("a", "b", "c"));
+    work(world, "a");
+    world.stop("d");
+    world.list(List.of("a", "b", "c"));
+    world.member("a").stepDown();
+    world.reboot("b", false);
+    world.reboot("c", false);
+    lead(world, "a");
   }
 
   @Test

@@ -157,10 +157,14 @@ final class GateWorld implements AutoCloseable {
     }
   }
 
-  /** The operator's word, on a machine whose clock may be far ahead of the last one's. */
-  void trust(String name) {
+  /** Each reading may be far ahead of the last. One that is behind it is not covered. */
+  long nowSeconds() {
     clockSeconds += random.nextLong(100, 1_000_000);
-    act(name, member -> member.gate.trust(clockSeconds));
+    return clockSeconds;
+  }
+
+  void trust(String name) {
+    act(name, member -> member.gate.trust());
   }
 
   /** A request reaches whichever process has the name; a reply, only the process that asked. */

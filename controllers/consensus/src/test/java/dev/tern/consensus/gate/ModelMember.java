@@ -103,6 +103,11 @@ final class ModelMember implements Gate.Effects {
   }
 
   @Override
+  public long nowSeconds() {
+    return world.nowSeconds();
+  }
+
+  @Override
   public void madeUp() {
     disk.madeUp();
   }

@@ -1,0 +1,373 @@
+/*
+ * Raft with joint changes of members, behind the restart gate. tools/model-check runs it.
+ *
+ * A log is the number of its last entry, in one tree of all entries; 0 is the empty log. Sets of
+ * machines are bit masks. A request and its answer are one step, but a proof, an election and a
+ * commit each take many, between which anything may happen. One gate asks at a time, and
+ * among more than three machines it asks in a fixed order. Notes only
+ * add to what a member waits for, so they are left out, but for a crash that keeps the gate open.
+ * The clock stands at zero.
+ *
+ * Bounds: MACHINES, FOUNDERS (a set), ENTRIES, CHANGES, ELECTIONS, LOSSES, RESTARTS.
+ * MOST lets most disks be lost. Entries may then be lost too, but only where a new era begins.
+ * GROWN starts after a growth from three to five, which the third member has missed.
+ * Each WITHOUT_... removes one safeguard.
+ */
+#define ERA 16
+#define SHUT 0
+#define CATCHING_UP 1
+#define OPEN 2
+#define NOBODY 255
+#define TREE (ENTRIES + 6)
+
+#define BIT(m) (1 << (m))
+#define HAS(set, m) (((set) >> (m)) & 1)
+#define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4))
+#define MAJORITY(set, among) (2 * SIZE((set) & (among)) > SIZE(among))
+#define MINORITY(set, among) ((among) == 0 || 2 * SIZE((set) & (among)) < SIZE(among))
+#define QUORUM(set, now, before) (MAJORITY(set, now) && ((before) == 0 || MAJORITY(set, before)))
+#define REACHES(x, y) (termOf[x] > termOf[y] || (termOf[x] == termOf[y] && index[x] >= index[y]))
+#define HOLDS(log, entry) HAS(path[log], entry)
+#define VOTERS(log) ((log) == 0 -> listed : current[log] | former[log])
+#define MEMBER(m) HAS(VOTERS(disk[m]), m)
+/* A former member that is recalled stands among the members and itself. */
+#define STANDS_AMONG(m) (MEMBER(m) -> current[disk[m]] : current[disk[m]] | BIT(m))
+#define STANDS_BEFORE(m) (MEMBER(m) -> former[disk[m]] : 0)
+
+byte parent[TREE], termOf[TREE], index[TREE], current[TREE], former[TREE], acks[TREE];
+short path[TREE];
+byte last, committed, brokenIn, listed = FOUNDERS;
+
+byte disk[MACHINES], term[MACHINES], gate[MACHINES], least[MACHINES], votes[MACHINES];
+byte tip[MACHINES];   /* a leader's log in memory; 0 for others */
+byte won[MACHINES];   /* the last entry that a leader has committed */
+byte forgetful;       /* as the folders have it */
+byte faulty;          /* the truth */
+
+/* The proof under way. Round 0 is that by a leader. */
+byte asker = NOBODY, turn, heard, named, forgot, best, bestMember, highest, leaderTip, leaderTerm;
+short firstAnswer[MACHINES];
+
+byte entries, changes, elections, losses, restarts;
+hidden byte k, at, bound, nextNow, nextBefore, nextEra;
+hidden byte allowed, differs;
+hidden short answer;
+
+inline append(after, inTerm, now, before) {
+  last++;
+  printf("entry %d of term %d follows %d; members %d, before %d\n", last, inTerm, after, now, before);
+  parent[last] = after; termOf[last] = inTerm; index[last] = index[after] + 1;
+  current[last] = now; former[last] = before; path[last] = path[after] | BIT(last)
+}
+
+inline checkGate(m) {
+  if
+  :: gate[m] == CATCHING_UP && REACHES(disk[m], least[m]) ->
+     gate[m] = OPEN; least[m] = 0; forgetful = forgetful & ~BIT(m); faulty = faulty & ~BIT(m);
+     if :: asker == m -> endProof() :: else fi
+  :: else
+  fi
+}
+
+inline dropRole(m) {
+  for (k : 1 .. last) { acks[k] = (tip[m] != 0 && termOf[k] == term[m] -> 0 : acks[k]) };
+  tip[m] = 0; won[m] = 0; votes[m] = 0
+}
+
+inline enter(m, inTerm) {
+  if
+  :: inTerm > term[m] ->
+     disk[m] = (tip[m] != 0 -> tip[m] : disk[m]); dropRole(m); term[m] = inTerm
+  :: else
+  fi
+}
+
+inline clearRound() {
+  heard = 0; named = 0; forgot = 0; best = 0; bestMember = 0; highest = 0; leaderTip = 0; leaderTerm = 0
+}
+
+inline endProof() {
+  asker = NOBODY; turn = 0; clearRound();
+  for (k : 0 .. MACHINES - 1) { firstAnswer[k] = 0 };
+  skip
+}
+
+inline restart(m) {
+  printf("%d restarts with log %d and term %d\n", m, disk[m], term[m]);
+  dropRole(m);
+  if :: asker == m -> endProof() :: else fi;
+#ifndef WITHOUT_BALLOT
+  for (k : 0 .. MACHINES - 1) { votes[k] = votes[k] & ~BIT(m) }
+#endif
+  skip
+}
+
+inline reboot(m) {
+  restart(m); least[m] = 0;
+#ifdef WITHOUT_GATE
+  gate[m] = OPEN
+#else
+  gate[m] = SHUT
+#endif
+}
+
+/* The log takes over, in this term. What it lacks of the committed entries is lost. */
+inline goOn(log, inTerm) {
+  if
+  :: inTerm >= brokenIn && !HOLDS(log, committed) ->
+     do :: !HOLDS(log, committed) -> committed = parent[committed] :: else -> break od;
+#ifdef MOST
+     assert(inTerm / ERA > termOf[committed] / ERA);
+     brokenIn = inTerm
+#else
+     assert(false)
+#endif
+  :: else
+  fi
+}
+
+inline hear(m) {
+  printf("%d hears %d in round %d\n", asker, m, turn);
+#ifdef WITHOUT_UNSYNCED
+  at = disk[m];
+#else
+  at = (tip[m] != 0 -> tip[m] : disk[m]);
+#endif
+#ifdef WITHOUT_SAME_ANSWERS
+  answer = 1;
+#else
+  answer = 1 + 2 * (tip[m] != 0) + 4 * (gate[m] == SHUT) + 8 * HAS(forgetful, m) + 16 * at + 256 * term[m];
+#endif
+  differs = (turn == 2 && firstAnswer[m] != answer);
+  firstAnswer[m] = (turn == 1 -> answer : 0);
+  heard = heard | BIT(m);
+  forgot = forgot | (forgetful & BIT(m));
+  highest = (term[m] > highest -> term[m] : highest);
+  best = (REACHES(best, at) -> best : at);
+  bestMember = (!REACHES(bestMember, at) && (tip[m] != 0 || MEMBER(m)) -> at : bestMember);
+#ifdef WITHOUT_FILE
+  named = VOTERS(best)
+#else
+  named = named | listed | VOTERS(at)
+#endif
+}
+
+/* The proof gives this bound. */
+inline prove(m, forced) {
+#ifndef WITHOUT_TERM
+#ifdef WITHOUT_TAKING_ERA
+  if :: gate[m] == SHUT || forced != 0
+#else
+  if :: gate[m] == SHUT || forced != 0 || highest / ERA > term[m] / ERA
+#endif
+     -> at = (forced > highest -> forced : highest); enter(m, at)
+  :: else
+  fi;
+#endif
+  forgetful = (forced != 0 -> forgetful & ~BIT(m) : forgetful);
+#ifndef WITHOUT_FLOOR
+  least[m] = (gate[m] == SHUT || REACHES(least[m], bound) -> bound : least[m]);
+#endif
+  printf("%d has proof: term %d, floor %d\n", m, term[m], least[m]);
+  gate[m] = CATCHING_UP;
+  endProof();
+  checkGate(m)
+}
+
+#define NEXT_ERA ((termOf[best] / ERA + 1) * ERA)
+#if defined(WITHOUT_ERA)
+#define MOST_FORGOT false
+#elif defined(WITHOUT_FORMER)
+#define MOST_FORGOT MAJORITY(forgot, current[best])
+#else
+#define MOST_FORGOT (MAJORITY(forgot, current[best]) || MAJORITY(forgot, former[best]))
+#endif
+#ifdef WITHOUT_LATE_LOSS
+#define GIVES_UP(m) (gate[m] == SHUT)
+#else
+#define GIVES_UP(m) (gate[m] == SHUT || !REACHES(best, least[m]))
+#endif
+
+#ifdef WITHOUT_SECOND_ROUND
+#define LAST_ROUND 1
+#else
+#define LAST_ROUND 2
+#endif
+
+inline judge(m) {
+  if
+  :: turn == 0 && leaderTip != 0 && highest == leaderTerm && MAJORITY(heard, current[leaderTip]) ->
+     bound = bestMember; prove(m, 0)
+  :: turn == 2 && differs -> endProof()
+  :: turn == 1 && turn != LAST_ROUND && (named & ~heard) == 0 ->
+     turn = 2; clearRound(); hear(m);
+     if :: differs -> endProof() :: else fi
+  :: turn == LAST_ROUND && !differs && (named & ~heard) == 0 ->
+     if
+     :: best == 0 -> endProof()
+     :: else ->
+        if
+        :: MOST_FORGOT && GIVES_UP(m) -> bound = best; nextEra = NEXT_ERA
+        :: else -> bound = (MOST_FORGOT || highest >= NEXT_ERA -> best : bestMember); nextEra = 0
+        fi;
+        prove(m, nextEra)
+     fi
+  :: else
+  fi
+}
+
+inline mayLose(m) {
+  allowed = true;
+#ifndef MOST
+  for (k : committed .. last) {
+    allowed = allowed && MINORITY(faulty | BIT(m), current[k]) && MINORITY(faulty | BIT(m), former[k])
+  }
+#endif
+  skip
+}
+
+/* keptLog and keptTerm are what the disk has afterwards. */
+inline lose(m, keptLog, keptTerm, noticed) {
+  mayLose(m);
+  if
+  :: allowed ->
+     losses++; dropRole(m); term[m] = keptTerm; disk[m] = keptLog; faulty = faulty | BIT(m);
+     forgetful = forgetful | (noticed << m); reboot(m)
+  :: else
+  fi
+}
+
+inline beginProof(m, kind) {
+  asker = m; turn = kind;
+  if :: kind != 0 -> hear(m) :: else fi
+}
+
+#define me _pid
+#define SETTLED (won[me] != 0 && former[tip[me]] == 0 && current[won[me]] == current[tip[me]] && former[won[me]] == 0)
+
+/* What this machine can do with another one. */
+#define WITH(peer) \
+  :: d_step { votes[me] != 0 && gate[peer] != SHUT && term[me] > term[peer] \
+              && HAS(STANDS_AMONG(me) | STANDS_BEFORE(me), peer) \
+              && REACHES(disk[me], least[peer]) && REACHES(disk[me], (tip[peer] != 0 -> tip[peer] : disk[peer])) -> vote(peer) } \
+  :: d_step { tip[me] != 0 && peer != me && gate[peer] != SHUT && term[me] >= term[peer] && tip[peer] * (term[me] == term[peer]) == 0 \
+              && HAS(VOTERS(tip[me]), peer) -> replicate(peer) } \
+  :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn != 0 && IS_NEXT(peer) -> hear(peer); judge(me) } \
+  :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn == 0 && gate[peer] != SHUT -> confirm(peer) } \
+  :: d_step { tip[me] != 0 && SETTLED && changes < CHANGES && entries < ENTRIES && SIZE(current[tip[me]] ^ BIT(peer)) > 1 \
+              && SAFE_AMONG(current[tip[me]] ^ BIT(peer)) -> change(peer) }
+
+#if MACHINES > 3
+#define IS_NEXT(m) ((named & ~heard & (BIT(m) - 1)) == 0 && HAS(named, m))
+#else
+#define IS_NEXT(m) true
+#endif
+#ifdef MOST
+#define SAFE_AMONG(members) true
+#else
+#define SAFE_AMONG(members) MINORITY(faulty, members)
+#endif
+
+inline vote(peer) {
+  printf("%d votes for %d in term %d\n", peer, me, term[me]);
+  enter(peer, term[me]);
+  votes[me] = votes[me] | BIT(peer);
+  if
+  :: QUORUM(votes[me], STANDS_AMONG(me), STANDS_BEFORE(me)) ->
+     votes[me] = 0; tip[me] = disk[me];
+     if :: term[me] > termOf[committed] -> goOn(disk[me], term[me]) :: else fi
+  :: else
+  fi
+}
+
+/* A leader keeps the acknowledgements of processes that have died. */
+inline acknowledge(m) {
+  at = tip[me];
+  do
+  :: termOf[at] == term[me] && !HOLDS(won[me], at) ->
+     acks[at] = acks[at] | BIT(m);
+     if
+     :: QUORUM(acks[at], current[at], former[at]) ->
+        printf("%d commits %d\n", me, at);
+        won[me] = at; acks[at] = 0;
+        if
+        :: !HOLDS(committed, at) && term[me] >= brokenIn -> goOn(at, term[me]); committed = at
+        :: else
+        fi
+     :: else
+     fi;
+     at = parent[at]
+  :: else -> break
+  od;
+  skip
+}
+
+inline replicate(peer) {
+  printf("%d takes log %d from %d\n", peer, tip[me], me);
+  enter(peer, term[me]); votes[peer] = 0;
+  disk[peer] = (HOLDS(disk[peer], tip[me]) -> disk[peer] : tip[me]);
+  checkGate(peer);
+  acknowledge(peer)
+}
+
+inline confirm(peer) {
+  hear(peer);
+  if
+  :: tip[peer] != 0 && HAS(current[tip[peer]], peer) -> leaderTip = tip[peer]; leaderTerm = term[peer]
+  :: else
+  fi;
+  judge(me)
+}
+
+inline change(peer) {
+  changes++; entries++; listed = listed | BIT(peer);
+  append(tip[me], term[me], current[tip[me]] ^ BIT(peer), current[tip[me]]); tip[me] = last
+}
+
+/* A change of members ends once its joint entry is committed. */
+inline propose() {
+  entries++;
+  nextNow = (HAS(VOTERS(tip[me]), me) -> current[tip[me]] : current[tip[me]] | BIT(me));
+  nextBefore = (former[won[me]] != 0 || !HAS(VOTERS(tip[me]), me) -> 0 : former[tip[me]]);
+  append(tip[me], term[me], nextNow, nextBefore);
+  tip[me] = last
+}
+
+inline found() {
+  append(0, 1, FOUNDERS, 0);
+  for (k : 0 .. MACHINES - 1) { gate[k] = OPEN; term[k] = 1; disk[k] = HAS(FOUNDERS, k) }
+#ifdef GROWN
+  append(1, 1, 15, 7); append(2, 1, 15, 0); append(3, 1, 31, 15); append(4, 1, 31, 0);
+  listed = 31; disk[0] = 5; disk[1] = 5; disk[3] = 5; disk[4] = 5;
+#endif
+  committed = last; tip[0] = last; won[0] = last
+}
+
+active [MACHINES] proctype machine() {
+  d_step { if :: last == 0 -> found() :: else fi }
+end:
+  do
+  WITH(0)
+  WITH(1)
+  WITH(2)
+#if MACHINES > 3
+  WITH(3)
+#endif
+#if MACHINES > 4
+  WITH(4)
+#endif
+  :: d_step { elections < ELECTIONS && gate[me] == OPEN && tip[me] == 0 && disk[me] != 0 ->
+              elections++; term[me]++; votes[me] = BIT(me) }
+  :: d_step { tip[me] != 0 && entries < ENTRIES && (termOf[tip[me]] != term[me] || HAS(VOTERS(tip[me]), me)) -> propose() }
+  :: d_step { tip[me] != 0 && disk[me] != tip[me] -> printf("%d syncs\n", me); disk[me] = tip[me]; acknowledge(me) }
+  :: d_step { restarts < RESTARTS && tip[me] != 0 -> restarts++; restart(me) }
+  :: d_step { restarts < RESTARTS && gate[me] != SHUT -> restarts++; reboot(me) }
+  :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 0, 0, 1) }
+  :: d_step { losses < LOSSES && parent[disk[me]] != 0 -> lose(me, parent[disk[me]], term[me], 1) }
+#ifndef MOST
+  :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 1, 1, 0) }
+#endif
+  :: d_step { asker == NOBODY && gate[me] != OPEN -> beginProof(me, 0) }
+  :: d_step { asker == NOBODY && gate[me] != OPEN -> beginProof(me, 1) }
+  od
+}
