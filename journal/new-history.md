@@ -35,9 +35,14 @@ own first entry of that term and that batch, or the jump would be missed.
 - `trust-disk` dropped the member's floor altogether, so two trusted members could elect one of themselves over a better disk.
 - A member that returned with the lost entries already applied took the leader's for repeats. It now stops.
 
+## Tokens
+
+A revocation can be among the lost changes, so from feature level 5 a new history revokes every token in the log. No read passes its
+barrier between the election and the batch that starts the history. [restart-gate](restart-gate.md) says when most disks count as lost.
+
 ## What is left
 
 - Old copies of most disks, on machines that have also rebooted, look like a cluster that lost power. Nothing starts a new history.
-- Below feature level 4 a forced recovery skips nothing, since a member of an older release would not follow.
+- Below feature level 4 a forced recovery skips nothing, and below 5 it revokes no token, since a member of an older release would not follow.
 - If a history that itself began with a skip is lost, and the clock has been set back to within it, numbers can repeat.
 - A cluster that is founded anew counts from 1.

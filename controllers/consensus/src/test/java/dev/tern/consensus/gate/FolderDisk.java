@@ -198,13 +198,13 @@ final class FolderDisk implements Disk {
     entries.appendEntries(added);
     close();
     Files.write(NoteFile.pathOf(member), note);
-    long sectors = added.getLast().getData().getLong(0) * 0x9E3779B97F4A7C15L >>> 20;
+    long sectors = (added.getLast().getData().getLong(0) * 0x9E3779B97F4A7C15L) >>> 20;
     for (var file : content().entrySet()) {
       if (before.containsKey(file.getKey())) {
         byte[] bytes = file.getValue();
         byte[] old = Arrays.copyOf(before.get(file.getKey()), bytes.length);
         for (int at = 0; at < bytes.length; at += SECTOR_BYTES) {
-          if ((sectors >> (at / SECTOR_BYTES) & 1) == 0) {
+          if (((sectors >> (at / SECTOR_BYTES)) & 1) == 0) {
             System.arraycopy(old, at, bytes, at, Math.min(SECTOR_BYTES, bytes.length - at));
           }
         }

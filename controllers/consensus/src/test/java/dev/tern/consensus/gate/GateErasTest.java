@@ -37,7 +37,8 @@ class GateErasTest implements Gate.Effects {
   public void opened() {}
 
   private static Report disk(long term, long index, Voters voters, boolean forgetful) {
-    return new Report(1, term, new LogEnd(1, index), Standing.UNPROVEN, voters, List.of(), forgetful);
+    return new Report(
+        1, term, new LogEnd(1, index), Standing.UNPROVEN, voters, List.of(), forgetful);
   }
 
   private void hear(Report b, Report c) {

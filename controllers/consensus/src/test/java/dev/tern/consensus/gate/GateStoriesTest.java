@@ -127,7 +127,7 @@ class GateStoriesTest {
 
   /** Lets those that run do all they can. */
   private static void work(GateWorld world, String... candidates) {
-    for (int round = 0; round < 12; round++) {
+    for (int round = 0; round < 30; round++) {
       world.work(candidates[round % candidates.length]);
     }
   }
