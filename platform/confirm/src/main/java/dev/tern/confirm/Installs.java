@@ -40,7 +40,8 @@ public final class Installs {
   private final SeatReports seats;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
-  private boolean reviewDue;
+  private Runnable seatsTick = () -> {};
+private boolean reviewDue;
 
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
@@ -90,7 +91,7 @@ public final class Installs {
 
   /** From now on, keeps the log's record of the ports that are up. */
   public void recordSeatsIn(UpLog upLog) {
-    loop.execute(() -> loop.every(TICK_NANOS, seats.recordIn(upLog)));
+    loop.execute(() -> seatsTick = seats.recordIn(upLog));
   }
 
   /**
@@ -117,10 +118,20 @@ public final class Installs {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
-          tiers.follow(log.get());
           demand.await(change.group(), since);
-          waits.add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
+          add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
         });
+  }
+
+  /** As {@link #await}, but it asks for no prompt reports, so the answer may be 20 ms late. */
+  public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
+    long since = loop.nanoTime();
+    loop.execute(() -> add(new Waits.Wait(change, since, timeoutNanos, () -> false, answer), since));
+  }
+
+  private void add(Waits.Wait wait, long since) {
+    tiers.follow(log.get());
+    waits.add(wait, since);
   }
 
   /** Says whether the change is installed just now, which is cheaper than who holds it up. */
@@ -204,6 +215,7 @@ public final class Installs {
     useRecalled();
     questions.removeIf(RulesQuestion::pursue);
     adoptions.tick();
+seatsTick.run();
   }
 
   /**

@@ -144,7 +144,14 @@ final class Tiers {
   }
 
   boolean anySpoiled() {
-    return all().anyMatch(each -> each.any(view -> view.fresh() && view.anySpoiled()));
+    for (Tier tier : tiers) {
+      for (Replicas each : tier.shards) {
+        if (each.any(view -> view.fresh() && view.anySpoiled())) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** The switches that should hold a part of the change, and are known to be wrong just now. */
@@ -271,7 +278,7 @@ final class Tiers {
   /** A group through which every switch has confirmed everything, or 0. */
   long installedThrough() {
     // Nobody knows from which group on an heir's datapath lacks rules.
-    boolean heirsConfirmed = tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
+    boolean heirsConfirmed = log.successions().isEmpty() || tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
     return heirsConfirmed ? frontier(ReplicaView::frontier) : 0;
   }
 
@@ -294,7 +301,11 @@ final class Tiers {
   }
 
   private long frontier(ToLongFunction<ReplicaView> measure) {
-    return tiers.stream().mapToLong(tier -> tier.frontier(measure)).max().orElse(0);
+    long best = 0;
+    for (Tier tier : tiers) {
+      best = Math.max(best, tier.frontier(measure));
+    }
+    return best;
   }
 
   Settled settled() {

@@ -131,7 +131,28 @@ class InstallsTest {
   }
 
   @Test
-  void rulesFromBeforeTheGroupAreNoAnswer() {
+  void progressIsReportedAtOnceOnlyIfSomebodyWaitsForIt() {
+    Replica replica = new Replica(0, 1).at(9, Map.of());
+    int reports = 0;
+    for (long group = 10; group < 110; group++) {
+      replica.progress = new Progress(CLUSTER, group, group, new Int2LongOpenHashMap(), 0);
+      reports += replica.links.report(false) ? 1 : 0;
+      world.run(ofMillis(1));
+    }
+    assertThat(reports).isLessThanOrEqualTo(5);
+    world.run(ofMillis(22));
+    assertThat(settled().group()).isEqualTo(109);
+
+    for (long group = 110; group < 150; group++) {
+      var answer = new CompletableFuture<Pending>();
+      installs.await(new AwaitedChange(group, 7), 1_000_000_000, answer::complete);
+      replica.progress = new Progress(CLUSTER, group, group, new Int2LongOpenHashMap(), 0);
+      replica.links.report(false);
+      assertThat(world.runUntil(answer::isDone, ofMillis(3))).isTrue();
+    }
+  }
+
+  @Test void rulesFromBeforeTheGroupAreNoAnswer() {
     Replica replica = new Replica(0, 1).at(9, Map.of(7, 8L));
     var answer = askRules(9);
     replica.table = Optional.of(new SwitchRules(7, List.of("stale")));

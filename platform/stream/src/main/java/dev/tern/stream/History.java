@@ -1,5 +1,8 @@
 package dev.tern.stream;
 
+import java.util.Objects;
+import java.util.List;
+import java.util.ArrayList;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Verdict;
@@ -21,7 +24,11 @@ final class History {
 
   private final long budgetBytes;
   private final long sparedNanos;
-  private final TreeMap<Long, Entry> entries = new TreeMap<>();
+  
+  /** In order. Those before {@link #first} were dropped. */
+  private final List<@Nullable Entry> entries = new ArrayList<>();
+
+  private int first;
   private Position base;
   private Position head;
   private long bytes;
@@ -47,16 +54,19 @@ final class History {
   void add(Position position, GroupOutput output, long nowNanos) {
     advance(position);
     var entry = new Entry(position, output, ENTRY_BYTES + output.bytes(), nowNanos);
-    entries.put(position.group(), entry);
+    entries.add(entry);
     bytes += entry.bytes;
-    while (bytes > budgetBytes && entries.size() > 1) {
-      Entry oldest = entries.firstEntry().getValue();
+    while (bytes > budgetBytes && entries.size() - first > 1) {
+      Entry oldest = get(first);
       if (nowNanos - oldest.addedNanos < sparedNanos && bytes <= BURST_FACTOR * budgetBytes) {
         break;
       }
-      entries.pollFirstEntry();
+      entries.set(first++, null);
       bytes -= oldest.bytes;
-      base = oldest.position;
+      base = oldest.position; }
+    if (first > entries.size() / 2) {
+      entries.subList(0, first).clear();
+      first = 0;
     }
   }
 
@@ -79,11 +89,30 @@ final class History {
     if (group == head.group()) {
       return head;
     }
-    Entry entry = entries.get(group);
-    return entry == null ? null : entry.position;
+    Entry entry = after(group - 1);
+return entry == null || entry.position.group() != group ? null : entry.position;
   }
 
-  Collection<Entry> after(long group) {
-    return entries.tailMap(group, false).values();
+  /** The first entry after the group. The search starts at the end, where most receivers are. */
+  @Nullable Entry after(long group) {
+    int high = entries.size();
+    int step = 1;
+    while (high - step >= first && get(high - step).position.group() > group) {
+      high -= step;
+      step *= 2;
+    }
+    for (int low = Math.max(first, high - step + 1); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (get(middle).position.group() > group) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return high == entries.size() ? null : get(high);
+  }
+
+  private Entry get(int index) {
+    return Objects.requireNonNull(entries.get(index));
   }
 }

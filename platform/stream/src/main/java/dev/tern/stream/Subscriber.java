@@ -198,7 +198,8 @@ final class Subscriber implements LinkHandler {
       return;
     }
     ByteBuf out = link.buffer(1024);
-    long start = loop.nanoTime();
+    writeActivity(out);
+long start = loop.nanoTime();
     boolean more = true;
     while (more && writer != null && out.readableBytes() < TURN_BYTES) {
       if (writer.writeFrame(out)) {
@@ -208,18 +209,22 @@ final class Subscriber implements LinkHandler {
         break;
       }
     }
-    if (!more && cursor != null && lane == Lane.PROMPT) {
-      Message.Activity activity = sender.activityFor(destination, sparse);
-      if (activity != null && activity.position().group() > activitySent) {
-        activitySent = activity.position().group();
-        activity.writeTo(out);
-      }
-    }
     StreamMetrics.BYTES_SENT.inc(out.readableBytes());
     StreamMetrics.WRITES.inc();
     link.send(out);
     if (more) {
       queueTurn();
+    }
+  }
+
+  /** It goes ahead of the groups, so that a relay has it when it passes them on. */
+  private void writeActivity(ByteBuf out) {
+    if (cursor != null && lane == Lane.PROMPT) {
+      Message.Activity activity = sender.activityFor(destination, sparse);
+      if (activity != null && activity.position().group() > activitySent) {
+        activitySent = activity.position().group();
+        activity.writeTo(out);
+      }
     }
   }
 
@@ -235,7 +240,7 @@ final class Subscriber implements LinkHandler {
       answer(verdict);
       return false;
     }
-    for (History.Entry entry : history.after(from.group())) {
+    for (History.Entry entry = history.after(from.group()); entry != null; entry = history.after(entry.position().group())) {
       if (!entry.output().prepare(destination)) {
         return false;
       }

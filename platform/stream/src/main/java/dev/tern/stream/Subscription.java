@@ -187,11 +187,14 @@ final class Subscription {
         case Message.Answer answer -> answered(sender, answer.verdict());
         case Records records when records.snapshot() -> snapshotPart(sender, records);
         case Marker marker when marker.snapshot() -> snapshotPart(sender, marker);
-        case Records _, Marker _ -> groupPart(sender, message);
+        case Records _ -> groupPart(sender, message);
+        case Marker _ -> {
+          groupPart(sender, message);
+          pace();
+        }
         case Activity activity -> {
           shard = activity.shard();
           onActivity.accept(activity);
-          pace();
         }
         default -> throw new ProtocolException("a sender sent a receiver's frame");
       }
