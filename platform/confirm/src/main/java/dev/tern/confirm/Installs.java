@@ -41,7 +41,7 @@ public final class Installs {
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
   private Runnable seatsTick = () -> {};
-private boolean reviewDue;
+  private boolean reviewDue;
 
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
@@ -126,7 +126,8 @@ private boolean reviewDue;
   /** As {@link #await}, but it asks for no prompt reports, so the answer may be 20 ms late. */
   public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
-    loop.execute(() -> add(new Waits.Wait(change, since, timeoutNanos, () -> false, answer), since));
+    loop.execute(
+        () -> add(new Waits.Wait(change, since, timeoutNanos, () -> false, answer), since));
   }
 
   private void add(Waits.Wait wait, long since) {
@@ -215,7 +216,7 @@ private boolean reviewDue;
     useRecalled();
     questions.removeIf(RulesQuestion::pursue);
     adoptions.tick();
-seatsTick.run();
+    seatsTick.run();
   }
 
   /**

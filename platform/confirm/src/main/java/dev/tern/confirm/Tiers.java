@@ -278,7 +278,9 @@ final class Tiers {
   /** A group through which every switch has confirmed everything, or 0. */
   long installedThrough() {
     // Nobody knows from which group on an heir's datapath lacks rules.
-    boolean heirsConfirmed = log.successions().isEmpty() || tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
+    boolean heirsConfirmed =
+        log.successions().isEmpty()
+            || tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
     return heirsConfirmed ? frontier(ReplicaView::frontier) : 0;
   }
 

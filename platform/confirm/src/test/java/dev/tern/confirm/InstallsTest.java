@@ -152,7 +152,8 @@ class InstallsTest {
     }
   }
 
-  @Test void rulesFromBeforeTheGroupAreNoAnswer() {
+  @Test
+  void rulesFromBeforeTheGroupAreNoAnswer() {
     Replica replica = new Replica(0, 1).at(9, Map.of(7, 8L));
     var answer = askRules(9);
     replica.table = Optional.of(new SwitchRules(7, List.of("stale")));

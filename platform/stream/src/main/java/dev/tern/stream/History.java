@@ -1,13 +1,11 @@
 package dev.tern.stream;
 
-import java.util.Objects;
-import java.util.List;
-import java.util.ArrayList;
 import dev.tern.node.Tunable;
 import dev.tern.node.Tuning;
 import dev.tern.stream.Message.Verdict;
-import java.util.Collection;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +22,7 @@ final class History {
 
   private final long budgetBytes;
   private final long sparedNanos;
-  
+
   /** In order. Those before {@link #first} were dropped. */
   private final List<@Nullable Entry> entries = new ArrayList<>();
 
@@ -63,7 +61,8 @@ final class History {
       }
       entries.set(first++, null);
       bytes -= oldest.bytes;
-      base = oldest.position; }
+      base = oldest.position;
+    }
     if (first > entries.size() / 2) {
       entries.subList(0, first).clear();
       first = 0;
@@ -90,7 +89,7 @@ final class History {
       return head;
     }
     Entry entry = after(group - 1);
-return entry == null || entry.position.group() != group ? null : entry.position;
+    return entry == null || entry.position.group() != group ? null : entry.position;
   }
 
   /** The first entry after the group. The search starts at the end, where most receivers are. */

@@ -199,7 +199,7 @@ final class Subscriber implements LinkHandler {
     }
     ByteBuf out = link.buffer(1024);
     writeActivity(out);
-long start = loop.nanoTime();
+    long start = loop.nanoTime();
     boolean more = true;
     while (more && writer != null && out.readableBytes() < TURN_BYTES) {
       if (writer.writeFrame(out)) {
@@ -240,7 +240,9 @@ long start = loop.nanoTime();
       answer(verdict);
       return false;
     }
-    for (History.Entry entry = history.after(from.group()); entry != null; entry = history.after(entry.position().group())) {
+    for (History.Entry entry = history.after(from.group());
+        entry != null;
+        entry = history.after(entry.position().group())) {
       if (!entry.output().prepare(destination)) {
         return false;
       }

@@ -133,12 +133,16 @@ class SparseStreamsTest {
     final Endpoint endpoint;
     private final StreamSender sender;
     private final StreamReceiver receiver;
+    private final Loop loop;
+    private long lastMillis;
+
+    /** The milliseconds in which it had work. */
     int turns;
 
     Replica(SimWorld world, int index) {
       endpoint = new Endpoint("replica-" + index, 1, false);
       host = world.host(endpoint.host());
-      Loop loop = host.newLoop("shard");
+      loop = host.newLoop("shard");
       sender = new StreamSender(loop, endpoint, this, Tuning.DEFAULTS);
       var shard = new Shard(index / 2, SHARDS);
       receiver = new StreamReceiver(loop, shard, List.of(List.of(SOURCE)), this, Tuning.DEFAULTS);
@@ -159,7 +163,9 @@ class SparseStreamsTest {
 
     @Override
     public void idle() {
-      turns++;
+      long millis = loop.nanoTime() / 1_000_000;
+      turns += millis > lastMillis ? 1 : 0;
+      lastMillis = millis;
       sender.flush();
     }
 
