@@ -22,7 +22,7 @@ final class GroupPace {
   private static final double IDLE_RATE = 400;
 
   private static final double BUSY_RATE = 1200;
-  private static final long BUSY_MICROS = 800;
+  private static final long BUSY_MICROS = 500;
 
   private static final int FREE_SHARDS = 6;
   private static final long MICROS_PER_SHARD = 125;

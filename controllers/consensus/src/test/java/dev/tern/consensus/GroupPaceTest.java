@@ -25,9 +25,9 @@ class GroupPaceTest {
   void aSmallClusterRestsOnlyUnderLoad() {
     var pace = new GroupPace(Tuning.DEFAULTS, 6, 0);
     assertThat(restAt(200, pace)).isEqualTo(new Rest(0, 0));
-    assertThat(restAt(2000, pace)).isEqualTo(new Rest(800_000, 0));
+    assertThat(restAt(2000, pace)).isEqualTo(new Rest(500_000, 0));
     assertThat(restAt(10_000, pace).urgentNanos()).isBetween(4 * MILLI, 6 * MILLI);
-    assertThat(restAt(50_000, pace)).isEqualTo(new Rest(10_800_000, 10 * MILLI));
+    assertThat(restAt(50_000, pace)).isEqualTo(new Rest(10_500_000, 10 * MILLI));
     assertThat(pace.after(1024, true, nowNanos)).isEqualTo(new Rest(0, 0));
     assertThat(restAt(200, pace)).isEqualTo(new Rest(0, 0));
   }

@@ -65,13 +65,12 @@ class SequencerTest {
     stream(1, 2000);
     log.clear();
     stream(3000, 80);
-    assertThat(sizes()).hasSizeBetween(18, 26);
+    assertThat(sizes()).hasSizeBetween(26, 40);
 
     log.clear();
     for (long number = 4000; number < 4004; number++) {
       var urgent = List.of(new ProposedCommand(7, number, new byte[1]));
-      loop.execute(() -> sequencer.accept(urgent, true));
-      world.run(ofNanos(500_000));
+      loop.execute(() -> sequencer.accept(urgent, true)); world.run(ofNanos(200_000));
     }
     assertThat(sizes()).hasSize(4);
   }

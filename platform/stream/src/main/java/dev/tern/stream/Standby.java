@@ -13,11 +13,15 @@ final class Standby {
 
   private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A sender that was away has restarted as a rule, and is slow until its code is compiled. */
+  private static final long WARM_UP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final SenderLink first;
   private final SenderLink second;
   private long sampledGroup;
   private long sampledNanos;
   private long neededUntilNanos;
+private boolean firstHasServed;
 
   Standby(SenderLink first, SenderLink second, long nowNanos) {
     this.first = first;
@@ -29,11 +33,20 @@ final class Standby {
   void review(long nowNanos) {
     if (nowNanos - sampledNanos >= LATE_NANOS) {
       if (first.sentThrough() < sampledGroup) {
-        neededUntilNanos = nowNanos + DISTRUST_NANOS;
+        need(nowNanos + DISTRUST_NANOS);
       }
       sampledGroup = second.sentThrough();
       sampledNanos = nowNanos;
     }
-    second.relax(first.said(Message.Verdict.ACCEPTED) && nowNanos - neededUntilNanos >= 0);
+    boolean serves = first.said(Message.Verdict.ACCEPTED);
+    if (firstHasServed && !serves) {
+      need(nowNanos + WARM_UP_NANOS);
+    }
+    firstHasServed |= serves;
+    second.relax(serves && nowNanos - neededUntilNanos >= 0);
+  }
+
+  private void need(long untilNanos) {
+    neededUntilNanos += Math.max(0, untilNanos - neededUntilNanos);
   }
 }
