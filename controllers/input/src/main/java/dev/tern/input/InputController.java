@@ -94,7 +94,7 @@ public final class InputController implements AutoCloseable {
               name,
               tuning,
               this::logBudget,
-              (change, nanos, answer) -> installs.await(change.awaited(), nanos, answer),
+              (change, nanos, answer) -> installs.watch(change.awaited(), nanos, answer),
               loop,
               System::nanoTime);
       var meter = new Meter(admission, this::logReady);

@@ -30,7 +30,7 @@ final class ChassisLink implements LinkHandler {
 
   private final Loop loop;
   private final Tiers tiers;
-  private final Demand demand;
+  private final AwaitedGroups demand;
   private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
@@ -51,7 +51,7 @@ final class ChassisLink implements LinkHandler {
   ChassisLink(
       Loop loop,
       Tiers tiers,
-      Demand demand,
+      AwaitedGroups demand,
       SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,

@@ -36,7 +36,7 @@ public final class Installs {
   private final Supplier<AppliedLog> log;
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
-  private final Demand demand = new Demand();
+  private final AwaitedGroups demand = new AwaitedGroups();
   private final SeatReports seats;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();

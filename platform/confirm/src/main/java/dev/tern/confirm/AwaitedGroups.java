@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
  * Tells chassis nodes how far somebody waits, so that they report promptly only then. A stream of
  * waits asks ahead, and so costs no message for each.
  */
-final class Demand {
+final class AwaitedGroups {
   private static final long STREAM_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
   private static final int GROUPS_AHEAD = 128;
 
