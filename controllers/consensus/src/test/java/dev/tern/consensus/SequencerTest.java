@@ -70,7 +70,8 @@ class SequencerTest {
     log.clear();
     for (long number = 4000; number < 4004; number++) {
       var urgent = List.of(new ProposedCommand(7, number, new byte[1]));
-      loop.execute(() -> sequencer.accept(urgent, true)); world.run(ofNanos(200_000));
+      loop.execute(() -> sequencer.accept(urgent, true));
+      world.run(ofNanos(200_000));
     }
     assertThat(sizes()).hasSize(4);
   }

@@ -21,7 +21,7 @@ final class Standby {
   private long sampledGroup;
   private long sampledNanos;
   private long neededUntilNanos;
-private boolean firstHasServed;
+  private boolean firstHasServed;
 
   Standby(SenderLink first, SenderLink second, long nowNanos) {
     this.first = first;

@@ -230,7 +230,7 @@ class SparseStreamsTest {
     }
 
     long head() {
-      return countByGroup.size() - 1;
+      return countByGroup.size() - 1L;
     }
 
     boolean catchesUpIn(int millis) {
