@@ -80,3 +80,4 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [separate-machines](separate-machines.md) | Runs on 25 to 74 machines; slow switches neither starve nor make the API refuse |
 | [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |
 | [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |
+| [binding](binding.md) | An agent maps labels to interfaces, in place of seating; the windows that remain; probing tunnels |

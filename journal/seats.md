@@ -1,5 +1,7 @@
 # Knowing an interface by its id
 
+Release 0.4.0 replaced seating with [an agent](binding.md).
+
 ## The problem
 
 In 0.2.0 a port's rules matched its `ofport`, and the hypervisor had to plug the interface in at that number. With real TCP/IP

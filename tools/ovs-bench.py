@@ -38,7 +38,7 @@ BASE_RULES = [{"direction": "egress"}, {"direction": "ingress", "remote_group": 
               {"direction": "ingress", "protocol": "tcp", "port_min": 443, "port_max": 443}]
 MOST_REQUESTS = 1500
 PACKET_PERIOD = 5
-DATABASE_ABOVE = 32  # A switch's database listens so many ports above OpenFlow.
+DATABASE_ABOVE = 32  # Up to release 0.3.0, a switch's database listens so many ports above OpenFlow.
 
 
 def report(phase, **values):
@@ -307,7 +307,7 @@ class Guests:
 
 class Meter:
     """Counts CPU seconds by kind of process, with ended children's, and the bundles sent."""
-    HELPERS = ("ovsdb-server", "tern-guard", "tern-upkeep")
+    HELPERS = ("ovsdb-server", "tern-guard", "tern-upkeep", "java")
 
     def __init__(self, nodes, switches):
         self.nodes, self.switches = nodes, switches
@@ -323,7 +323,8 @@ class Meter:
     def count(self, seconds, pid, kind):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name, _, fields = Path(f"/proc/{pid}/stat").read_text().partition("(")[2].rpartition(")")
-            kind = name if name in self.HELPERS else kind
+            if name in self.HELPERS and kind in (*self.HELPERS, "ovs-vswitchd"):
+                kind = "agent" if name == "java" else name
             seconds[kind] += sum(map(int, fields.split()[11:15])) / os.sysconf("SC_CLK_TCK")
             for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
                 self.count(seconds, child, kind)

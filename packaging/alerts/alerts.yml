@@ -40,6 +40,11 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Switches late or in trouble: {{ $value }}."}
 
+      - alert: TernAgentsInTrouble
+        expr: min(tern_input_troubled_agents and tern_input_ready == 1) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Hypervisors whose agent is missing or reports trouble: {{ $value }}."}
+
       - alert: TernInstallsSlow
         expr: >
           histogram_quantile(0.99, sum by (le) (rate(tern_input_stage_seconds_bucket{stage="install"}[5m]))) > 0.25

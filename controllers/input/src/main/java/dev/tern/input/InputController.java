@@ -142,7 +142,7 @@ public final class InputController implements AutoCloseable {
       var mark = new InstalledMark(data.resolve("installed"), installs);
       loop.execute(
           () -> {
-            monitor.start(loop, installs);
+            monitor.start(loop, installs, workers.housekeeping());
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> installs.progress((group, _) -> mark.raise(state.cluster(), group)));
@@ -179,7 +179,7 @@ public final class InputController implements AutoCloseable {
           .addTo(routes);
       new AuditRoutes(configuration, trail, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
-      new TraceRoutes(configuration, waits, workers).addTo(routes);
+      new TraceRoutes(configuration, waits, monitor::health, workers).addTo(routes);
       new LagRoutes(configuration, history, installs, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log, workers).addTo(routes);

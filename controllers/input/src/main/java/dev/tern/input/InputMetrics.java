@@ -55,6 +55,8 @@ final class InputMetrics {
   static final Gauge BACKLOG = gauge("backlog", "Saved work that some chassis shard lacks.");
   static final Gauge BACKLOG_AGE = gauge("backlog_age_seconds", "Age of the oldest such work.");
   static final Gauge LAGGING = gauge("lagging_switches", "Switches that are late or in trouble.");
+  static final Gauge TROUBLED_AGENTS =
+      gauge("troubled_agents", "Switches whose agent is missing, or reports trouble.");
   static final Gauge SWITCHES = gauge("switches", "Registered switches.");
   static final Gauge UNSERVED =
       gauge("unserved_chassis_shards", "Chassis shards of which no loaded replica is heard.");

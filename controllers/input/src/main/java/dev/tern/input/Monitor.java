@@ -11,6 +11,7 @@ import dev.tern.consensus.LogStatus;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.Loop;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ final class Monitor {
   private final AppliedState state;
   private final Admission admission;
   private final Settler settler;
+  private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
@@ -60,7 +62,7 @@ final class Monitor {
   }
 
   /** Call on the loop. */
-  void start(Loop loop, Installs installs) {
+  void start(Loop loop, Installs installs, Executor worker) {
     InputMetrics.ready = this::ready;
     loop.every(
         Deadlines.TICK,
@@ -75,12 +77,19 @@ final class Monitor {
     loop.every(
         MILLISECONDS.toNanos(250),
         () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
-    loop.every(SECONDS.toNanos(1), () -> installs.status(Monitor::countLagging));
+    loop.every(
+        SECONDS.toNanos(1), () -> installs.status(status -> worker.execute(() -> weigh(status))));
   }
 
-  private static void countLagging(InstallStatus status) {
-    InputMetrics.LAGGING.set(
-        (double) status.laggingByKey().values().stream().filter(each -> !each.gone()).count());
+  private void weigh(InstallStatus status) {
+    health = new SwitchHealth(status.lagging(), configuration::switches);
+    InputMetrics.LAGGING.set((double) health.lagging());
+    InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
+  }
+
+  /** As it was at most a second ago. */
+  SwitchHealth health() {
+    return health;
   }
 
   private void narrowLacks(List<Integer> keys, Installs installs) {

@@ -189,9 +189,13 @@ record StatusRoutes(
         heard.reporters().stream()
             .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)
             .reduce(installed, Math::max);
-    heard.lagging().stream()
-        .filter(entry -> !entry.gone())
-        .forEach(entry -> byKey.put(entry.key(), lagging(entry, committed, installed, written)));
+    var health = new SwitchHealth(heard.lagging(), configuration::switches);
+    for (LaggingSwitch entry : heard.lagging()) {
+      String reason = health.reason(entry);
+      if (reason != null) {
+        byKey.put(entry.key(), lagging(entry, reason, committed, installed, written));
+      }
+    }
     return List.copyOf(byKey.values());
   }
 
@@ -219,13 +223,13 @@ record StatusRoutes(
    * that finds nothing lacking speaks only for the groups that have reached the chassis layer.
    */
   private Lagging lagging(
-      LaggingSwitch entry, @Nullable Long committed, long installed, long written) {
+      LaggingSwitch entry, String reason, @Nullable Long committed, long installed, long written) {
     boolean unknown = entry.firstLacking() == 0;
     long reached = entry.lacks().isEmpty() ? written : entry.firstLacking() - 1;
     return new Lagging(
         entry.name(),
         lag(committed, unknown ? installed : reached),
-        entry.reason(),
+        reason,
         unknown,
         entry.foreignCluster() == 0 ? null : HexFormat.of().toHexDigits(entry.foreignCluster()),
         savedAt(entry.firstLacking()));

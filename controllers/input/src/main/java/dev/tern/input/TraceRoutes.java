@@ -19,14 +19,20 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Traces a packet through the rules of the latest saved configuration, and says whether the
  * tenant's switches have confirmed those rules.
  */
-record TraceRoutes(Configuration configuration, InstallWaits waits, Workers workers) {
+record TraceRoutes(
+    Configuration configuration,
+    InstallWaits waits,
+    Supplier<SwitchHealth> health,
+    Workers workers) {
   private static final Duration INSTALL_WAIT = Duration.ofMillis(500);
   private static final int LAST_PORT = SecurityGroup.Rule.LAST_PORT;
   private static final int DEFAULT_SOURCE_PORT = 49_152;
@@ -80,6 +86,14 @@ record TraceRoutes(Configuration configuration, InstallWaits waits, Workers work
               + (down.size() == 1 ? " is" : " are")
               + " not up";
       trace = trace.withReason(reason -> reason + but);
+    }
+    List<String> hosts =
+        trace.steps().stream().map(Trace.Step::host).filter(Objects::nonNull).distinct().toList();
+    if (IntStream.range(1, hosts.size())
+        .anyMatch(hop -> health.get().blocked(hosts.get(hop - 1), hosts.get(hop)))) {
+      String but = down.isEmpty() ? ", but only by the rules: " : ", and ";
+      trace =
+          trace.withReason(reason -> reason + but + "the physical network is blocked on the way");
     }
     return new Traced(
         new Reach(catalog.position().group(), List.of(tenant), List.of()),

@@ -5,6 +5,7 @@ import dev.tern.agent.map.Binder;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
 import dev.tern.agent.upkeep.Zones;
 import java.io.IOException;
@@ -36,7 +37,7 @@ public final class Agent {
     }
     var complaints = new Complaints();
     var database = new Database(ovs, complaints);
-    var binder = new Binder(ovs, database, complaints, supervisor::alive);
+    var binder = new Binder(ovs, database, complaints, TunnelProbe.RULES, supervisor::alive);
     var zones = new Zones(ovs);
     var upkeep = new Upkeep(ovs, database, zones, complaints);
     start("database", database);
@@ -44,6 +45,7 @@ public final class Agent {
     start("zones", zones);
     start("upkeep", upkeep);
     start("answers", new Responder(ovs));
+    start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));
   }
 
   private static void start(String name, Runnable job) {

@@ -17,6 +17,8 @@ import java.lang.invoke.MethodHandles;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +26,11 @@ import org.jspecify.annotations.Nullable;
  * feeds the watchdog. Otherwise the agent ends when that file is deleted.
  */
 final class Supervisor {
-  private static final long PERIOD_NANOS = SECONDS.toNanos(2);
+  private static final long PERIOD_NANOS = SECONDS.toNanos(1);
 
   private final Path pidFile;
   private final FileChannel lock;
+  private final @Nullable Object fileKey;
   private final @Nullable MethodHandle notify =
       System.getenv("NOTIFY_SOCKET") == null ? null : notifier();
   private long dueAt = System.nanoTime();
@@ -39,6 +42,15 @@ final class Supervisor {
       throw new IOException("another agent holds " + pidFile);
     }
     lock.truncate(0);
+    this.fileKey = identity();
+  }
+
+  private @Nullable Object identity() {
+    try {
+      return Files.readAttributes(pidFile, BasicFileAttributes.class).fileKey();
+    } catch (IOException _) {
+      return null;
+    }
   }
 
   /** Java has no Unix datagram sockets. */
@@ -53,7 +65,7 @@ final class Supervisor {
         call, 0, 0, Arena.global().allocateFrom("READY=1\nWATCHDOG=1"));
   }
 
-  /** Called by the thread that keeps the map, at least once a second. */
+  /** Called by the thread that keeps the map, at least every two seconds. */
   void alive() {
     if (System.nanoTime() - dueAt < 0) {
       return;
@@ -65,7 +77,7 @@ final class Supervisor {
       }
       if (notify != null) {
         notify.invokeExact();
-      } else if (!Files.exists(pidFile)) {
+      } else if (!Objects.equals(identity(), fileKey)) {
         System.exit(0);
       }
     } catch (Throwable e) {

@@ -5,7 +5,9 @@ import dev.tern.node.Member;
 import dev.tern.node.Sha256;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -43,6 +45,14 @@ record Layout(Path dir, ClusterSpec spec) {
         simulated.firstPort() + simulated.count(),
         dir.resolve("ovs"),
         spec.tls() ? dir.resolve(Deployment.TLS_FOLDER) : null);
+  }
+
+  /** Gives a switch this installation's program, and leaves any other node alone. */
+  UnaryOperator<Node> renewal() {
+    var current = new HashMap<String, List<String>>();
+    switches().nodes().forEach(node -> current.put(node.name(), node.command()));
+    ovs().nodes().forEach(node -> current.put(node.name(), node.command()));
+    return node -> node.withCommand(current.getOrDefault(node.name(), node.command()));
   }
 
   /** New controllers for these layers, whose names and ports none of {@code present} has. */

@@ -73,8 +73,8 @@ public final class Startup {
     if (keepsTier) {
       nodes.addAll(switches);
     } else {
-      // A simulated switch knows only what its own release uses.
-      UnaryOperator<Node> renewed = layout.switches().renewal();
+      // A simulated switch, or a real one's agent, knows only what its own release uses.
+      UnaryOperator<Node> renewed = layout.renewal();
       Processes.stop(switches.stream().filter(node -> !renewed.apply(node).equals(node)).toList());
       switches.stream().map(renewed).forEach(nodes::add);
     }

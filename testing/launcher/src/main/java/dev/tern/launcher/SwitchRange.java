@@ -2,10 +2,8 @@ package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -45,13 +43,6 @@ public record SwitchRange(int first, int count, String host, int firstPort, Path
             log);
     String output = logs.resolve("switches.out").toString();
     return new Node(name, Role.SWITCH, 0, host, port, logs.toString(), output, log, command);
-  }
-
-  /** Gives one of these switches this installation's program, and leaves any other node alone. */
-  UnaryOperator<Node> renewal() {
-    var current = new HashMap<String, List<String>>();
-    nodes().forEach(node -> current.put(node.name(), node.command()));
-    return node -> node.withCommand(current.getOrDefault(node.name(), node.command()));
   }
 
   /** Starts the switches, and returns them with their pids. */

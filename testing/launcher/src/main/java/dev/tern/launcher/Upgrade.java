@@ -29,7 +29,7 @@ public final class Upgrade {
     chaos.roll(cluster.nodes(Role.INPUT));
 
     try (var client = new TernClient(cluster.access())) {
-      renewSimulatedSwitches(cluster, chaos, client, progress);
+      renewSwitches(cluster, chaos, client, progress);
       Set<String> laggingBefore = lagging(client);
       List<Node> oldTier = Resize.lowerLayers(cluster);
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
@@ -38,10 +38,10 @@ public final class Upgrade {
     }
   }
 
-  /** A simulated switch knows only what its own release uses. It starts again empty. */
-  private static void renewSimulatedSwitches(
+  /** A switch, or its agent, knows only what its own release uses. It starts again empty. */
+  private static void renewSwitches(
       LocalCluster cluster, Chaos chaos, TernClient client, Consumer<String> progress) {
-    UnaryOperator<Node> renewed = cluster.layout().switches().renewal();
+    UnaryOperator<Node> renewed = cluster.layout().renewal();
     List<Node> outdated =
         Processes.running(cluster.nodes(Role.SWITCH)).stream()
             .filter(node -> !renewed.apply(node).equals(node))

@@ -49,6 +49,11 @@ final class DummySwitches implements Fabric.Switches {
   DummySwitches(LocalCluster cluster) {
     this.cluster = cluster;
     this.switches = cluster.nodes().stream().filter(OpenVSwitch::is).toList();
+    // The agents' probes would pass for frames that are still on their way.
+    for (Node node : switches) {
+      new OpenVSwitch(node)
+          .vsctl(List.of("br-set-external-id", OpenVSwitch.BRIDGE, "tern-probes", "off"));
+    }
   }
 
   private OpenVSwitch ovs(String switchName) {

@@ -30,6 +30,8 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   public static final List<String> SWITCHES = List.of("hv-0", "hv-1", "hv-2");
   public static final boolean KERNEL = onKernel(System.getProperty("tern.datapath", "user"));
 
+  public static final String DATAPATH = KERNEL ? "system@ovs-system" : "netdev@ovs-netdev";
+
   /** The command that attaches a hypervisor, and starts its agent from the classes under test. */
   public static final List<String> ATTACH =
       List.of(

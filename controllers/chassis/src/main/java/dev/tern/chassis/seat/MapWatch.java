@@ -10,6 +10,7 @@ import dev.tern.openflow.Messages;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import dev.tern.universal.Seat;
@@ -153,11 +154,9 @@ public final class MapWatch {
 
   private @Nullable String trouble() {
     if (note == null) {
-      return ticksWithoutAgent < MISSED_AT_TICK
-          ? null
-          : "its agent is not running, so no new interface comes up";
+      return ticksWithoutAgent < MISSED_AT_TICK ? null : AgentReport.MISSING;
     }
-    return note.isEmpty() ? null : note;
+    return AgentReport.reasonFor(note);
   }
 
   private void report(Sighting now) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,25 +31,43 @@ public final class Binder implements Runnable {
   private final LocalSwitch ovs;
   private final Database database;
   private final Complaints complaints;
+  private final Set<EncodedRule> standing;
   private final Runnable alive;
   private final Mapper mapper = new Mapper();
   private final CachedVerdicts verdicts = new CachedVerdicts();
 
   private volatile @Nullable SwitchLink link;
-  private volatile boolean databaseNews;
-  private String note = "";
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private volatile boolean called;
 
-  /** {@code alive} is run at least once a second. */
-  public Binder(LocalSwitch ovs, Database database, Complaints complaints, Runnable alive) {
+  /**
+   * Nothing happens until it is run.
+   *
+   * @param standing further rules to keep in the map's tables
+   * @param alive is run at least every two seconds
+   */
+  public Binder(
+      LocalSwitch ovs,
+      Database database,
+      Complaints complaints,
+      Set<EncodedRule> standing,
+      Runnable alive) {
+    this.standing = standing;
     this.ovs = ovs;
     this.database = database;
     this.complaints = complaints;
     this.alive = alive;
     database.onNews(this::wake);
+    complaints.onChange(this::wake);
+  }
+
+  /** Whether the switch holds rules that use the map. Any thread may ask. */
+  public boolean called() {
+    return called;
   }
 
   private void wake() {
-    databaseNews = true;
+    woken.set(true);
     SwitchLink waiting = link;
     if (waiting != null) {
       waiting.wake();
@@ -67,6 +86,7 @@ public final class Binder implements Runnable {
         }
       }
       link = null;
+      called = false;
       verdicts.whileSwitchIsAway();
       alive.run();
       Pause.sleep(REDIAL);
@@ -79,10 +99,9 @@ public final class Binder implements Runnable {
     while (true) {
       boolean news = view.awaitNews();
       if (view.known()) {
-        news |= databaseNews;
-        databaseNews = false;
+        news |= woken.getAndSet(false);
         Database.Reading reading = database.reading();
-        if (news || !note.equals(complaints.text())) {
+        if (news) {
           look(view, reading, reopener);
         }
       }
@@ -90,8 +109,9 @@ public final class Binder implements Runnable {
     }
   }
 
-  private void look(SwitchView view, Database.@Nullable Reading reading, Reopener reopener) {
-    note = complaints.text();
+  private void look(SwitchView view, Database.@Nullable Reading reading, Reopener reopener)
+      throws IOException {
+    called = view.called();
     verdicts.switchHas(view.ports());
     if (!view.called()) {
       view.write(Set.of()); // An older release's controllers take any rule here for a stray one.
@@ -108,16 +128,16 @@ public final class Binder implements Runnable {
               number -> view.ticket(number) <= reading.ticket(),
               entries);
     }
-    Set<EncodedRule> rules = new HashSet<>();
+    Set<EncodedRule> rules = new HashSet<>(standing);
+    entries.forEach(entry -> rules.addAll(entry.rules()));
+    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
+    view.write(rules);
     for (Entry entry : entries) {
-      rules.addAll(entry.rules());
       SwitchPort port = view.ports().get(entry.number());
       if (port != null && !held.contains(entry)) {
         LOG.info("{} is plugged in at {}", port.shortName(), port.number());
       }
     }
-    rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, note));
-    view.write(rules);
     view.unmuteSeats();
     verdicts.mapped(entries, view.ports());
     if (reading != null) {

@@ -8,10 +8,10 @@ import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.ExpiringNote;
 import dev.tern.openflow.FlowCommand;
 import dev.tern.openflow.FlowEvent;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.InterfaceMap;
@@ -33,8 +33,10 @@ final class SwitchView {
   private static final int WRITE = 3;
   private static final int UNCHECKED = 4;
   private static final int BUNDLE = 1;
-  private static final long BEAT_NANOS = SECONDS.toNanos(1);
+  private static final long BEAT_NANOS = SECONDS.toNanos(2);
   private static final String TOPIC = "map";
+  private static final List<Action> TO_PULSE = List.of(Action.resubmit(InterfaceMap.PULSE));
+  private static final byte[] EMPTY_FRAME = new byte[60];
 
   /** Release 0.3.0 gave interfaces the numbers from here up, and muted some. */
   private static final int FIRST_SEAT = 32_769;
@@ -76,7 +78,8 @@ final class SwitchView {
       outdated |= doubtful || unmonitored;
       doubtful = false;
       if (called && known()) {
-        ExpiringNote.refresh(link.out(), UNCHECKED, InterfaceMap.PULSE);
+        // A packet keeps the pulse without editing a rule, so no monitor hears of it.
+        PacketIn.send(link.out(), UNCHECKED, TO_PULSE, EMPTY_FRAME);
       }
     }
     if (outdated && !reading) {
@@ -156,13 +159,14 @@ final class SwitchView {
   }
 
   /** Makes the agent's tables hold just these rules. */
-  void write(Set<EncodedRule> wanted) {
+  void write(Set<EncodedRule> wanted) throws IOException {
     if (wanted.equals(rules)) {
       return;
     }
     addToBundle(FlowCommand.DELETE_STRICT, rules, wanted);
     addToBundle(FlowCommand.ADD, wanted, rules);
     Messages.bundleControl(link.out(), WRITE, BUNDLE, BundleControl.COMMIT);
+    link.flush();
     rules.clear();
     rules.addAll(wanted);
   }

@@ -1,6 +1,7 @@
 package dev.tern.agent.ovs;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,6 +13,12 @@ public final class Complaints {
 
   private final Map<String, String> byTopic = new TreeMap<>();
 
+  private volatile Runnable listener = () -> {};
+
+  public void onChange(Runnable next) {
+    listener = next;
+  }
+
   /** Null withdraws the topic's complaint. */
   public synchronized void set(String topic, @Nullable String text) {
     String before = text == null ? byTopic.remove(topic) : byTopic.put(topic, text);
@@ -19,6 +26,9 @@ public final class Complaints {
       LOG.warn("{}", text);
     } else if (text == null && before != null) {
       LOG.info("no longer: {}", before);
+    }
+    if (!Objects.equals(text, before)) {
+      listener.run();
     }
   }
 

@@ -37,12 +37,18 @@ public record LocalSwitch(Path folder, String bridge) {
     Program.run(command);
   }
 
+  private static boolean isControlSocket(Path file) {
+    String name = file.getFileName().toString();
+    return name.startsWith("ovs-vswitchd.") && name.endsWith(".ctl");
+  }
+
   /**
    * Does what {@code ovs-appctl} does. It goes by the socket and not by a process id, which means
    * nothing if the switch runs in a container. A switch that was killed leaves its socket behind.
    */
   public String control(String command, List<String> arguments) throws IOException {
-    try (DirectoryStream<Path> sockets = Files.newDirectoryStream(folder, "ovs-vswitchd.*ctl")) {
+    try (DirectoryStream<Path> sockets =
+        Files.newDirectoryStream(folder, LocalSwitch::isControlSocket)) {
       for (Path socket : sockets) {
         try (var link = new JsonRpc(socket)) {
           link.call(0, command, arguments);

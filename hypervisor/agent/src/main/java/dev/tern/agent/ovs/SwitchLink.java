@@ -31,17 +31,22 @@ public final class SwitchLink implements Closeable {
     Messages.hello(unsent);
   }
 
-  /** Takes the messages to send. They go out with the next {@link #receive}. */
+  /** Takes the messages to send. They go out with the next {@link #flush} or {@link #receive}. */
   public ByteBuf out() {
     return unsent;
   }
 
-  /** The next message, or null if none has come in so long, or by a {@link #wake}. */
-  public @Nullable Reply receive(long millis) throws IOException {
+  /** Sends as much as the switch takes just now. */
+  public void flush() throws IOException {
     if (unsent.isReadable()) {
       unsent.skipBytes(channel.write(unsent.nioBuffer())).discardReadBytes();
       key.interestOps(SelectionKey.OP_READ | (unsent.isReadable() ? SelectionKey.OP_WRITE : 0));
     }
+  }
+
+  /** The next message, or null if none has come in so long, or by a {@link #wake}. */
+  public @Nullable Reply receive(long millis) throws IOException {
+    flush();
     if (wholeFrame() == 0) {
       if (millis > 0) {
         selector.select(_ -> {}, millis);
@@ -65,7 +70,7 @@ public final class SwitchLink implements Closeable {
   }
 
   private int wholeFrame() {
-    return Framing.OPENFLOW.wholeFrame(Unpooled.wrappedBuffer(in));
+    return !in.hasRemaining() ? 0 : Framing.OPENFLOW.wholeFrame(Unpooled.wrappedBuffer(in));
   }
 
   /** Ends the present wait, or else the next. Any thread may call this. */

@@ -40,7 +40,9 @@ final class ConnectionTable implements Upkeep.Chore {
 
   private @Nullable Tracker tracker;
   private List<Object> preparedFor = List.of();
-  private long dueAt;
+  private long dueAt = System.nanoTime();
+  private long lastUsed;
+  private long size;
   private @Nullable String trouble;
 
   // As they were at the last census. That of a full table takes seconds, so it waits for a change.
@@ -68,6 +70,7 @@ final class ConnectionTable implements Upkeep.Chore {
       counted.clear();
       counted.addAll(tracker.census().held.keySet());
       preparedFor = state;
+      lastUsed = -1;
       censusUsed = -1;
       dueAt = System.nanoTime();
     }
@@ -79,23 +82,32 @@ final class ConnectionTable implements Upkeep.Chore {
     return trouble;
   }
 
+  /** How long it can be left alone. */
+  long restNanos() {
+    long left = dueAt - System.nanoTime();
+    return left > 0 ? left : SECONDS.toNanos(1);
+  }
+
   /** A simulated datapath may go by the kernel's name. */
   private Tracker trackerOf(Bridge bridge) throws IOException {
     var own = new UserSpaceTracker(ovs, bridge.datapath());
-    ovs.control("version", List.of());
     try {
       own.size();
       return own;
-    } catch (IOException _) {
+    } catch (IOException e) {
+      if (!String.valueOf(e.getMessage()).contains("not supported")) {
+        throw e;
+      }
       return new KernelTracker(bridge.datapath());
     }
   }
 
   private void look(Tracker table, Bridge bridge, Zones.Known known) throws IOException {
     long used = table.used();
-    long size = table.size();
+    size = used == lastUsed ? size : table.size();
+    lastUsed = used;
     long rest = Math.clamp((size / 2 - used) / FASTEST, 1, LONGEST_REST_SECONDS);
-    dueAt = System.nanoTime() + SECONDS.toNanos(rest) * 9 / 10;
+    dueAt = System.nanoTime() + SECONDS.toNanos(rest);
     boolean changed =
         Math.abs(used - censusUsed) > size / 64
             || !known.seats().keySet().equals(censusPorts)

@@ -1,7 +1,5 @@
 package dev.tern.agent.upkeep;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
@@ -11,7 +9,7 @@ import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** The thread that does each chore in turn, once a second and at any news. */
+/** The thread that does each chore in turn, every few seconds and at any news. */
 public final class Upkeep implements Runnable {
   /** One thing to look after. */
   interface Chore {
@@ -22,17 +20,19 @@ public final class Upkeep implements Runnable {
   private final Database database;
   private final Zones zones;
   private final Complaints complaints;
+  private final ConnectionTable connections;
   private final Map<String, Chore> chores;
 
   public Upkeep(LocalSwitch ovs, Database database, Zones zones, Complaints complaints) {
     this.database = database;
     this.zones = zones;
     this.complaints = complaints;
+    this.connections = new ConnectionTable(ovs, zones);
     this.chores =
         Map.of(
             "bridge", new BridgeRepair(ovs),
             "certificate", new Renewal(),
-            "connection table", new ConnectionTable(ovs, zones));
+            "connection table", connections);
   }
 
   @Override
@@ -45,7 +45,7 @@ public final class Upkeep implements Runnable {
       if (reading != null) {
         chores.forEach((topic, chore) -> complaints.set(topic, tend(topic, chore, reading)));
       }
-      LockSupport.parkNanos(SECONDS.toNanos(1));
+      LockSupport.parkNanos(connections.restNanos());
     }
   }
 

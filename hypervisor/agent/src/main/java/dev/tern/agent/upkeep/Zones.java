@@ -115,11 +115,13 @@ public final class Zones implements Runnable {
       boolean edited = false;
       for (Reply reply = null; !(reply instanceof Reply.Barrier); reply = link.receive(patience)) {
         switch (reply) {
-          case Reply.Flows part ->
-              part.rules().stream()
-                  .map(Seat::givenBy)
-                  .filter(Objects::nonNull)
-                  .forEach(seat -> seats.put(seat.zone(), seat));
+          case Reply.Flows part -> {
+            edited = false; // The dump has every edit that was reported before it.
+            part.rules().stream()
+                .map(Seat::givenBy)
+                .filter(Objects::nonNull)
+                .forEach(seat -> seats.put(seat.zone(), seat));
+          }
           case Reply.Edits _ -> edited = true;
           case Reply.Failure _ -> patience = UNMONITORED_MILLIS;
           case null, default -> {}

@@ -50,6 +50,7 @@ class NoisyNeighbourTest {
   @Test
   void aPortIsLimitedOnlyOnceItCrowdsTheConnectionTableAndFormerPortsMakeRoom() {
     Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
+    site.rack().appctl("hv-0", "dpctl/ct-set-limits", Rack.DATAPATH, "zone=100,limit=500");
     withASmallTable(
         () -> {
           bully.hoard(accomplice, 7, TABLE * 3 / 10);
@@ -64,6 +65,9 @@ class NoisyNeighbourTest {
               "the tenant's connections are gone, and so is the report",
               () -> !connections().contains("dport=7)") && !site.troubles().contains("limited"));
           assertThat(connections()).contains("dport=9)");
+          assertThat(site.rack().appctl("hv-0", "dpctl/ct-get-limits", Rack.DATAPATH, "zone=100"))
+              .as("a zone that is not Tern's")
+              .contains("zone=100,limit=500");
         });
   }
 

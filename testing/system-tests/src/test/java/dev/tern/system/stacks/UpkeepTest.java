@@ -44,17 +44,33 @@ class UpkeepTest {
   }
 
   @Test
-  void theMetersOfOlderRulesGoWithThem() {
-    shell(
-        """
-        ovs-ofctl -O OpenFlow15 add-meter br-int meter=40000,pktps,band=type=drop,rate=1000
-        ovs-ofctl -O OpenFlow15 add-flow br-int table=4,actions=meter:40000
-        """);
+  void aBlockedTunnelIsReportedAtBothEndsAndByTrace() {
+    shell("ip link set uplink down");
+    try {
+      Site.await(
+          "it is reported",
+          () ->
+              site.troubles().contains("no answer from hv-1")
+                  && site.troubles().contains("no answer from hv-0"));
+      assertThat(site.troubles()).doesNotContain("hv-2");
+      Site.await(
+          "trace says so",
+          () -> site.cluster().cli("trace", "t/client", "server").out().contains("is blocked"));
+      assertThat(
+              site.cluster().metric(site.cluster().select("input-0"), "tern_input_troubled_agents"))
+          .isEqualTo(2);
+    } finally {
+      shell("ip link set uplink up");
+    }
+    Site.await("it is no longer reported", () -> site.troubles().equals("[]"));
+  }
 
-    Site.await(
-        "the meter is gone",
-        () -> !shell("ovs-ofctl -O OpenFlow15 dump-meters br-int").contains("meter="));
+  @Test
+  void anAgentThatWasKilledIsStartedByAttachingAgain() {
+    shell("kill -KILL $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\")");
     assertThat(client.pings(server)).isTrue();
+    site.rack().attachWith("hv-0", "--limits-only");
+    assertThat(site.vm("t", "later", "10.0.1.4", "hv-0", ALL_OUT).pings(server)).isTrue();
   }
 
   @ParameterizedTest

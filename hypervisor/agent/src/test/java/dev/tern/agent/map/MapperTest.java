@@ -1,0 +1,61 @@
+package dev.tern.agent.map;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.agent.ovs.Interface;
+import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap.Entry;
+import dev.tern.universal.Seat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class MapperTest {
+  private static final long MARK = Seat.mark("port");
+  private static final long OWN_TAP = 0xfe_54_00_00_00_0aL;
+  private static final long OTHER_TAP = 0xfe_54_00_00_00_0bL;
+
+  private final Mapper mapper = new Mapper();
+
+  private static Interface row(String type) {
+    return new Interface("row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "");
+  }
+
+  private static SwitchPort port(long mac, boolean down) {
+    return new SwitchPort(1, "vnet0", mac, false, down);
+  }
+
+  private Set<Entry> entries(Interface row, SwitchPort port) {
+    return mapper.entries(List.of(row), Map.of(1, port), _ -> true, Set.of());
+  }
+
+  @Test
+  void aDeviceCountsOnlyByALabelThatWasReadAfterItCameUp() {
+    Map<Integer, SwitchPort> ports = Map.of(1, port(OWN_TAP, false));
+    assertThat(mapper.entries(List.of(row("")), ports, _ -> false, Set.of())).isEmpty();
+
+    Set<Entry> mapped = mapper.entries(List.of(row("")), ports, _ -> true, Set.of());
+    assertThat(mapped).containsExactly(new Entry(1, MARK, OWN_TAP));
+    assertThat(mapper.entries(List.of(row("")), ports, _ -> false, mapped)).isEqualTo(mapped);
+  }
+
+  @Test
+  void aDeviceThatIsDownOrHasVanishedDoesNotCountUnlessTheSwitchMadeIt() {
+    assertThat(entries(row(""), port(OWN_TAP, true))).isEmpty();
+    assertThat(entries(row(""), port(0, false))).isEmpty();
+
+    Entry internal = entries(row("internal"), port(0, true)).iterator().next();
+    assertThat(internal.fits(port(0, true))).isTrue();
+    assertThat(internal.fits(new SwitchPort(1, "stranger", 0, false, true))).isFalse();
+  }
+
+  @Test
+  void aMacThatLooksLikeLibvirtsCountsAgainstADeviceOnlyIfTheRowHasHadItsOwnTap() {
+    assertThat(entries(row(""), port(OTHER_TAP, false))).hasSize(1);
+    assertThat(entries(row(""), port(OWN_TAP, false))).hasSize(1);
+    assertThat(mapper.entries(List.of(row("")), Map.of(), _ -> true, Set.of())).isEmpty();
+    assertThat(entries(row(""), port(OTHER_TAP, false))).isEmpty();
+    assertThat(entries(row(""), port(OWN_TAP, false))).hasSize(1);
+  }
+}
