@@ -69,6 +69,8 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [work](work.md) | One measure of work; budgets and turns in place of limits on requests |
 | [bullies](bullies.md) | Cheap subnet moves and prices; what still bounds the times beside bullies |
 | [queues](queues.md) | Fair queues in place of turns and prices; measuring work afterwards; the baton for large changes |
+| [true-cost](true-cost.md) | Counting large changes in the state machine in place of guessing; a queue sized by the measured drain; sharing connections |
+| [request-path](request-path.md) | Where the HTTP threads spend their time, and what was cut |
 | [cost-of-isolation](cost-of-isolation.md) | Alternating runs against 0.2.0; a fault that a fix brought |
 | [forwarding-tests](forwarding-tests.md) | Testing with real TCP/IP stacks, and on the kernel datapath |
 | [wrong-switches](wrong-switches.md) | A swap by cookie; the driving replica monitors its switch |

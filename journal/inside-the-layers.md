@@ -149,8 +149,8 @@ and then uses a **catalog**: the resources after one group, which never changes.
 ## Admission
 
 Before the log, a change may wait in [its tenant's queue](../docs/architecture.md#queues). Every input controller measures each change's work as it
-applies it, so all know each tenant's use without reports. Changes that may be large enter the log one at a time, under a baton that is asked
-for through the log. [Queues](queues.md#what-is-bounded) lists each bound, and who waits for it.
+applies it, so all know each tenant's use without reports. The state machine counts large changes against a logged budget, and defers
+those that find it used up. [True cost](true-cost.md#what-is-bounded) lists each bound, and who waits for it.
 
 ## Invariants
 

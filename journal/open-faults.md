@@ -8,13 +8,14 @@ No run has shown a lost change, or a table that is not a prefix. This page lists
 | --- | --- |
 | A switch whose round trip suddenly rises to about a second can pass the 10 s bound, with no 429 | [separate-machines](separate-machines.md) |
 | If a switch lately answered late, and its driver alone is cut off from it, the twin waits up to 6 s. An edit by hand is unseen meanwhile. This was found by reading, and has no test | the same |
-| By arithmetic, a cluster that suddenly drops below 800 changes a second can pass 10 s for the 8,000 that it has accepted | [takeovers](takeovers.md) |
+| By arithmetic, a cluster that is at its capacity, and suddenly drops to a quarter of it, can pass 10 s for what it has accepted | [true-cost](true-cost.md) |
+| Changes of up to 100 rules for a switch are not counted against it, so a stream of them can outrun one slow switch with no 429. Until an upgrade from 0.3.0 is finished, no change is | the same |
 | After a flush by hand, a stalled replica can fill the switch with an older group, whole, before it is brought up to date | [audit](audit.md) |
 | Old copies of most disks, on machines that also rebooted, start no new history. Nor does a forced recovery in the middle of an upgrade. A clock that is set back can repeat numbers | [new-history](new-history.md) |
 | A cursor that holds a stuck change gets 410 once all input controllers have restarted together. After such a restart with a dead switch, the status gives `installed: 0` as a lower bound | [true-answers](true-answers.md) |
 | `up` does not notice an internal device that is set down. Nobody reports a guard that is not running | [seats](seats.md) |
 | A guest that fills the second half of the connection table before it is counted is not limited in time | [ordinary-hypervisors](ordinary-hypervisors.md) |
-| Of eight simultaneous moves of 19,900 ports on the same switches, two or three get a 429. Operators share one queue for floods | [queues](queues.md) |
+| Of eight simultaneous moves of 19,900 ports on the same switches, those that could not end within 7 s get a 429: five on 8 cores. While the HTTP threads stay behind, all operators are refused alike | [true-cost](true-cost.md) |
 | `tern check` cannot judge a cluster after a forced recovery, as it needs every group from the first | |
 
 ## Speed
@@ -32,4 +33,4 @@ No run has shown a lost change, or a table that is not a prefix. This page lists
 - No test covers overload among a minority of switches that the leading replica has left to its twin. It does not count towards refusing.
 - The audit does not try `up`, seats or forced recovery. Only their own tests do.
 - The systemd units, the guard's included, have never run under systemd. `tools/kernel-test` was not run whole on this release, only some of its cases.
-- Admission is about 1,650 lines, against an aim of 960, and has more limits than before. Main source grew by about 3,700 lines since `d01a660`.
+- Admission is about 1,640 lines without the estimates that old logs need. That is 400 more than in 0.3.0, where fewer were wanted. Main source grew by about 3,700 lines since `d01a660`.

@@ -46,7 +46,9 @@ public record BenchReport(
   }
 
   private double worstMs() {
-    return Math.max(check.install().worstMs(), honest == null ? 0 : honest.worstMs());
+    // An overload is meant to be refused, and its generator then holds changes back.
+    Latency install = scenario == Scenario.OVERLOAD ? check.fromAcceptedSending() : check.install();
+    return Math.max(install.worstMs(), honest == null ? 0 : honest.worstMs());
   }
 
   /** Whether every change was saved, and the p99 of their install times is under a limit. */
@@ -109,8 +111,10 @@ public record BenchReport(
             : "")
         + (scenario == Scenario.OVERLOAD
             ? format(
-                "%.0f saved a second; refusals p50 %.0f ms, p99 %.0f ms; ",
+                "%.0f saved a second; from the accepted sending p99 %.0f ms, worst %.0f ms; refusals p50 %.0f ms, p99 %.0f ms; ",
                 load.perSecond() * load.saved() / load.changes(),
+                check.fromAcceptedSending().p99Ms(),
+                check.fromAcceptedSending().worstMs(),
                 load.refusal().p50Ms(),
                 load.refusal().p99Ms())
             : "")

@@ -120,6 +120,11 @@ public record CheckReport(
         timings.encode());
   }
 
+  /** Install time without the time that a change spent unsent, or being refused. */
+  public Latency fromAcceptedSending() {
+    return named(Timings.ACCEPTED);
+  }
+
   /** Joins the reports of one run, which must cover different switches and generators. */
   public static CheckReport merge(List<CheckReport> reports) {
     var violations = new TreeMap<Promise, Violations>();
@@ -146,9 +151,13 @@ public record CheckReport(
 
   /** Install time by nearness to the bullies. Their own changes are in no other figure. */
   public Latency install(Neighbours near) {
+    return named(near.label());
+  }
+
+  private Latency named(String histogram) {
     var timings = new Timings();
     timings.add(histograms, List.of());
-    return timings.latency(near.label());
+    return timings.latency(histogram);
   }
 
   /** The mean number of switches that a measured change touched. */
