@@ -75,6 +75,7 @@ final class Answers {
   private final Int2LongOpenHashMap bytesByTenant = new Int2LongOpenHashMap();
   private final ByteBuf open = Unpooled.buffer(PAGE_BYTES);
   private final ByteBuf scratch = Unpooled.buffer();
+  private final long mostBytes;
   private long openNumber = 1;
   private long openedAt;
   private long writtenAt;
@@ -90,6 +91,14 @@ final class Answers {
 
   /** Keeps the compiler from dropping the reads that fetch memory. */
   long touched;
+
+  Answers() {
+    this(MOST_BYTES);
+  }
+
+  Answers(long mostBytes) {
+    this.mostBytes = mostBytes;
+  }
 
   /**
    * Moves the clock to a log entry's time, and forgets a little of what has expired. It steps back
@@ -207,10 +216,9 @@ final class Answers {
   private boolean isFull(Access caller) {
     boolean all = level < FeatureLevel.GUESTS;
     if (caller.isOperator()) {
-      return (all ? bytes : excess) >= MOST_BYTES;
+      return (all ? bytes : excess) >= mostBytes;
     }
-    return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess)
-            >= MOST_BYTES / 2
+    return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess) >= mostBytes / 2
         || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
   }
 

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,11 @@ public final class Catalog implements Resources {
     return owner == null
         ? List.of()
         : Stream.concat(Stream.of(owner), store.holdings(tenant).all().stream()).toList();
+  }
+
+  /** Passes on the key of each switch on which the tenant has a seat. It reads no resource. */
+  public void forEachSwitchOf(int tenant, IntConsumer action) {
+    store.holdings(tenant).estimate().forEachSwitch(RuleEstimate.ANY_GROUP, action);
   }
 
   /** The ports that are bound to a switch, in the order of their keys. */

@@ -131,9 +131,7 @@ record InstallWaits(Installs installs, Configuration configuration) {
   private static List<String> carriers(Catalog catalog, Reach reach, IntPredicate which) {
     IntSet keys = new IntOpenHashSet(reach.switches());
     for (int tenant : reach.tenants()) {
-      for (Resource resource : catalog.resourcesOf(tenant)) {
-        resource.bindings().forEach(at -> keys.add(at.switchKey()));
-      }
+      catalog.forEachSwitchOf(tenant, keys::add);
     }
     return keys.intStream()
         .filter(which)

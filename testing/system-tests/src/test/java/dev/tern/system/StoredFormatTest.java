@@ -14,7 +14,6 @@ import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Ports;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -42,7 +41,8 @@ import tools.jackson.databind.node.ObjectNode;
  * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
  * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
  * kind and field added. Format 4 is format 3 restored, with the same again and two ports that are
- * up. When a format changes, add a folder with tools/make-fixture, and keep the others.
+ * up. Format 5 is format 4 restored, with every kind and field again. When a format changes, add a
+ * folder with tools/make-fixture, and keep the others.
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("testing/system-tests/src/test/resources");
@@ -59,7 +59,9 @@ class StoredFormatTest {
     "3, data",
     "3, backup",
     "4, data",
-    "4, backup"
+    "4, backup",
+    "5, data",
+    "5, backup"
   })
   void stillGivesTheSameResources(int format, String source) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -129,7 +131,7 @@ class StoredFormatTest {
 
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
+  @ValueSource(ints = {2, 3, 4, 5})
   void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
     var written = new ByteArrayOutputStream();
     loaded(format).writeTo(written);
@@ -160,16 +162,12 @@ class StoredFormatTest {
 
   @Test
   void theStoredFoldersHaveEveryKindAndField() {
-    JsonNode stored = Json.MAPPER.createArrayNode().add(expected(3)).add(expected(4));
+    JsonNode stored =
+        Json.MAPPER.createArrayNode().add(expected(3)).add(expected(4)).add(expected(5));
     assertThat(stored.findValuesAsString("kind"))
-        .containsAll(
-            Stream.of(Kind.values())
-                .filter(kind -> kind.level() < FeatureLevel.GUESTS)
-                .map(Kind::toString)
-                .toList());
+        .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =
         Stream.of(Kind.values())
-            .filter(kind -> kind.level() < FeatureLevel.GUESTS)
             .flatMap(
                 kind ->
                     Schema.of(kind)
@@ -177,23 +175,6 @@ class StoredFormatTest {
                         .path("properties")
                         .propertyNames()
                         .stream())
-            .filter(
-                field ->
-                    !List.of(
-                            "mtu",
-                            "dhcp",
-                            "dns_servers",
-                            "host_routes",
-                            "external_network",
-                            "external_ip",
-                            "gateway_switch",
-                            "allowed_address_pairs",
-                            "migrating_to",
-                            "migrated_from",
-                            "labels",
-                            "description",
-                            "locked")
-                        .contains(field))
             .toList();
     assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
   }
