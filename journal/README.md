@@ -83,3 +83,4 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [what-the-user-wrote](what-the-user-wrote.md) | Blanks in files, puts that keep the switch, running guests, labels, and generated clients |
 | [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |
 | [binding](binding.md) | An agent maps labels to interfaces, in place of seating; the windows that remain; probing tunnels |
+| [cheap-groups](cheap-groups.md) | Idle shards owe no marker, standbys work in batches, reports come on demand, and the rest shrinks to 0.5 ms |

@@ -1,8 +1,6 @@
 package dev.tern.confirm;
 
 import dev.tern.node.Shard;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -57,7 +55,7 @@ final class Tier {
   }
 
   final List<Replicas> shards;
-  private final Int2ObjectMap<BitSet> mentions = new Int2ObjectOpenHashMap<>();
+  private final Mentions mentions;
   private final long[] heads;
   private long head = -1;
   private int shardsAtHead;
@@ -68,6 +66,7 @@ final class Tier {
   Tier(int count) {
     shards = IntStream.range(0, count).mapToObj(i -> new Replicas(new Shard(i, count))).toList();
     heads = new long[count];
+    mentions = new Mentions(count);
     Arrays.fill(heads, -1);
     shardsAtHead = count;
   }
@@ -82,19 +81,11 @@ final class Tier {
 
   /** Call when a replica of the shard has begun or ceased to mention the tenant. */
   void index(Replicas replicas, int tenant) {
-    for (Voice voice : replicas.voices) {
-      if (voice.view.mentions(tenant)) {
-        mentions.computeIfAbsent(tenant, _ -> new BitSet(count())).set(replicas.shard.index());
-        return;
-      }
+    boolean mentioned = false;
+    for (int i = 0; i < replicas.voices.size() && !mentioned; i++) {
+      mentioned = replicas.voices.get(i).view.mentions(tenant);
     }
-    BitSet where = mentions.get(tenant);
-    if (where != null) {
-      where.clear(replicas.shard.index());
-      if (where.isEmpty()) {
-        mentions.remove(tenant);
-      }
-    }
+    mentions.set(tenant, replicas.shard.index(), mentioned);
   }
 
   /** Call after each frame about the shard, and when its replicas or their validity change. */
@@ -153,10 +144,7 @@ final class Tier {
   }
 
   private void addMentions(int tenant, BitSet found) {
-    BitSet where = mentions.get(tenant);
-    if (where != null) {
-      found.or(where);
-    }
+    mentions.addTo(found, tenant);
   }
 
   /** The group through which all shards have come by this measure, or 0. */
