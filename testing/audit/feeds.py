@@ -70,7 +70,9 @@ def probe_machine(client, rng):
 
 
 def identity(event):
-    """A change that only deletes has no revision."""
+    """A change that only deletes has no revision. An event for changes that have left the history has no identity."""
+    if not event["ops"]:
+        return None
     return event.get("revision") or f"{event['group']}-{digest(event['ops'])}"
 
 

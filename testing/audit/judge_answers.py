@@ -179,14 +179,30 @@ def minorities(history, verdicts):
                                    call, history.during(call.end))
 
 
+def first_events(feed, pages, verdicts):
+    """Each change's first event, and the changes that are still owed a second. Only over 200 of those excuse a repeat."""
+    first, owed, merged_through = {}, {}, 0
+    for group, name, installed in (event for page in pages for event in page.events):
+        if name is None:
+            owed = {other: since for other, since in owed.items() if since > group}
+            continue
+        due = name not in first or installed and (owed.pop(name, None) or group <= merged_through)
+        verdicts.check("events", "events that were due", bool(due), feed, "revision", name, "again")
+        if name not in first:
+            first[name] = (group, name, installed)
+            if not installed:
+                owed[name] = group
+                if len(owed) > 200:
+                    merged_through = max(merged_through, group)
+    return list(first.values()), owed
+
+
 def events(history, verdicts):
     chains = defaultdict(list)
     for page in history.lines["events"]:
         chains[page.feed, page.chain].append(page)
     for (feed, chain), pages in chains.items():
-        got = [event for page in pages for event in page.events]
-        for revision, count in Counter(event[1] for event in got).items():
-            verdicts.check("events", "events, each given once", count == 1, feed, "revision", revision, count, "times")
+        got, owed = first_events(feed, pages, verdicts)
         if pages[0].tenant:
             for page in pages:
                 if page.events:
@@ -198,6 +214,8 @@ def events(history, verdicts):
         lost = (feed, chain + 1) in chains
         if lost:
             verdicts.notes["events"].append(f"every node answered 410 to feed {feed} {history.during(pages[-1].end)}")
+        else:
+            verdicts.check("events", "feeds that owe no second event", not owed, feed, len(owed), "are owed")
         # A chain that was lost may lack the changes that it was still waiting for.
         sure = {event[0] for page in pages if page.end < pages[-1].end - 61 * SECOND for event in page.events}
         last = max(sure, default=0) if lost else float("inf")

@@ -27,7 +27,7 @@ PROMISES = {
     "status": "the status and traces call no switch good that is not",
     "figures": "a figure in the status is true, or is marked as a bound, or is left out",
     "fair": "beside bullies, a modest tenant is prompt and never refused, and equal bullies get equal shares",
-    "events": "one event for each change, and only a tenant's own",
+    "events": "one event for each change, a second if it was late, and only a tenant's own",
     "evidence": "the record is complete, and no controller died unasked",
 }
 SHOWN = 8

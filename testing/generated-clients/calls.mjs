@@ -11,7 +11,7 @@ const resources = [
   ['network', 'networks', {}],
   ['router', 'routers', {external_network: 'external_network', routes: [{destination: '10.9.0.0/16', nexthop: '10.0.0.9'}]}],
   ['subnet', 'subnets', {network: 'network', router: 'router', cidr: '10.0.0.0/24'}],
-  ['security_group', 'security_groups', {rules: [{direction: 'ingress', protocol: 'tcp', port_min: 22}, {direction: 'egress', protocol: '112'}]}],
+  ['security_group', 'security_groups', {rules: [{direction: 'ingress', protocol: 'tcp', port_min: 22}, {direction: 'egress', protocol: 112}]}],
   ['port', 'ports', {subnet: 'subnet', switch: 'hv-0', security_groups: ['security_group'], locked: true}],
   ['floating_ip', 'floating_ips', {external_network: 'external_network', port: 'port'}],
 ].map(([kind, plural, fields]) => {

@@ -28,7 +28,7 @@ record Cutoff(String tenant, String name, String reason) {
       if (record.kind() == Kind.PORT && before.find(Kind.PORT, record.key()) instanceof Port old) {
         String tenant = before.get(Kind.TENANT, old.tenant()).name();
         String reason =
-            record instanceof ConfigRecord.Put(Port now) ? reason(old, now) : "it is deleted";
+            record instanceof ConfigRecord.Put(Port now) ? reason(old, now) : "would be deleted";
         if (reason != null && up.isUp(new ResourceName(Kind.PORT, tenant, old.name()))) {
           found.add(new Cutoff(tenant, old.name(), reason));
         }
@@ -61,17 +61,17 @@ record Cutoff(String tenant, String name, String reason) {
     if (was == null) {
       return null;
     } else if (is == null) {
-      return "it is unbound";
+      return "would be unbound";
     } else if (!now.enabled()) {
-      return "it is disabled";
+      return "would be disabled";
     } else if (is.switchKey() != was.switchKey()
         && !(old.migratingTo() != null && old.migratingTo().switchKey() == is.switchKey())) {
-      return "it moves to another switch";
+      return "would move to another switch";
     } else if (!Objects.equals(old.ifaceId(), now.ifaceId())) {
-      return "it gets another iface_id";
+      return "would get another iface_id";
     } else if (old.ip() != now.ip()) {
-      return "its address becomes " + Addresses.ip(now.ip());
+      return "would get the address " + Addresses.ip(now.ip());
     }
-    return old.mac() == now.mac() ? null : "it gets another MAC address";
+    return old.mac() == now.mac() ? null : "would get another MAC address";
   }
 }
