@@ -23,7 +23,8 @@ class Order:
         if reply.status == GONE:
             self.next[node] = max(self.next.values())
         elif reply.status == 200 and reply.body["groups"]:
-            groups = [[group["group"], digest(group["changes"]), len(group["changes"]),
+            groups = [[group["group"], digest(group["changes"]),
+                       sum(bool(registers.change_in(change["ops"])) or "unchanged" not in change for change in group["changes"]),
                        locks.writes_in(group), own_changes(group)]
                       for group in reply.body["groups"]]
             client.record.add("groups", node=node, groups=groups)

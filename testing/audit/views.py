@@ -41,7 +41,7 @@ def view(client, node, how, register, index, switch):
                              lambda body: sorted(map(port_fields, own(body)))),
         "a switch's rules": (("GET", f"/v1/switches/{switch}/rules"),
                              lambda body: [fact for fact in map(registers.fact, body["rules"]) if fact and fact[1] != 36]),
-        "trace": (("GET", port + "/trace?to=p01"), lambda body: TRACED.search(body["trace"]["steps"][0]["text"])[1]),
+        "trace": (("GET", port + "/trace?to=p01"), lambda body: TRACED.search(next(step["text"] for step in body["trace"]["steps"] if "text" in step))[1]),
         "dry run": (("PATCH", port + "?dry_run=true", json.dumps({"enabled": False})),
                     lambda body: port_fields(body["resources"][0])),
     }[how]

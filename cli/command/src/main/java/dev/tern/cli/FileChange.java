@@ -50,6 +50,10 @@ final class FileChange {
           op < 0 || op >= sent.size()
               ? null
               : manifest.sourceOf(sent.get(op), problem.path("field").asString(""));
+      if (source == null && refused.status() == 413) {
+        throw new IllegalStateException(
+            refused.getMessage() + "; 'tern apply --in-parts' uses several changes", refused);
+      }
       if (source == null) {
         throw refused;
       }

@@ -96,6 +96,9 @@ record GroupRoutes(
     for (SavedChange saved : changes) {
       saved.change().writeMembers(json.writeStartObject());
       saved.origin().writeTo(json, Access.OPERATOR);
+      if (saved.idle()) {
+        json.writeBooleanProperty("unchanged", true);
+      }
       json.writeEndObject();
     }
     json.writeEndArray();
