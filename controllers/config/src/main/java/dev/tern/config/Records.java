@@ -23,6 +23,7 @@ final class Records {
   }
 
   private static final int ALIGNMENT = 4;
+  private static final int ALWAYS_ALLOWED = 8 << 10;
   private static final int WIDTH = 3;
   private static final int ROOM = 1;
   private static final int LENGTH = 2;
@@ -31,6 +32,9 @@ final class Records {
 
   private byte[] bytes = NO_BYTES;
   private int used;
+
+  /** The lengths of the records, summed. */
+  private int held;
 
   /** For each row its start, room and length. A free row's length is {@code -2 - nextFreeRow}. */
   private int[] rows = NO_ROWS;
@@ -44,6 +48,7 @@ final class Records {
     copy.bytes = bytes.clone();
     copy.rows = rows.clone();
     copy.used = used;
+    copy.held = held;
     copy.rowCount = rowCount;
     copy.free = free;
     copy.size = size;
@@ -71,6 +76,7 @@ final class Records {
 
   void set(int row, byte[] record, int start, int length) {
     int at = WIDTH * row;
+    held += length - Math.max(0, rows[at + LENGTH]);
     if (length > rows[at + ROOM] || 2 * length < rows[at + ROOM]) {
       rows[at + LENGTH] = 0;
       int room = room(length);
@@ -86,9 +92,34 @@ final class Records {
   }
 
   void remove(int row) {
+    held -= rows[WIDTH * row + LENGTH];
     rows[WIDTH * row + LENGTH] = -2 - free;
     free = row;
     size--;
+    if (bytes.length > 4L * held + ALWAYS_ALLOWED) {
+      shrink();
+    }
+  }
+
+  /** Gives back the memory of a tenant that was much larger. Low rows are then used first. */
+  private void shrink() {
+    while (rowCount > 0 && rows[WIDTH * (rowCount - 1) + LENGTH] < 0) {
+      rowCount--;
+    }
+    rows = Arrays.copyOf(rows, WIDTH * rowCount);
+    free = NONE;
+    for (int row = rowCount - 1; row >= 0; row--) {
+      if (rows[WIDTH * row + LENGTH] < 0) {
+        rows[WIDTH * row + LENGTH] = -2 - free;
+        free = row;
+      }
+    }
+    repack(0, 2);
+  }
+
+  /** The bytes that its arrays take. */
+  int footprint() {
+    return bytes.length + Integer.BYTES * rows.length;
   }
 
   /** For a {@link LookAhead}. */
