@@ -142,7 +142,7 @@ class RealSwitchFaultTest {
     List<String> before = rules(server);
     cluster.chaos().restart(List.of(server.node()));
     cluster.cli("up").ok(); // Waits for the wires between the switches.
-    await(() -> rules(server).equals(before));
+    awaitRefilled(before);
     exchange();
   }
 
@@ -178,7 +178,7 @@ class RealSwitchFaultTest {
       assertThat(rules(server)).as(edit.toString()).isEqualTo(before);
     }
     server.ofctl("del-flows", BRIDGE);
-    await(() -> rules(server).equals(before));
+    awaitRefilled(before);
     exchange();
   }
 
@@ -205,6 +205,12 @@ class RealSwitchFaultTest {
     }
     await(() -> rules(server).size() > before.size());
     await(() -> cluster.client().get("/v1/status").path("lagging_switches").isEmpty());
+  }
+
+  /** The agent maps the interfaces just after the rules have come. */
+  private static void awaitRefilled(List<String> before) {
+    await(() -> rules(server).equals(before));
+    await(() -> server.ofctl("dump-flows", BRIDGE, "table=241").contains("actions=output:"));
   }
 
   /** Opens an allowed and a forbidden connection, each looked up in the tables and not a cache. */
