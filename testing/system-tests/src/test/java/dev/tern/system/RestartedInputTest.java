@@ -1,7 +1,6 @@
 package dev.tern.system;
 
 import static dev.tern.input.CheckedApi.put;
-import static dev.tern.input.CheckedApi.strings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.CheckedApi;
@@ -149,7 +148,7 @@ class RestartedInputTest {
       changes(input, 1);
       cursor = follow(cursor, told);
     }
-    assertThat(told).containsOnlyOnce("stuck").hasSize(made).doesNotHaveDuplicates();
+    assertThat(told).containsOnlyOnce("stuck, late").hasSize(made).doesNotHaveDuplicates();
   }
 
   @Test
@@ -164,8 +163,20 @@ class RestartedInputTest {
     cluster.local().start(cluster.select(all));
     cluster.local().awaitReady(cluster.select(all));
     awaitStatus(0, it -> it.path("installed").asLong(0) == stuck - 1);
-    follow(cursor, told);
-    assertThat(told).containsOnlyOnce("stuck").hasSize(made).doesNotHaveDuplicates();
+    cursor = followUntil("stuck, late", cursor, told);
+    assertThat(told).doesNotContain("stuck").hasSize(made).doesNotHaveDuplicates();
+    cluster.local().start(cluster.select("hv-1"));
+    followUntil("stuck", cursor, told);
+    assertThat(told).hasSize(made + 1).doesNotHaveDuplicates();
+  }
+
+  private String followUntil(String wanted, String cursor, List<String> told) {
+    String next = follow(cursor, told);
+    for (int tries = 60; tries > 0 && !told.contains(wanted); tries--) {
+      next = follow(next, told);
+    }
+    assertThat(told).contains(wanted);
+    return next;
   }
 
   /** Reads the feed to its end, at the first controller that has the history. */
@@ -177,7 +188,16 @@ class RestartedInputTest {
             .findFirst()
             .orElseThrow(() -> new AssertionError("no controller knows the cursor"));
     String next = reply.ok().get("cursor").asString();
-    return told.addAll(strings(reply.ok().get("events"), "/ops/0/name"))
+    return told.addAll(
+            reply
+                .ok()
+                .get("events")
+                .valueStream()
+                .map(
+                    event ->
+                        event.at("/ops/0/name").asString("")
+                            + (event.get("installed").asBoolean() ? "" : ", late"))
+                .toList())
         ? follow(next, told)
         : next;
   }
