@@ -111,6 +111,29 @@ def arrive_late(history, arrivals):
     arrivals[min(change.affected)][change.group] = change.sends[0].start + 10 * SECOND + 1
 
 
+@breaks("load-delay", OF_RECORD)
+def never_save_a_change_of_the_load(history, arrivals):
+    loads = history.lines["load"]
+    loads.append(middle(loads)._replace(group=None))
+
+
+@breaks("load-delay", OF_RECORD)
+def answer_the_load_late(history, arrivals):
+    loads = history.lines["load"]
+    loads.append(loads[-1]._replace(answered=loads[-1].answered + 11 * SECOND))
+
+
+@breaks("idempotent", OF_RECORD)
+def give_a_revision_for_nothing(history, arrivals):
+    history.lines["same"][-1].revision += 1
+
+
+@breaks("pending", OF_RECORD)
+def wait_for_nobody(history, arrivals):
+    send = middle(send for send in history.lines["send"] if send.group and send.waited and send.installed)
+    send.installed, send.pending = False, []
+
+
 @breaks("installed", OF_RECORD)
 def say_installed_early(history, arrivals):
     change = middle(change for change in history.order["busy0"] if change.acks and change.acks[0].installed)

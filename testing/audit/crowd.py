@@ -13,7 +13,7 @@ import users
 import views
 from client import Client, Register
 from edits import Editor
-from feeds import Events, Order, Takeovers, poll_status, probe_machine
+from feeds import Events, Order, poll_status, probe_machine
 
 
 class Crew:
@@ -108,8 +108,6 @@ class Crowd:
                            for register in (busy[0], busy[1], self.roaming)])
         self.watchers.add([(partial(poll_status, node=node), 0.15) for node in inputs])
         self.watchers.add([(probe_machine, 0.05)])
-        self.watchers.add([(Takeovers(node["name"]).turn, 0.1)
-                           for node in self.watchers.manifest["nodes"] if node["role"] == "chassis"])
         for _ in range(2):
             self.writers.add([(partial(users.write, choices=busy), 0.15)] * 8
                              + [(partial(users.write, choices=[self.wide]), 2), (users.repeat, 0.05)])
@@ -129,7 +127,7 @@ class Crowd:
         self.writers.add([(locks.race, 0.1), (locks.write, 0.05), (locks.write, 0.05)]
                          + [(partial(locks.read, node=node), 0.05) for node in inputs])
         self.writers.add([(partial(self.editor.turn, switch=name), 1.5) for name in self.edited[2:]])
-        self.writers.add([(users.cycle_token, 0.1)]
+        self.writers.add([(users.cycle_token, 0.1), (users.write_the_same, 0.2)]
                          + [(partial(users.use_revoked, node=node), 0.05) for node in inputs])
 
     def unleash_bullies(self):

@@ -7,10 +7,11 @@
     silent      these switches are paused or dead, from the window's start to its end
     spoilt      this switch's table is wrong, and every input controller has said so
     deleted     this switch is not registered
-    unwatched   no controller reaches any switch
+    overloaded  the cluster is offered more than it can do
     bullied     bullies are at work, and nothing has failed
 """
 
+import json
 import signal
 import threading
 import time
@@ -47,8 +48,9 @@ class Faults:
             (self.each_layer, "slow", "leader", 5),
             (self.pause_each_layer, "leader"), (self.pause_each_layer, "follower"),
             *[(self.lose_roles, *roles) for roles in zip(*(self.rng.sample(lost, 3) for lost in LOST_ROLES))],
-            (self.bully,), (self.spoil_paths,),
-            (self.edit_unseen,), (self.refuse_repair,),
+            (self.bully,), (self.overload,), (self.spoil_paths,), (self.lossy_links,),
+            (self.replace_leader,), (self.replace_lost_disk,),
+            (self.edit_unseen,), (self.edit_in_takeover,), (self.refuse_repair,),
             (self.isolate_leader,), (self.lose_majority,), (self.kill_all, "input"),
             (self.kill_all, "input", "logical", "chassis"),
             (self.both_replicas, "logical"), (self.both_replicas, "chassis"),
@@ -60,7 +62,8 @@ class Faults:
         self.rng.shuffle(cards)
         # Cards are drawn from the end. If time runs out, these have been played, and no promise is left untried.
         cards.sort(key=lambda card: card[0] in (self.bully, self.spoil_paths, self.refuse_repair, self.stall_switches,
-                                                self.isolate_leader, self.lose_data))
+                                                self.isolate_leader, self.lose_data, self.overload, self.lossy_links,
+                                                self.replace_leader, self.replace_lost_disk, self.edit_in_takeover))
         named = [(" ".join([card[0].__name__, *map(str, card[1:])]), partial(*card)) for card in cards]
         return [card for card in named if not only or any(word in card[0] for word in only)]
 
@@ -159,15 +162,81 @@ class Faults:
         time.sleep(5)
         self.chaos("mend", "controllers")
 
+    def lossy_links(self):
+        """One controller of each layer is far away, and loses one packet in twenty."""
+        nodes = self.one_of_each("leader")
+        self.chaos("delay", *nodes, "--delay", "50ms")
+        self.chaos("lose", *nodes, "--loss", 5)
+        time.sleep(PAST_THE_BOUND)
+        self.chaos("mend", *nodes)
+
+    def overload(self):
+        """Every logical controller runs a tenth of the time, under the bullies. Halfway, the leader dies."""
+        leader = self.cluster.leader()
+        death = threading.Timer(PAST_THE_BOUND / 2, self.cluster.signaller(leader), [signal.SIGKILL])
+        with self.window("overloaded"):
+            bullies = self.crowd.unleash_bullies()
+            try:
+                death.start()
+                self.chaos("slow", "logical:all", "--for", f"{PAST_THE_BOUND}s")
+                death.join()
+            finally:
+                bullies.stop()
+        self.chaos("kill", leader, "--for", "1ms")
+
+    def set_members(self, *names):
+        self.client.require(self.rng, "PUT", "/v1/members", {"members": names})
+
+    def replace_leader(self):
+        """It is removed and goes on running, and then joins again with an empty disk."""
+        leader, *others = self.inputs()
+        self.set_members(*others)
+        with self.window("minority", [leader]):
+            time.sleep(3)
+        self.chaos("wipe", leader, "--for", "1ms")
+        self.cluster.await_ready([leader], "/healthz")
+        self.set_members(leader, *others)
+
+    def replace_lost_disk(self):
+        """The leader dies while the new member joins. When it has joined, the third loses its disk too."""
+        leader, lost, third = self.inputs()
+        self.chaos("wipe", lost)
+        self.set_members(leader, third)
+        self.chaos("mend", lost)
+        self.cluster.await_ready([lost], "/healthz")
+        death = threading.Timer(self.rng.uniform(0, 0.5), self.cluster.signaller(leader), [signal.SIGKILL])
+        with self.outage():
+            death.start()
+            self.client.api.call(leader, "PUT", "/v1/members", json.dumps({"members": [leader, lost, third]}))
+            death.join()
+            self.chaos("kill", leader, "--for", "1ms")
+            self.set_members(leader, lost, third)
+        self.chaos("wipe", third, "--for", "1s")
+
+    def edit_quiet_switches(self):
+        """Nothing else edits these two, so no later edit brings a repair."""
+        for name in self.crowd.edited[:2]:
+            self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+
+    def edit_in_takeover(self):
+        """Each chassis controller in turn stops, and switches are edited before its twin can have stepped in."""
+        for node in self.cluster.names("chassis"):
+            send = self.cluster.signaller(node)
+            send(signal.SIGSTOP)
+            try:
+                self.edit_quiet_switches()
+                time.sleep(3)
+            finally:
+                send(signal.SIGCONT)
+            time.sleep(1)
+
     def edit_unseen(self):
         """Switches are edited while no controller reaches them."""
         chassis = self.cluster.names("chassis")
         with self.outage():
             self.chaos("cut-switches", *chassis)
-            with self.window("unwatched"):
-                for name in self.crowd.edited[:2]:
-                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
-                time.sleep(3)
+            self.edit_quiet_switches()
+            time.sleep(3)
             self.chaos("mend", *chassis)
 
     def refuse_repair(self):
@@ -209,10 +278,9 @@ class Faults:
     def kill_all(self, *roles):
         with self.outage():
             self.chaos("kill", *self.cluster.names(*roles))
-            with self.window("unwatched") if "chassis" in roles else nullcontext():
-                time.sleep(1)
-                for name in self.crowd.edited[:2] if "chassis" in roles else ():
-                    self.crowd.editor.edit(name, self.rng.choice(["stray", "alter", "delete"]))
+            time.sleep(1)
+            if "chassis" in roles:
+                self.edit_quiet_switches()
             self.chaos("mend", *self.cluster.names(*roles))
 
     def both_replicas(self, role):

@@ -1,6 +1,5 @@
 """Copies the committed order from each input controller, follows event feeds, and watches the status."""
 
-import re
 import time
 
 import locks
@@ -9,7 +8,6 @@ from client import digest
 from record import SECOND, now
 
 GONE = 410
-TAKEOVERS = re.compile(r"^tern_chassis_takeovers_total\S* (\S+)", re.MULTILINE)
 
 
 class Order:
@@ -45,20 +43,6 @@ def poll_status(client, rng, node):
         said = {"listed": listed, "own": own.get("group", 0), "lags": {each["name"]: each.get("lag") for each in some},
                 **{name: reply.body.get(name) for name in ("committed", "installed", "at_least", "switches")}}
     client.record.add("status", **reply.fields(), **said)
-
-
-class Takeovers:
-    """Notes when a chassis controller says that it has taken switches over."""
-
-    def __init__(self, node):
-        self.node, self.count = node, 0
-
-    def turn(self, client, rng):
-        page = client.api.call(self.node, "GET", "/metrics")
-        if page.status == 200:
-            before, self.count = self.count, sum(map(float, TAKEOVERS.findall(page.body)))
-            if self.count not in (0, before):
-                client.record.add("takeover", time=page.end)
 
 
 def probe_machine(client, rng):

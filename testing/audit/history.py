@@ -3,7 +3,6 @@
 from collections import defaultdict
 from statistics import mean
 
-from record import SECOND
 from registers import span
 
 
@@ -40,11 +39,6 @@ class History:
 
     def windows(self, state):
         return [window for window in self.lines["window"] if window.state == state]
-
-    def in_takeover(self, time):
-        """Whether an edit may have fallen between one replica's watch and the other's."""
-        return (any(time - 1.5 * SECOND < line.time < time + 2.5 * SECOND for line in self.lines["takeover"])
-                and not any(window.start <= time <= window.end for window in self.windows("unwatched")))
 
     def during(self, time):
         """The last fault to begin before a time, for messages."""

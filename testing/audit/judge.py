@@ -10,6 +10,7 @@ import judge_answers
 import judge_conditions
 import judge_fairness
 import judge_figures
+import judge_load
 import judge_status
 import judge_tables
 import judge_timing
@@ -37,7 +38,7 @@ def with_arrivals(part):
     return lambda history, verdicts: part(history, arrivals, verdicts)
 
 
-PARTS = [*judge_answers.PARTS, *judge_views.PARTS, judge_conditions.judge,
+PARTS = [*judge_answers.PARTS, *judge_views.PARTS, judge_conditions.judge, judge_load.judge,
          *map(with_arrivals, [judge_timing.delays, judge_timing.claims, judge_status.judge,
                               judge_figures.judge, judge_fairness.judge])]
 
@@ -70,6 +71,7 @@ def judge(folder):
     global history, timelines, arrivals
     gc.disable()  # Nothing here is garbage, and a collection in a worker would copy all the evidence.
     history = History(record.read(folder / "audit.jsonl"))
+    history.lines["load"] = judge_load.read(folder)
     timelines, arrivals, verdicts = judge_tables.timelines(history), {}, Verdicts()
     cores = len(os.sched_getaffinity(0))
     with multiprocessing.Pool(cores) as pool:

@@ -82,6 +82,12 @@ def retries(history, verdicts):
             verdicts.check("idempotent", "keys reused for other operations", final[0].status == 409, final[0])
 
 
+def same_puts(history, verdicts):
+    for put in history.lines["same"]:
+        verdicts.check("idempotent", "puts that changed nothing, and kept the revision",
+                       put.revision == history.lines["same"][0].revision, put, history.during(put.end))
+
+
 def refusals(history, verdicts):
     """That a 429 applies nothing is judged with the other outcomes."""
     causes = defaultdict(list)
@@ -212,9 +218,8 @@ def events(history, verdicts):
             due = {number: content[1] for number, content in history.groups.items()}
         counts = Counter(event[0] for event in got)
         lost = (feed, chain + 1) in chains
-        if lost:
-            verdicts.notes["events"].append(f"every node answered 410 to feed {feed} {history.during(pages[-1].end)}")
-        else:
+        verdicts.check("events", "cursors that outlasted every fault", not lost, feed, history.during(pages[-1].end))
+        if not lost:
             verdicts.check("events", "feeds that owe no second event", not owed, feed, len(owed), "are owed")
         # A chain that was lost may lack the changes that it was still waiting for.
         sure = {event[0] for page in pages if page.end < pages[-1].end - 61 * SECOND for event in page.events}
@@ -225,4 +230,4 @@ def events(history, verdicts):
                                feed, "group", group, "has", counts[group], "events for", due.get(group, 0), "changes")
 
 
-PARTS = [evidence, outcomes, retries, refusals, linearizability, tokens, minorities, events]
+PARTS = [evidence, outcomes, retries, same_puts, refusals, linearizability, tokens, minorities, events]

@@ -7,8 +7,8 @@ from record import SECOND
 
 # From the first sending to the last switch, for a tenant on the bullies' switches and for one on others.
 PROMPT = {"beside": 3 * SECOND, "apart": SECOND}
-# docs/api.md: a request that has waited 5 s is refused.
-LONGEST_HOLD = 7 * SECOND
+# docs/api.md: a request is refused after 4.5 s at most.
+LONGEST_HOLD = 5.5 * SECOND
 # Whoever asks first is served first, until the others' requests have arrived.
 SETTLING = SECOND
 
@@ -20,6 +20,12 @@ def judge(history, arrivals, verdicts):
     refused = Counter(history.during(send.end).partition(" into ")[2].rstrip("]") for send in history.lines["send"]
                       if send.status == 429 and history.changes[send.number].register in PROMPT)
     verdicts.notes["fair"].append(f"429s to the modest tenants in the whole run: {dict(refused) or 'none'}")
+    for window in history.windows("overloaded"):
+        for change in history.committed():
+            if change.register.startswith("bully") and change.acks and window.start < change.acks[0].start < window.end:
+                took = installed(change) - change.acks[0].start
+                verdicts.check("bounded-delay", "bullies' changes that were accepted under overload", took <= BOUND,
+                               took / SECOND, "s", change.acks[0], history.during(change.acks[0].start))
     for window in history.windows("bullied"):
         shares, worst = Counter(), Counter()
         for change in history.changes.values():

@@ -58,11 +58,6 @@ def badness(history, arrivals):
 def repairs(history, overdue, verdicts):
     worst = {}
     for wrong in history.lines["wrong"]:
-        if wrong.made < wrong.start:
-            late = wrong.end - wrong.made > NOTICE or wrong.start < wrong.end
-            verdicts.check("repairs", "in a takeover, " + ("left to an audit or the next edit" if late else "repaired in 2 s"), True)
-        if wrong.start == NEVER:
-            continue
         start, slow = wrong.start, wrong.end - wrong.start > NOTICE
         lines = overdue(Bad(wrong.switch, "", wrong.start, wrong.end, 0))
         reported = all(lists(line, wrong.switch) for line in lines)

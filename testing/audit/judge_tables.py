@@ -54,8 +54,7 @@ class Replay:
                 self.write(entry)
                 self.lacking |= edit.how != "stray"
                 if not self.is_right():
-                    spares_version = entry["from"] == entry["to"] != 0
-                    self.spoil(edit.how, entry["time_us"], spares_version and self.history.in_takeover(entry["time_us"]))
+                    self.spoil(edit.how, entry["time_us"])
                 else:
                     self.mend(entry["time_us"])
             else:
@@ -65,18 +64,16 @@ class Replay:
             self.verdicts.check("delivered", "changes at a switch", arrived,
                                 self.switch, "ends at", self.version, "and lacks group", change.group)
         for wanted in self.history.lines["table"]:
-            if wanted.switch == self.switch and not (self.wrong and self.wrong.start == NEVER):
+            if wanted.switch == self.switch:
                 self.verdicts.check("delivered", "last tables equal to the API's rules",
                                     digest(sorted(self.table.values())) == wanted.digest, self.switch)
         return self
 
-    def spoil(self, how, time, may_go_unseen=False):
-        """The time to repair runs from the first edit that must be seen."""
+    def spoil(self, how, time):
+        """The time to repair runs from the first edit."""
         if not self.wrong:
-            self.wrong = SimpleNamespace(switch=self.switch, how=how, made=time, start=NEVER, end=NEVER)
+            self.wrong = SimpleNamespace(switch=self.switch, how=how, start=time, end=NEVER)
             self.wrongs.append(self.wrong)
-        if not may_go_unseen and self.wrong.start == NEVER:
-            self.wrong.how, self.wrong.start = how, time
 
     def mend(self, time):
         if self.wrong:

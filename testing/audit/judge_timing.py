@@ -29,6 +29,8 @@ def delays(history, arrivals, verdicts):
             if outage.start < min(end, start + BOUND) and start < outage.end:
                 start, case = outage.end, "changes during a larger outage, timed from its end"
         refusals = [send.end for send in change.sends if send.status == 429 and start < send.end < end]
+        if overloaded := [time for time in refusals if any(w.start < time < w.end for w in history.windows("overloaded"))]:
+            start, case = max(overloaded), "changes under overload, timed from their last 429 in it"
         verdicts.check("bounded-delay", case, end - start <= BOUND, "change", change.number, "took",
                        (end - start) / SECOND, "s, or", (end - max(refusals, default=start)) / SECOND,
                        "s from the last of", len(refusals), "429s", history.during(start),
@@ -91,6 +93,7 @@ def claims(history, arrivals, verdicts):
         if not installed and getattr(line, "waited", False):
             named = isinstance(line.pending, list)
             complete = lacking <= set(line.pending) if named else line.pending is not None and len(lacking) <= line.pending
+            verdicts.check("pending", "waits that ran out, and blamed some switch", line.pending, line, history.during(line.end))
             left = lacking - span(change.places)
             verdicts.check("pending", ("names" if named else "counts") + (
                 ", with a switch that the change leaves" if left else "" if lacking else ", with no switch lacking it"),

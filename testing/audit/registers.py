@@ -112,7 +112,7 @@ def facts(change, switch, tunnel_ips):
         for address, home in enumerate(switches, subnet + 2):
             result.append((address, 35, f"0a00{address:08x}"))
             if home == switch:
-                result += [(address, 0, ""), (address, 0, ""), (address, 20, "")]
+                result += [(address, 1, ""), (address, 1, ""), (address, 20, "")]
             else:
                 result.append((address, 20, tunnel_ips[home]))
     return sorted(result)

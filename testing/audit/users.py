@@ -107,6 +107,14 @@ def bully(client, rng, register, token):
     client.send(change, client.api.pick(rng), token=token, timeout=12)
 
 
+def write_the_same(client, rng):
+    """The same put for the whole run, never with a key."""
+    reply = client.api.call(client.api.pick(rng), "POST", "/v1/changes", json.dumps(
+        {"ops": [{"op": "put", "kind": "network", "tenant": "audit-tokens", "name": "same"}]}))
+    if reply.status == 200:
+        client.record.add("same", **reply.fields(), revision=reply.body["resources"][0]["revision"])
+
+
 def use_token(client, rng, token, node, expect):
     network = json.dumps({"ops": [{"op": "put", "kind": "network", "tenant": "audit-tokens", "name": "x"}]})
     call = rng.choice([("GET", "/v1/tenants/audit-tokens"), ("POST", "/v1/changes", network)])

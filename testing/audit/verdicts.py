@@ -21,6 +21,7 @@ PROMISES = {
     "never-flushed": "rules that should stay are never removed",
     "delivered": "every saved change reaches every affected switch",
     "bounded-delay": "within 10 s of the first sending",
+    "load-delay": "the load's changes too are saved, and called installed within 10 s",
     "installed": "never said before every affected switch has logged the change",
     "pending": "a wait that ran out names every switch that lacks the change",
     "repairs": "an edited or emptied table is repaired or reported within 2 s, and repaired within 10 s",
