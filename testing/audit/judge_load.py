@@ -23,7 +23,7 @@ def read(folder):
     for path in (folder / "record").glob("client-*.jsonl"):
         with open(path) as file:
             for line in map(json.loads, file):
-                if line["path"].startswith("/v1/changes"):
+                if line.get("path", "").startswith("/v1/changes"):
                     attempts = line["attempts"]
                     saved = next((each for each in attempts if each.get("status") == 200), None)
                     answer = saved and ANSWER.match(saved["answer"])
