@@ -15,8 +15,8 @@ from socket import inet_aton
 BASE = 48 << 24
 GATEWAY_MAC = "027472000000"
 BALLAST_GROUPS = ["b0", "b1", "b2"]
-MARK = re.compile(r"(?:ip_src|ip_dst|arp_spa)=((?:4[89]|5[0-5])\.[\d.]+)"
-                  r"|reg8=0x(3[0-7][0-9a-f]{6})|eth_dst=0a:00:([0-9a-f:]{11})")
+MARK = re.compile(r"ip_dst=((?:4[89]|5[0-5])\.[\d.]+)"
+                  r"|reg8=0x(3[0-7][0-9a-f]{6})|eth_(?:src|dst)=0a:00:([0-9a-f:]{11})")
 # A tunnel's far end, or the MAC in the low 48 bits of an identity.
 DETAIL = re.compile(r"set_field:(?:0x[0-9a-f]*?(?=[0-9a-f]{1,12}->metadata))?([^,]+)->(?:tun_dst|metadata)")
 
@@ -112,7 +112,7 @@ def facts(change, switch, tunnel_ips):
         for address, home in enumerate(switches, subnet + 2):
             result.append((address, 35, f"0a00{address:08x}"))
             if home == switch:
-                result += [(address, 1, ""), (address, 1, ""), (address, 20, "")]
+                result += [(address, 1, ""), (address, 3, ""), (address, 20, "")]
             else:
                 result.append((address, 20, tunnel_ips[home]))
     return sorted(result)
