@@ -103,6 +103,11 @@ public final class EncodedRule {
     }
   }
 
+  /** A rule from {@link Reply.Flows#asListed}, so that it equals the one that was written. */
+  public EncodedRule respelled() {
+    return RuleCodec.respell(bytes);
+  }
+
   /** Appends the body of a flow-mod. Only additions carry the rule's instructions. */
   void writeFlowMod(ByteBuf out, FlowCommand command) {
     ByteBuffer view = ByteBuffer.wrap(bytes);

@@ -48,8 +48,17 @@ public sealed interface Reply
   /** A bundle was opened, committed or discarded. */
   record Bundle(int xid, int bundle, BundleControl done) implements Reply {}
 
-  /** A part of a dump. A rule that was written from a {@link Rule} equals what was written. */
-  record Flows(int xid, List<EncodedRule> rules, boolean more) implements Reply {}
+  /**
+   * A part of a dump.
+   *
+   * @param asListed in the switch's own spelling, which costs only a copy
+   */
+  record Flows(int xid, List<EncodedRule> asListed, boolean more) implements Reply {
+    /** Here a rule that was written from a {@link Rule} equals what was written. */
+    public List<EncodedRule> rules() {
+      return asListed.stream().map(EncodedRule::respelled).toList();
+    }
+  }
 
   /**
    * A part of what one flow-mod or bundle changed, in order, after {@link Messages#monitorFlows}.

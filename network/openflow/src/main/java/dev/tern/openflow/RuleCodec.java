@@ -19,7 +19,7 @@ final class RuleCodec {
   private RuleCodec() {}
 
   static EncodedRule encode(Rule rule) {
-    ByteBuf out = begin(rule.cookie(), 0, rule.table(), rule.priority());
+    ByteBuf out = begin(newBuffer(), rule.cookie(), 0, rule.table(), rule.priority());
     writeMatch(out, rule.match());
     writeInstructions(out, rule.actions());
     if (out.writerIndex() > EncodedRule.MAX_BYTES) {
@@ -38,23 +38,31 @@ final class RuleCodec {
     return new Rule(table, priority, match, readInstructions(in), cookie);
   }
 
-  /**
-   * Reads one entry of a flow dump. A switch has its own order and spelling of fields, so the match
-   * and the instructions are each encoded afresh, or kept as they came if they are beyond us.
-   */
+  /** Copies one entry of a flow dump, with the order and spelling that the switch gave its fields. */
   static EncodedRule readDumped(ByteBuf dump) {
     ByteBuf in = dump.readSlice(dump.getUnsignedShort(dump.readerIndex()));
     int table = in.skipBytes(4).readUnsignedByte();
     int priority = in.skipBytes(1).readUnsignedShort();
     int timeouts = in.readInt();
-    ByteBuf out = begin(in.skipBytes(4).readLong(), timeouts, table, priority);
+    long cookie = in.skipBytes(4).readLong();
+    ByteBuf match = readPadded(in);
+    readPadded(in); // The counters.
+    byte[] bytes = new byte[EncodedRule.MATCH + match.readableBytes() + in.readableBytes()];
+    ByteBuf out = Unpooled.wrappedBuffer(bytes).clear();
+    begin(out, cookie, timeouts, table, priority).writeBytes(match).writeBytes(in);
+    return new EncodedRule(bytes);
+  }
+
+  /** Spells the match and the instructions as Tern does, unless they are foreign. */
+  static EncodedRule respell(byte[] dumped) {
+    ByteBuf in = Unpooled.wrappedBuffer(dumped);
+    ByteBuf out = newBuffer().writeBytes(in, EncodedRule.MATCH);
     ByteBuf match = readPadded(in);
     try {
       writeMatch(out, OpenFlowException.decoding(() -> readMatch(match.duplicate())));
     } catch (OpenFlowException foreign) {
       out.writeBytes(match);
     }
-    readPadded(in); // The counters.
     try {
       writeInstructions(out, OpenFlowException.decoding(() -> readInstructions(in.duplicate())));
     } catch (OpenFlowException foreign) {
@@ -73,8 +81,11 @@ final class RuleCodec {
     out.setShort(start + 2, length).writeZero(-length & 7);
   }
 
-  private static ByteBuf begin(long cookie, int timeouts, int table, int priority) {
-    ByteBuf out = new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 256, Integer.MAX_VALUE);
+  private static ByteBuf newBuffer() {
+    return new UnpooledHeapByteBuf(UnpooledByteBufAllocator.DEFAULT, 256, Integer.MAX_VALUE);
+  }
+
+  private static ByteBuf begin(ByteBuf out, long cookie, int timeouts, int table, int priority) {
     return out.writeLong(cookie).writeInt(timeouts).writeShort(table).writeShort(priority);
   }
 

@@ -59,7 +59,25 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
         adds.add(rule);
       }
     }
-    List<EncodedRule> deletes = unmatched.rest();
+    return replacing(unmatched.rest(), adds);
+  }
+
+  /** The same from a dump in a switch's own spelling, which is decoded only where it differs. */
+  public static Delta fromDump(List<EncodedRule> asListed, List<EncodedRule> after) {
+    var missing = new Unmatched(after);
+    var deletes = new ArrayList<EncodedRule>();
+    for (EncodedRule listed : asListed) {
+      if (!missing.take(listed)) {
+        EncodedRule rule = listed.respelled();
+        if (!missing.take(rule)) {
+          deletes.add(rule);
+        }
+      }
+    }
+    return replacing(deletes, missing.rest());
+  }
+
+  private static Delta replacing(List<EncodedRule> deletes, List<EncodedRule> adds) {
     if (!deletes.isEmpty() && !adds.isEmpty()) {
       Set<EncodedRule.Key> replaced = HashSet.newHashSet(adds.size());
       adds.forEach(rule -> replaced.add(rule.key()));
