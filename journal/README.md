@@ -84,3 +84,5 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [audit-trail](audit-trail.md) | Who changed what; a token that a retry gets again; second events |
 | [binding](binding.md) | An agent maps labels to interfaces, in place of seating; the windows that remain; probing tunnels |
 | [cheap-groups](cheap-groups.md) | Idle shards owe no marker, standbys work in batches, reports come on demand, and the rest shrinks to 0.5 ms |
+| [one-owner](one-owner.md) | A switch belongs to one driver loop, and one update serves many switches |
+| [by-progress](by-progress.md) | A twin steps in when only it gets answers; inherited tables are read; empty switches are reserved |

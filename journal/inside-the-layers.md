@@ -264,13 +264,11 @@ page are [tunable](../docs/tuning.md#chassis-controllers).
 | Part | Runs on | Job |
 | --- | --- | --- |
 | `RuleStore` | the compute loop | Holds each universal rule once. A switch is only its tenants and a digest |
-| `Backlog` | the compute loop | The updates that one switch has not confirmed |
-| `SwitchControl`, `JobChooser` | the compute loop | Follow one switch, and decide its next job |
-| `Twin`, `Lead`, `Duty` | the compute loop | Decide which replica drives which switch |
-| `Pulse` | the compute loop | Measures how quick the node is |
+| `Fleet` | the compute loop | Spreads a replica's switches over the drivers, and puts their word together |
+| `Twin`, `Lead`, `Pulse` | the compute loop | Decide which replica leads |
+| `SwitchControl`, with `Backlog`, `Duty`, `Trust` and `Jobs` | a driver loop | [Owns one switch](one-owner.md): what it lacks, who drives it, and its next job |
+| `Turn`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
 | `Session`, `JobRun` | a driver loop | The connection; translates, merges and sends a bundle |
-| `Usher` | a driver loop | [Seats](#seats) a real switch's interfaces |
-| `JobQueue`, `BundleWindow` | a driver loop | Decide which switch's bundle goes next |
 
 A bundle is [usually one write](one-trip.md), commit included. The compute loop hands each
 update to the switch's driver at once. Updates that arrive while the switch waits, or while a bundle is
@@ -324,7 +322,7 @@ assert absent  table=250
 add            <new>
 ```
 
-A first fill expects no version. In place of the first three it adds and deletes one rule, by which its twin knows it.
+A first fill expects a [reservation](by-progress.md#forward-only-after-a-flush) in place of a version.
 
 An assertion is a modify that names a group which cannot exist, so it fails if any rule matches. A foreign rule
 in table 250 therefore stops bundles until it is removed, and never lets a stale one through. Open vSwitch would
@@ -336,7 +334,7 @@ the connection has accepted every rule's shape and the bundle is [sealed](one-tr
 | a version whose digest fits the backlog | sends the merged backlog. If that cancels out it still moves the version, since a paused peer may hold a bundle that stops in between |
 | a version whose digest does not fit | dumps the table and sends the difference (a resync) |
 | a version newer than the replica's last group | waits |
-| no version | asks the leader for its commit point, computes up to it, and resyncs. With no leader the switch stays as it is |
+| no version | reserves the switch, asks the leader for its commit point, computes up to it, and resyncs. With no leader the switch stays as it is |
 | another cluster's version | does nothing until the switch's `adopt_from` names that cluster; then as for no version |
 | an older release's version | resyncs. If that release writes first, it sends an empty bundle that only takes over the version, and resyncs again |
 | a newer release's version | does nothing |
@@ -360,9 +358,9 @@ by the switch itself, and repaired with a resync. Until then no change to its te
 | The monitor may have missed something | The replica |
 | --- | --- |
 | after connecting, unless its twin serves the switch | resyncs before it confirms anything |
-| when its monitor starts, after a takeover or hand-back | reads the version, which shows a flush. Any other edit in that gap waits for the routine audit |
+| when its monitor starts, after a takeover or hand-back | writes on, and reads the table [behind the writes](by-progress.md#tables-that-nobody-watched), unless the twin watched it to the end |
 | the switch is out of reach for a second, with no monitor in place | resyncs before it confirms anything |
-| an idle switch is silent for 0.5 s after a probe, which it gets each second | reports it, and leaves it to the twin |
+| an idle switch does not answer a probe, which it gets each second | reports it, and has the twin try it |
 
 Open vSwitch has this monitor since 3.0. With an older one the controller logs a warning, and only routine audits find edits.
 
@@ -374,10 +372,10 @@ they serve and have checked. One of them leads, by a term that either may raise.
 | The leader | Its twin takes |
 | --- | --- |
 | closes the link | the lead, at once |
-| is silent, or stays behind in groups, for 70 ms; for up to 1 s if the twin's own bundles are slow | the lead |
+| is silent, or stays behind in groups, for 70 ms; for up to 1 s if it is often late, or the twin's own bundles are slow | the lead |
 | stays behind in large parts for 1 to 3 s | the lead |
 | has a delay of twice the twin's plus 8 ms, and over twice what the twin's bundles spend in line | the lead |
-| loses a switch's connection, or gets no answer from it for 80 ms (plus 10 ms for each 400 rules, eight times the usual time of a bundle, and up to 6 s if the switch's last answers were late) | that switch |
+| loses a switch's connection, or gets no answer from it while [the twin does](by-progress.md#one-switch) | that switch |
 
 A node's delay is the best of its last 16 echoes from switches picked at random, plus the upper quartile of its ticks' lateness.
 Once the first replica has been as good for a second it takes the lead back, and 1,600 switches a second. One that was relieved for its delay
