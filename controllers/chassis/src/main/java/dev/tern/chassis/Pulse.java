@@ -111,7 +111,7 @@ final class Pulse {
     long own = pathNanos + seldomLateNanos;
     return steadyAnswers == PINGS
         && unanswered <= UNSTEADY
-        && delayNanos > slowTrips.often()
+        && delayNanos > slowTrips.often() * 3 / 2
         && delayNanos > Math.max(2 * own + WORTH_A_TAKEOVER_NANOS, 2 * (busyNanos() - pathNanos));
   }
 

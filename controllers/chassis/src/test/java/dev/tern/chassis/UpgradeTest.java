@@ -118,6 +118,16 @@ class UpgradeTest {
   }
 
   @Test
+  void anEditJustAfterASwitchIsTakenOverIsRepairedAtOnce() {
+    ModelSwitch machine = bed.machine(2);
+    bed.startNewerTier("new", 2);
+    bed.until(() -> takenOver(machine));
+    EncodedRule lost = machine.rules().iterator().next();
+    machine.deleteByHand(lost);
+    assertThat(bed.world.runUntil(() -> machine.rules().contains(lost), ofMillis(30))).isTrue();
+  }
+
+  @Test
   void anOlderControllerThatWakesCannotWrite() {
     SimHost old = bed.hosts.get("chassis-0");
     ModelSwitch machine = bed.machine(2);

@@ -506,7 +506,7 @@ final class SwitchControl implements Session.Listener {
     Cover twins = duty.twinsCover(sector.twin);
     boolean answers = session != null && !stalled();
     if (session != null && monitor.wanted()) {
-      if (author.anotherRelease()) {
+      if (author.anotherRelease() && jobs.idle()) {
         monitor.stop(session, null);
       } else if (!duty.driving() && answers && twins.vouches()) {
         monitor.stop(session, monitor.inPlace() && trust.checked() ? twins : null);
