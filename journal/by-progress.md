@@ -21,7 +21,7 @@ The driver cannot tell a slow switch from a lost path. The twin can, by trying.
 2. The twin sends the switch echoes. It steps in once it has two answers, and the driver is still stalled a while after the first.
 
 A switch that is slow or paused answers both or neither, so it stays. A switch that wakes answers both at once, so the while is as long as the first answer took,
-from 30 to 400 ms, or three times what round trips often take, up to 500 ms. A large bundle has an echo after each chunk of 60 KB, so a switch that is working
+from 30 to 400 ms, or four times what round trips often take, up to 500 ms. A large bundle has an echo after each chunk of 60 KB, so a switch that is working
 on it keeps answering. One chunk may take 250 ms. No wait depends on the size of the bundle.
 
 | Weighed, and not built | Why not |
@@ -32,11 +32,11 @@ on it keeps answering. One chunk may take 250 ms. No wait depends on the size of
 
 ## A whole shard
 
-The twin's patience is three times how late the leader *often* is: the upper quartile of the peaks of its silence and lag, by the quarter second, over five seconds.
+The twin's patience is about four times how late the leader *often* is: the upper quartile of the peaks of its silence and lag, by the quarter second, over five seconds.
 Only delays that passed by themselves count, so an outage does not slow the next failover. It lies between 70 ms and 1 s.
 A twin whose own switches have stopped answering waits the full second. A leader is relieved for its delay only if its best round trip is worse than the twin's slow ones.
 
-`BusyTwinsTest.jitterChangesNoHands` delays every host by 20 to 100 ms a twelfth of the time. After five seconds of learning, no switch changes hands.
+`BusyTwinsTest.jitterChangesNoHands` delays every host by 20 to 100 ms a twelfth of the time. After five seconds of learning, no switch changes hands in 400 seeds. With three times the usual lateness, 2 of 300 seeds saw a change.
 It was not run on many machines again. Jitter that sets in suddenly can still move a shard before it has been learnt.
 
 ## Tables that nobody watched

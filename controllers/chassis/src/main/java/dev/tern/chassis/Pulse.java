@@ -131,13 +131,13 @@ final class Pulse {
    */
   int twinTicks(long oftenLateTicks) {
     long slow = 5 * Math.max(pathNanos + seldomLateNanos, busyNanos()) / Pace.TICK_NANOS;
-    long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 3 * oftenLateTicks);
+    long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 4 * oftenLateTicks - 2);
     return (int) Math.max(takeoverTicks, Math.min(ticks, MOST_PATIENCE_TICKS));
   }
 
   /** How much longer a switch may be silent for a twin that has said that it is stalled. */
   int switchTicks(long oftenLateTicks) {
     long often = Math.max(oftenLateTicks, slowTrips.often() / Pace.TICK_NANOS);
-    return (int) Math.min(3 * often, MOST_PATIENCE_TICKS / 2);
+    return (int) Math.min(4 * often, MOST_PATIENCE_TICKS / 2);
   }
 }
