@@ -96,7 +96,7 @@ final class Fleet {
   void put(SwitchPut record, DesiredTable table) {
     Post post = postOf(record.key());
     post.sector.put(record, table, loading ? head : -1);
-    post.driver.hurry();
+    post.sector.hurry();
     if (tables.put(record.key(), table) == null) {
       tellOfTwin(record.key());
     }
@@ -116,7 +116,7 @@ final class Fleet {
     if (begun != null) {
       inFlight.add(begun);
       if (writes) {
-        post.driver.hurry();
+        post.sector.hurry();
       }
     }
     return writes && twin.follows();
@@ -181,7 +181,7 @@ final class Fleet {
     TwinWord word = twin.word(cluster, whole());
     for (Post post : posts) {
       post.sector.twinSays(word);
-      post.driver.hurry();
+      post.sector.hurry();
     }
     twin.takeChanges(tables.keySet(), this::tellOfTwin);
     writes = !twin.servesAll();
@@ -269,12 +269,10 @@ final class Fleet {
 
   /** This end of one driver's sector. */
   private final class Post implements Sector.Listener {
-    final Driver driver;
     final Sector sector;
     @Nullable Survey survey;
 
     Post(Driver driver) {
-      this.driver = driver;
       this.sector = driver.addSector(this);
     }
 

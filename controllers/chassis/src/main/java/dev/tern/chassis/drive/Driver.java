@@ -86,9 +86,6 @@ public final class Driver {
   private final List<SwitchControl> toDecide = new ArrayList<>();
   private final Runnable settle = this::settle;
 
-  /** The last group of which it has been given the prompt updates. */
-  long head;
-
   /** When the current batch of work began. */
   long now;
 
@@ -135,17 +132,17 @@ public final class Driver {
     return sectors.getLast();
   }
 
-  /** Has the next flush wake the driver. What only a standby needs can wait for a tick. */
-  public void hurry() {
-    outlet.urgent = true;
-  }
-
-  /** Hands over the batch, if it is urgent. Call it only between groups. */
+  /** Hands over what is urgent. Call it only between groups. */
   public void flush() {
+    long group = listener.head();
+    for (int i = 0; i < sectors.size(); i++) {
+      Runnable batch = sectors.get(i).takeBatch(group);
+      if (batch != null) {
+        post(batch);
+      }
+    }
     if (outlet.urgent) {
       outlet.urgent = false;
-      sectors.forEach(Sector::seal);
-      long group = listener.head();
       long handedAt = loop.nanoTime();
       outlet.work.send(this::beginBatch, () -> took(group, handedAt));
     }
@@ -156,19 +153,19 @@ public final class Driver {
     if (!outlet.ticking) {
       outlet.ticking = true;
       post(() -> tick = next);
-      hurry();
+      sectors.forEach(Sector::hurry);
     }
   }
 
   /** Lets go of every switch. */
   public void close() {
-    post(() -> sectors.forEach(Sector::close));
-    hurry();
+    sectors.forEach(Sector::close);
     flush();
   }
 
-  void post(Runnable task) {
+  private void post(Runnable task) {
     outlet.work.add(task);
+    outlet.urgent = true;
   }
 
   long computedHead() {
@@ -183,7 +180,6 @@ public final class Driver {
   }
 
   private void took(long group, long handedAt) {
-    head = group;
     boolean timed = tick == null && group % Stage.TIMED_ONE_IN == 0;
     settle();
     if (timed) {
@@ -269,13 +265,7 @@ public final class Driver {
   }
 
   void askCommitPoint(LongConsumer then) {
-    ask(
-        () ->
-            listener.askCommitPoint(
-                group -> {
-                  post(() -> then.accept(group));
-                  hurry();
-                }));
+    ask(() -> listener.askCommitPoint(group -> post(() -> then.accept(group))));
   }
 
   void pingAnswered(long tookNanos) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Those switches of one replica that are on one {@link Driver}. The public methods are for the
- * compute loop, and take effect in order with the driver's next batch. The rest runs on the driver.
+ * compute loop, and take effect in order, once the sector is {@linkplain #hurry hurried}. The rest runs on the driver.
  */
 public final class Sector {
   /** Hears from a sector, on the compute loop. */
@@ -44,6 +44,9 @@ public final class Sector {
 
   private final Outlet outlet;
 
+  /** The last group of which it has been given the prompt updates. */
+  long head;
+
   TwinWord twin = TwinWord.NONE;
   int connected;
   private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectOpenHashMap<>();
@@ -53,13 +56,16 @@ public final class Sector {
   private Int2ObjectMap<Cover> covers = new Int2ObjectOpenHashMap<>();
 
   /** The compute loop's end, apart from the fields that the driver writes. */
-  private final class Outlet {
+  private static final class Outlet {
+    List<Runnable> tasks = new ArrayList<>();
+    boolean urgent;
+
     /** The delivery that further switches may join, until anything else is posted. */
     @Nullable Delivery open;
 
     void post(Runnable task) {
       open = null;
-      driver.post(task);
+      tasks.add(task);
     }
   }
 
@@ -114,9 +120,26 @@ public final class Sector {
     return delivery;
   }
 
-  /** The batch is about to leave, so no delivery of it may grow. */
-  void seal() {
+  /** Has the driver's next flush take this sector's tasks. A standby's can wait for a tick. */
+  public void hurry() {
+    outlet.urgent = true;
+  }
+
+  /** The tasks up to the group as one, if they are to go now. */
+  @Nullable Runnable takeBatch(long group) {
+    if (!outlet.urgent) {
+      return null;
+    }
+    List<Runnable> batch = outlet.tasks;
+    outlet.tasks = new ArrayList<>();
     outlet.open = null;
+    outlet.urgent = false;
+    return () -> {
+      for (int i = 0; i < batch.size(); i++) {
+        batch.get(i).run();
+      }
+      head = group;
+    };
   }
 
   public void frontier(int switchKey, long group) {
@@ -146,7 +169,8 @@ public final class Sector {
   }
 
   void close() {
-    switches.values().forEach(this::remove);
+    outlet.post(() -> switches.values().forEach(this::remove));
+    hurry();
   }
 
   /** Gets the table in its place among the updates, unless the switch is dropped first. */
@@ -157,7 +181,7 @@ public final class Sector {
           if (table != null) {
             Fill fill = Fill.of(table, driver.computedHead());
             outlet.post(() -> then.accept(fill));
-            driver.hurry();
+            hurry();
           }
         });
   }

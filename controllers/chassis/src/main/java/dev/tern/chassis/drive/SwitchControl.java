@@ -99,7 +99,7 @@ final class SwitchControl implements Session.Listener {
 
   /** The group that the switch's table stands for. */
   long head() {
-    return Math.min(driver.head, table.frontier);
+    return Math.min(sector.head, table.frontier);
   }
 
   /** The version, if it is known and this cluster wrote it with these rules. */
