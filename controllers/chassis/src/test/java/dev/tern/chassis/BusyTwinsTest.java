@@ -47,9 +47,9 @@ class BusyTwinsTest {
           Duration worst = story.play(ofSeconds(6), ofMillis(50)).getLast();
           assertThat(worst).isLessThan(ofSeconds(3));
           assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
+          assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
           // The busy node says what it serves only once its drivers have worked off their queues.
-          BooleanSupplier handedBack = () -> story.bed.served("chassis-1", false) == 0;
-          assertThat(story.bed.world.runUntil(handedBack, ofSeconds(2))).isTrue();
+          story.bed.until(() -> story.bed.served("chassis-1", false) == 0);
         });
   }
 
