@@ -31,4 +31,67 @@ Only the last was built.
 What the driver lacks, it asks for in the same ordered batches: a whole table for a resync, the commit point, and the twin's word.
 That is what the design costs. The layer did not shrink by the 600 to 900 lines that we had guessed, but grew.
 
-MEASURED
+## Figures
+
+`tern bench` at full size on quiet 32-core virtual machines, for 12 s after 9 or 10 of warm-up, with the checker passing. Each row is one run, and only rows of one machine compare.
+The other layers were changing too. 0.3.0 was not run on these machines, so **the gain of the rewrite by itself was not measured.** On a third machine of the same kind,
+the old chassis layer took 5.4 cores and the p99 was 12.6 ms, beside a floor of 7.6.
+
+| Machine | Drivers; places | p50 / p99, ms | Chassis cores | Of those, drivers; compute | Drivers' sleeps a second |
+| --- | --- | --- | --- | --- | --- |
+| first | 4; 32 | 3.0 / 8.9 | 4.75 | 3.6; 0.9 | 19,600 |
+| | the same, under a profiler | 3.6 / 12.3 | 5.15 | 3.9; 1.0 | 18,000 |
+| | the same, with 2.2 cores stolen | 5.6 / 21.0 | 5.61 | 4.3; 1.0 | 15,100 |
+| | 3; 256 | 3.4 / 11.3 | 4.30 | 3.3; 0.8 | 12,600 |
+| | 2; 32 | 3.4 / 12.2 | 4.10 | 3.0; 0.8 | 6,700 |
+| | 2; 256 | 3.6 / 12.5 | 3.98 | 3.0; 0.8 | 6,400 |
+| second, with lazy replies | **the floor** | 1.5 / 7.6 | 2.69 | | |
+| | 4; 32 | 3.5 / 10.7 | 4.78 | 3.7; 0.9 | 14,700 |
+| | 4; 16 | 3.1 / 10.3 | 4.92 | 3.9; 0.9 | 20,600 |
+| | 3; 96 | 3.8 / 16.9 | 4.41 | 3.4; 0.9 | 10,100 |
+| | 4; 32, not lazy, with 4.7 cores stolen | 7.5 / 41.1 | 5.59 | 4.3; 1.0 | 12,800 |
+
+Four drivers stay the default, since they had the best p99. With a chassis controller paused for 4 s, the worst change took 112 ms and the p99 was 17.6.
+
+The middle half of the changes to over 700 switches, on the second machine, by the slowest node at each stage:
+
+| Mean ms | Computed | At the driver | First bundle of the last sector | Last bundle | Applied | All |
+| --- | --- | --- | --- | --- | --- | --- |
+| Tern | 0.23 | 0.76 | 1.08 | 3.52 | 0.11 | 5.7 |
+| the floor, all such changes | | | | 5.69 | 0.12 | 5.8 |
+
+So a usual wide change is about at the floor here, where the switches' cores set the time. The slowest quarter took 8.1 ms. **The cores are not near it: 1.8 times the floor.**
+
+| A driver's samples, without lazy replies | Share |
+| --- | --- |
+| `send`, which includes waking the switch | 52% |
+| `epoll_wait`, `recv`, waking the compute loop, `TCP_QUICKACK` | 16% |
+| Netty | 11% |
+| Tern, with no method over 1% | 21%, or about 8 µs a bundle |
+
+The kernel's share alone is about the floor's whole cost. What remains is Netty, cache misses, the wake-ups of four drivers for each group, and the compute loop, half of which is in the kernel too.
+
+## Two more changes, not timed by themselves
+
+- **A dump is only copied on the driver.** Each rule used to be decoded and encoded again there, for every audit. Now the comparer does that, for the rules that differ as listed.
+- **A standby's updates go to its driver at the tick,** not in front of the bundles.
+
+## Lazy replies: no gain
+
+`experiments/lazy-replies.patch` has three parts. While no client waits, a driver tells the compute loop of confirmations only at the tick, and naps for up to 3 ms without being
+woken by replies. And each loop reuses one buffer. At full size it cut a quarter of the sleeps, and no cores. Turns of 300 ms within one run agreed:
+
+| A quarter of the size, 1,200 changes a second, on 8 overloaded cores | Drivers' cores | Compute |
+| --- | --- | --- |
+| replies and news at once | 1.067 | 0.438 |
+| news at the tick | 1.078 | 0.439 |
+| and naps | 1.076 | 0.446 |
+| the same, with no reused buffer | 1.076 | 0.433 |
+
+That run's p50 was 26 ms, so a client was often waiting and the test is weak. The likely reason is that a driver wakes for each group anyway, and most replies arrive while it is still sending.
+Two bundles in flight were not built: they pay only with lazy replies. Nor were direct system calls, which would leave TLS on another path.
+
+## Wrong guesses
+
+- That the bookkeeping was most of the gap in cores. Tern's own share of a driver is now a fifth, and the layer still takes 2 cores more than the floor.
+- That a takeover from an older release needed no monitor until it was done. An edit in that gap went unseen, which a test of something else showed by chance.

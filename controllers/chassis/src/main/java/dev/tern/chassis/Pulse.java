@@ -131,7 +131,8 @@ final class Pulse {
    */
   int twinTicks(long oftenLateTicks) {
     long slow = 5 * Math.max(pathNanos + seldomLateNanos, busyNanos()) / Pace.TICK_NANOS;
-    long ticks = unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 4 * oftenLateTicks - 2);
+    long ticks =
+        unanswered > UNSTEADY ? MOST_PATIENCE_TICKS : Math.max(slow, 4 * oftenLateTicks - 2);
     return (int) Math.max(takeoverTicks, Math.min(ticks, MOST_PATIENCE_TICKS));
   }
 

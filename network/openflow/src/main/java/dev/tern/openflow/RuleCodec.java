@@ -38,7 +38,9 @@ final class RuleCodec {
     return new Rule(table, priority, match, readInstructions(in), cookie);
   }
 
-  /** Copies one entry of a flow dump, with the order and spelling that the switch gave its fields. */
+  /**
+   * Copies one entry of a flow dump, with the order and spelling that the switch gave its fields.
+   */
   static EncodedRule readDumped(ByteBuf dump) {
     ByteBuf in = dump.readSlice(dump.getUnsignedShort(dump.readerIndex()));
     int table = in.skipBytes(4).readUnsignedByte();

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Those switches of one replica that are on one {@link Driver}. The public methods are for the
- * compute loop, and take effect in order, once the sector is {@linkplain #hurry hurried}. The rest runs on the driver.
+ * compute loop, and take effect in order, once the sector is {@linkplain #hurry hurried}. The rest
+ * runs on the driver.
  */
 public final class Sector {
   /** Hears from a sector, on the compute loop. */
