@@ -22,7 +22,7 @@ first two rows are the same program. Cores are good to 0.05, and leave out colle
 | with prompt standbys | 4.5 | 2.85 | 0.77 |
 | with a report every millisecond | 4.2 | 3.04 | 0.64 |
 
-The third and fourth rows' times were slow in stages that those variants do not touch, so most of that is the host. Appending directly
+With every commit announced, and with all markers, the turns were slow in stages that those variants do not touch, so most of that is the host. Appending directly
 did show in its own stage: the commit took 1.1 ms in place of 1.5.
 
 | Rest | p50, ms | Of that, waiting for an entry | Input cores |
@@ -63,11 +63,32 @@ and about five wake-ups a group. A client of a follower can hear of its change u
 **Followers publish every 20 ms,** and no longer wake their loop for each group. This was not measured by itself.
 
 **`Tier.index`** keeps its bits in one array. Reading reports at ten times the size, in a small benchmark on busy cores, took 7.2 µs a
-change in place of 8.3. Most of its old cost goes with the reports that are no longer sent.
+change in place of 8.3. That is not enough: on 143 machines at ten times, with 5% of the changes waited for, it was
+still 39% of a thread that was 70% busy. Reports that name only the awaited tenants would remove it, and were not built.
 
-## Where a median change's time goes now
+## Together with the other layers' changes
 
-In µs, from stamps in the same run.
+One run each, of 20 s at full size, with stamps. The floor is from another host of the same kind, and 0.3.0 was not run beside them.
+
+| | p50 / p99 / worst, ms | Cores: input, logical, chassis |
+| --- | --- | --- |
+| the floor | 1.6 / 7.6 | 1.2, 0.3, 2.7 |
+| before this work, on a host that lost 0.9 cores | 6.0 / 17.1 / 34 | 3.5, 0.9, 5.4 |
+| calm | 2.8 / 9.2 / 22 | 2.9, 0.8, 4.8 |
+| calm, with huge pages for code and compilers at a low priority | 2.8 / 9.1 / 20 | 2.9, 0.8, 4.9 |
+| one controller of each layer killed | 4.1 / 55 / 173 | |
+| the same with those options, on a host that lost 1.7 cores | 7.2 / 79 / 211 | |
+| one of each layer paused, with the earlier chassis layer | 4.5 / 84 / 222 | |
+
+The options gained nothing, and were dropped. In the run with kills, the p99 of the six seconds after the three nodes came back was 28 to 70 ms,
+so their return costs more changes their time than their loss does.
+
+**At 20,000 changes a second, from a cold start, that same build collapsed.** The median install took 35 s, most of it in the chassis layer, and the checker failed.
+A smaller overload showed compilers at a sixth of all CPU, and costs that grow with the backlog in the chassis layer's reports and in admission.
+
+## Where a median change's time goes
+
+In µs, from stamps in the run with turns.
 
 | Step | | Step | |
 | --- | --- | --- | --- |

@@ -53,7 +53,7 @@ class SplitGroupTest {
   private void splitAGroup(Role sending, String layer, Role receiving, Service... services)
       throws IOException {
     // While the proxy holds every group, the API must go on taking changes.
- try (var run = new LoadedCluster(dir, "--set=backlog_floor=8000");
+    try (var run = new LoadedCluster(dir, "--set=backlog_floor=8000");
         var proxy = new StreamProxy()) {
       List<Node> receivers = run.cluster.local().nodes(receiving);
       interpose(run.cluster, proxy, layer, receivers, services);
