@@ -1,5 +1,6 @@
 package dev.tern.system.packets;
 
+import dev.tern.system.OnRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.RefusedException;
@@ -123,6 +124,23 @@ class ForwardingTest {
         .contains("reply that only the client remembers", "reply that only the server remembers")
         .contains("odd packet delivered")
         .containsAll(Stream.of(Oddity.values()).map(each -> "odd packet: " + each).toList());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  @OnRequest
+  void appliancesAndIcmpTypesAgreeWithTheModelAndWithTrace(int seed) {
+    var changes = new RandomTenants(new Random(seed), SWITCHES);
+    RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
+    var comparison = new Comparison(client, fabric, new Random(seed));
+    for (int round = 0; round < 20; round++) {
+      for (JsonNode ops : List.of(changes.nextForGuests(), changes.nextForGuests(), changes.next())) {
+        offer(ops).ifPresent(saved -> awaitAllBut("", saved));
+        comparison.observe();
+      }
+      comparison.round();
+    }
+    assertThat(comparison.cases.keySet()).contains("through an appliance", "stale MAC", "allowed only with icmp_type");
   }
 
   @Test

@@ -72,6 +72,11 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
       return port.path("security_groups").valueStream().map(JsonNode::asString).toList();
     }
 
+    /** Its address pairs. The model knows only ranges. */
+    List<String> ranges() {
+      return port.path("allowed_address_pairs").findValuesAsString("ip");
+    }
+
     Datagram.End end(int servicePort) {
       return new Datagram.End(mac(), ip(), servicePort);
     }

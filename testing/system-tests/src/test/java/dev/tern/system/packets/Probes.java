@@ -41,6 +41,9 @@ final class Probes {
     End from =
         new End(
             chance(30) ? peer.mac() : sender.mac(), chance(25) ? peer.ip() : sender.ip(), source);
+    if (!sender.ranges().isEmpty() && chance(3)) {
+      from = new End(from.mac(), pick(FAR), source);
+    }
     return new Datagram(kind, from, new End(mac, ip, service), chance(10) ? random.nextInt(3) : 64);
   }
 

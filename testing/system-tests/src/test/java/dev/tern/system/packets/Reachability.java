@@ -34,7 +34,9 @@ final class Reachability {
     Optional<Arrival> carry(Machine sender, Machine receiver, Datagram packet, String how);
   }
 
-  private final Memories memories = new Memories();
+  private static final int ECHO_REQUEST = 8;
+
+ private final Memories memories = new Memories();
   private final Consumer<String> cases;
   private Intent intent = new Intent(List.of(), List.of());
 
@@ -81,7 +83,7 @@ final class Reachability {
       return dropped("from a disabled port");
     } else if (!packet.from().mac().equals(sender.mac())) {
       return dropped("spoofed MAC");
-    } else if (!packet.from().ip().equals(sender.ip())) {
+    } else if (!packet.from().ip().equals(sender.ip()) && sender.ranges().stream().noneMatch(range -> within(packet.from().ip(), range))) {
       return dropped(packet.kind() == Kind.ARP_REQUEST ? "spoofed ARP" : "spoofed IP");
     } else if (packet.kind() == Kind.ARP_REPLY) {
       return dropped("unasked ARP reply");
@@ -91,13 +93,13 @@ final class Reachability {
       return route(sender, packet, carrier);
     }
     boolean unicast = Integer.parseInt(packet.to().mac().substring(0, 2), 16) % 2 == 0;
-    return owner(sender, sender.network(), packet.to().ip())
-        .filter(_ -> unicast)
-        .or(
-            () ->
-                live(sender, sender.network())
-                    .filter(port -> port.mac().equals(packet.to().mac()))
-                    .findAny())
+    Optional<Machine> addressed = live(sender, sender.network()).filter(port -> port.mac().equals(packet.to().mac())).findAny();
+    Optional<Machine> owner = owner(sender, sender.network(), packet.to().ip()).filter(_ -> unicast);
+    boolean appliance = addressed.filter(port -> !port.ranges().isEmpty()).isPresent();
+    if (owner.isPresent() && !owner.equals(addressed)) {
+      cases.accept(appliance ? "through an appliance" : "stale MAC");
+    }
+    return owner.filter(_ -> !appliance).or(() -> addressed)
         .map(
             receiver ->
                 carrier.carry(
@@ -243,6 +245,8 @@ final class Reachability {
         rules(port)
             .filter(rule -> text(rule, "direction").equals(direction))
             .filter(rule -> !rule.has("protocol") || text(rule, "protocol").equals(protocol))
+            .filter(rule -> rule.path("icmp_type").asInt(ECHO_REQUEST) == ECHO_REQUEST)
+            .filter(rule -> rule.path("icmp_code").asInt(0) == 0)
             .filter(rule -> service >= rule.path("port_min").asInt(0))
             .filter(rule -> service <= rule.path("port_max").asInt(65_535))
             .filter(rule -> !rule.has("remote_cidr") || within(remoteIp, text(rule, "remote_cidr")))
@@ -254,7 +258,7 @@ final class Reachability {
     if (allowing.size() > 1) {
       cases.accept("overlapping rules");
     } else {
-      Stream.of("port_min", "remote_cidr", "remote_group")
+      Stream.of("icmp_type", "port_min", "remote_cidr", "remote_group")
           .filter(allowing.getFirst()::has)
           .forEach(field -> cases.accept("allowed only with " + field));
     }
