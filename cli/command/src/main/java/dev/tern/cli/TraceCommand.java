@@ -63,6 +63,11 @@ final class TraceCommand implements Runnable {
     send("arp", null);
   }
 
+  @Option(names = "--protocol", paramLabel = "P", description = "Send another IP protocol, by name or number.")
+  void protocol(String protocol) {
+    send(protocol, null);
+  }
+
   @Option(names = "--src-port", paramLabel = "N", description = "The TCP or UDP source port.")
   void sourcePort(String port) {
     query.put("src_port", port);
@@ -98,7 +103,7 @@ final class TraceCommand implements Runnable {
   @Override
   public void run() {
     if (query.getOrDefault("protocol", "").contains(",")) {
-      throw new IllegalArgumentException("give only one of --tcp, --udp, --icmp and --arp");
+      throw new IllegalArgumentException("give only one of --tcp, --udp, --icmp, --arp and --protocol");
     }
     try (TernClient api = client.connect()) {
       ResourceName port = new ResourceFinder(api).resolve(Kind.PORT, from, tenant.name);

@@ -40,9 +40,9 @@ final class ActionCodec {
   private static final int ONE_ADDRESS = 1;
 
   /** The headers of a controller action's id and note. The note's own length is added to it. */
-  private static final int ID_PROPERTY = 0x0001_0008;
+  static final int ID_PROPERTY = 0x0001_0008;
 
-  private static final int NOTE_PROPERTY = 0x0003_0004;
+  static final int NOTE_PROPERTY = 0x0003_0004;
 
   /** Where the note starts in a controller action. */
   static final int NOTE_AT = 28;

@@ -108,12 +108,16 @@ final class Shapes {
   }
 
   private static boolean blankNote(ByteBuffer rule, int at) {
-    boolean noted = rule.getChar(at + 8) == ActionCodec.CONTROLLER;
-    if (noted) {
-      int note = at + ActionCodec.NOTE_AT;
-      rule.put(note, new byte[rule.getChar(note - 2) - 4]);
+    if (rule.getChar(at + 8) != ActionCodec.CONTROLLER) {
+      return false;
     }
-    return noted;
+    int note = at + ActionCodec.NOTE_AT;
+    int bytes = rule.getInt(note - 4) - ActionCodec.NOTE_PROPERTY;
+    boolean plain = rule.getInt(note - 12) == ActionCodec.ID_PROPERTY && bytes > 0 && bytes <= rule.getChar(at + 2) - ActionCodec.NOTE_AT;
+    if (plain) {
+      rule.put(note, new byte[bytes]);
+    }
+    return plain;
   }
 
   private static boolean blankField(ByteBuffer rule, int at) {

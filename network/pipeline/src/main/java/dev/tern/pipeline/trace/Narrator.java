@@ -179,7 +179,8 @@ record Narrator(Names names, Port sender) {
   }
 
   private static String service(long protocol, long port) {
-    return protocol == Packets.ICMP ? "icmp" : (protocol == Packets.TCP ? "tcp " : "udp ") + port;
+    var named = new SecurityGroup.Protocol((int) protocol);
+    return named.hasPorts() ? named + " " + port : SecurityGroup.Protocol.NAMES.getOrDefault(named.number(), "protocol " + protocol);
   }
 
   /** Whether an address is looked up for its MAC, not for its security groups. */

@@ -1,5 +1,9 @@
 package dev.tern.pipeline.trace;
 
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.tern.pipeline.Packets;
+import dev.tern.model.SecurityGroup;
 import dev.tern.model.Port;
 import java.util.OptionalLong;
 
@@ -19,11 +23,28 @@ public record Probe(
     int destinationIp,
     int destinationPort,
     int ttl) {
-  /** What kind of packet it is. ARP is a request, and ICMP an echo request. */
-  public enum Protocol {
-    ARP,
-    ICMP,
-    TCP,
-    UDP
-  }
+  /** What kind of packet it is. ARP is a request, and ICMP an echo request. There is one instance of each. */
+  public static final class Protocol {
+    private static final List<Protocol> BY_NUMBER = IntStream.range(0, 256).mapToObj(Protocol::new).toList();
+
+    public static final Protocol ARP = BY_NUMBER.getFirst();
+    public static final Protocol ICMP = BY_NUMBER.get(Packets.ICMP);
+    public static final Protocol TCP = BY_NUMBER.get(Packets.TCP);
+    public static final Protocol UDP = BY_NUMBER.get(Packets.UDP);
+
+    final int number;
+
+    private Protocol(int number) {
+      this.number = number;
+    }
+
+    /** Takes {@code arp}, or an IP protocol's name or number, in any case. */
+    public static Protocol valueOf(String text) {
+      return BY_NUMBER.stream()
+          .filter(each -> each == ARP ? text.equalsIgnoreCase("arp")
+              : text.equals(Integer.toString(each.number)) || text.equalsIgnoreCase(SecurityGroup.Protocol.NAMES.get(each.number)))
+          .findAny()
+          .orElseThrow(() -> new IllegalArgumentException("no such protocol: " + text));
+    }
+}
 }

@@ -75,7 +75,7 @@ final class Reachability {
   }
 
   private static boolean fits(JsonNode rule, Oddity oddity) {
-    return !rule.has("protocol") || (oddity.tcp() && text(rule, "protocol").equals("tcp"));
+    return !rule.has("protocol") || (oddity == Oddity.GRE && text(rule, "protocol").equals("gre")) || (oddity.tcp() && text(rule, "protocol").equals("tcp"));
   }
 
   private Optional<Arrival> send(Machine sender, Datagram packet, Carrier carrier) {
@@ -182,6 +182,8 @@ final class Reachability {
     if (receiver.equals(sender)) {
       return dropped("back to its sender");
     }
+    // An address pair is in no security group.
+    Optional<Machine> member = Optional.of(sender).filter(_ -> packet.from().ip().equals(sender.ip()));
     Datagram first = new Datagram(packet.kind(), packet.to(), packet.from(), 0);
     Optional<String> sendersPeer = memories.peer(sender, first);
     Optional<String> receiversPeer = memories.peer(receiver, first);
@@ -193,7 +195,7 @@ final class Reachability {
       cases.accept("a predecessor's connection");
       return Optional.of(new Arrival(receiver, packet, false))
           .filter(
-              _ -> passes(receiver, false, receiversPeer.isPresent(), packet, Optional.of(sender)));
+              _ -> passes(receiver, false, receiversPeer.isPresent(), packet, member));
     }
     boolean answer = packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK;
     if (answer
@@ -206,12 +208,12 @@ final class Reachability {
     if (leaves && !reply && !answer) {
       memories.sent(sender, packet, receiver);
     }
-    if (!leaves || !passes(receiver, false, reply, packet, Optional.of(sender))) {
+    if (!leaves || !passes(receiver, false, reply, packet, member)) {
       if (reply && !remembers(receiver, sender, first)) {
         // Neither end is sure who opened it, so it may still pass if the sender could have.
         return Optional.of(new Arrival(receiver, packet, false))
             .filter(_ -> passes(sender, true, false, packet, addressee))
-            .filter(_ -> passes(receiver, false, false, packet, Optional.of(sender)));
+            .filter(_ -> passes(receiver, false, false, packet, member));
       }
       boolean known = reply || remembers(sender, receiver, packet);
       return dropped(known ? "revoked connection" : leaves ? "no ingress rule" : "no egress rule");
