@@ -63,7 +63,10 @@ final class TraceCommand implements Runnable {
     send("arp", null);
   }
 
-  @Option(names = "--protocol", paramLabel = "P", description = "Send another IP protocol, by name or number.")
+  @Option(
+      names = "--protocol",
+      paramLabel = "P",
+      description = "Send another IP protocol, by name or number.")
   void protocol(String protocol) {
     send(protocol, null);
   }
@@ -103,7 +106,8 @@ final class TraceCommand implements Runnable {
   @Override
   public void run() {
     if (query.getOrDefault("protocol", "").contains(",")) {
-      throw new IllegalArgumentException("give only one of --tcp, --udp, --icmp, --arp and --protocol");
+      throw new IllegalArgumentException(
+          "give only one of --tcp, --udp, --icmp, --arp and --protocol");
     }
     try (TernClient api = client.connect()) {
       ResourceName port = new ResourceFinder(api).resolve(Kind.PORT, from, tenant.name);

@@ -201,17 +201,25 @@ final class RewriteEstimate {
 
   /** Whether its ports' DHCP rules change, while their other rules may well stay. */
   private static boolean changesOnlyLeases(Subnet old, Subnet now) {
-    return now.dhcp() != null && old.network() == now.network() && old.cidr().overlaps(now.cidr())
-        && !(old.cidr().equals(now.cidr()) && old.gatewayIp() == now.gatewayIp() && old.routed() == now.routed() && old.dhcpOrDefault().equals(now.dhcp()));
+    return now.dhcp() != null
+        && old.network() == now.network()
+        && old.cidr().overlaps(now.cidr())
+        && !(old.cidr().equals(now.cidr())
+            && old.gatewayIp() == now.gatewayIp()
+            && old.routed() == now.routed()
+            && old.dhcpOrDefault().equals(now.dhcp()));
   }
 
-  /** Each port loses a rule and gains one. Any of the tenant's ports on a switch may be one of them. */
+  /**
+   * Each port loses a rule and gains one. Any of the tenant's ports on a switch may be one of them.
+   */
   private void addLeases(Subnet subnet) {
     int ports = store.referrerIds(subnet).size();
     work += 2L * (1 + DISTINCT_WEIGHT) * ports;
     if (2 * ports > FEW) {
       RuleEstimate tenant = store.holdings(subnet.tenant()).estimate();
-      tenant.forEachSwitch(RuleEstimate.ANY_GROUP, at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
+      tenant.forEachSwitch(
+          RuleEstimate.ANY_GROUP, at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
     }
   }
 

@@ -95,10 +95,27 @@ public final class ExtremeTenant {
                   _ -> salt % 2 == 0 ? "delete subnet t/s0" : "delete tenant t");
           case 16 -> repeat("renumber switches", few, i -> node(i, 17 + salt % 10));
           case 17 -> repeat("delete missing", 1, _ -> "delete port t/" + stem + "q1");
-          case 18 -> repeat("change leases", few, i -> "patch subnet t/s0 {dns_servers: ['9.9.9." + (salt + i) + "']}");
-          case 19 -> patchPorts("begin migrations", n, _ -> "migrating_to: 'hv-" + (SWITCHES - 1 - salt % 40) + "'");
-          case 20 -> patchPorts("share addresses", n, i -> "allowed_address_pairs: "
-              + each(10, pair -> "{ip: '10.0.%d.%d', mac: '52:54:00:00:00:%02x'}".formatted(200 + pair + i / 250 * 10, 1 + i % 250, salt)));
+          case 18 ->
+              repeat(
+                  "change leases",
+                  few,
+                  i -> "patch subnet t/s0 {dns_servers: ['9.9.9." + (salt + i) + "']}");
+          case 19 ->
+              patchPorts(
+                  "begin migrations",
+                  n,
+                  _ -> "migrating_to: 'hv-" + (SWITCHES - 1 - salt % 40) + "'");
+          case 20 ->
+              patchPorts(
+                  "share addresses",
+                  n,
+                  i ->
+                      "allowed_address_pairs: "
+                          + each(
+                              10,
+                              pair ->
+                                  "{ip: '10.0.%d.%d', mac: '52:54:00:00:00:%02x'}"
+                                      .formatted(200 + pair + i / 250 * 10, 1 + i % 250, salt)));
           default -> replace("tenant t {cascade: true}", create().ops.toArray(String[]::new));
         };
     if (random.nextInt(5) > 0) {

@@ -148,7 +148,7 @@ record TraceRoutes(
     try {
       return Probe.Protocol.valueOf(text.toUpperCase(Locale.ROOT));
     } catch (IllegalArgumentException _) {
-      throw Call.invalid("protocol", "tcp, udp, icmp or arp", text);
+      throw Call.invalid("protocol", "arp, or an IP protocol's name or number", text);
     }
   }
 

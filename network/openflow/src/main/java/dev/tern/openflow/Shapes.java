@@ -113,7 +113,10 @@ final class Shapes {
     }
     int note = at + ActionCodec.NOTE_AT;
     int bytes = rule.getInt(note - 4) - ActionCodec.NOTE_PROPERTY;
-    boolean plain = rule.getInt(note - 12) == ActionCodec.ID_PROPERTY && bytes > 0 && bytes <= rule.getChar(at + 2) - ActionCodec.NOTE_AT;
+    boolean plain =
+        rule.getInt(note - 12) == ActionCodec.ID_PROPERTY
+            && bytes > 0
+            && bytes <= rule.getChar(at + 2) - ActionCodec.NOTE_AT;
     if (plain) {
       rule.put(note, new byte[bytes]);
     }

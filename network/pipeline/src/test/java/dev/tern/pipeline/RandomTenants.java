@@ -67,13 +67,23 @@ public final class RandomTenants {
     ArrayNode ops = Json.MAPPER.createArrayNode();
     String tenant = pick(TENANTS);
     if (random.nextBoolean()) {
-      patchPort(ops, tenant, random.nextInt(PORTS)).putArray("allowed_address_pairs").addObject().put("ip", pick(List.of("172.16.0.0/12", "8.8.8.0/24")));
+      patchPort(ops, tenant, random.nextInt(PORTS))
+          .putArray("allowed_address_pairs")
+          .addObject()
+          .put("ip", pick(List.of("172.16.0.0/12", "8.8.8.0/24")));
       return ops;
     }
-    ArrayNode rules = op(ops, "put", "security_group", tenant, "group-" + random.nextInt(GROUPS)).putArray("rules");
+    ArrayNode rules =
+        op(ops, "put", "security_group", tenant, "group-" + random.nextInt(GROUPS))
+            .putArray("rules");
     for (String direction : List.of("ingress", "egress")) {
       rules.addObject().put("direction", direction).put("protocol", pick(List.of(6, 17, 47)));
-      rules.addObject().put("direction", direction).put("protocol", 1).put("icmp_type", pick(List.of(0, 8, 8))).put("icmp_code", chance(2) ? null : random.nextInt(2));
+      rules
+          .addObject()
+          .put("direction", direction)
+          .put("protocol", 1)
+          .put("icmp_type", pick(List.of(0, 8, 8)))
+          .put("icmp_code", chance(2) ? null : random.nextInt(2));
     }
     return ops;
   }

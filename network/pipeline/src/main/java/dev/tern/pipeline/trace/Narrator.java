@@ -180,7 +180,9 @@ record Narrator(Names names, Port sender) {
 
   private static String service(long protocol, long port) {
     var named = new SecurityGroup.Protocol((int) protocol);
-    return named.hasPorts() ? named + " " + port : SecurityGroup.Protocol.NAMES.getOrDefault(named.number(), "protocol " + protocol);
+    return named.hasPorts()
+        ? named + " " + port
+        : SecurityGroup.Protocol.NAMES.getOrDefault(named.number(), "protocol " + protocol);
   }
 
   /** Whether an address is looked up for its MAC, not for its security groups. */

@@ -57,7 +57,8 @@ final class Packet {
           .set(MatchField.IP_PROTO, Packets.ICMP)
           .set(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST);
     }
-    return packet.set(MatchField.IP_PROTO, probe.protocol().number)
+    return packet
+        .set(MatchField.IP_PROTO, probe.protocol().number)
         .set(MatchField.TCP_FLAGS, Packets.SYN)
         .set(SOURCE_PORT, probe.sourcePort())
         .set(DESTINATION_PORT, probe.destinationPort());

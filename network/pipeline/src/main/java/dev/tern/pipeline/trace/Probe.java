@@ -1,11 +1,11 @@
 package dev.tern.pipeline.trace;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.tern.pipeline.Packets;
-import dev.tern.model.SecurityGroup;
 import dev.tern.model.Port;
+import dev.tern.model.SecurityGroup;
+import dev.tern.pipeline.Packets;
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * A packet to trace, as the first of its connection.
@@ -23,9 +23,13 @@ public record Probe(
     int destinationIp,
     int destinationPort,
     int ttl) {
-  /** What kind of packet it is. ARP is a request, and ICMP an echo request. There is one instance of each. */
+  /**
+   * What kind of packet it is. ARP is a request, and ICMP an echo request. There is one instance of
+   * each.
+   */
   public static final class Protocol {
-    private static final List<Protocol> BY_NUMBER = IntStream.range(0, 256).mapToObj(Protocol::new).toList();
+    private static final List<Protocol> BY_NUMBER =
+        IntStream.range(0, 256).mapToObj(Protocol::new).toList();
 
     public static final Protocol ARP = BY_NUMBER.getFirst();
     public static final Protocol ICMP = BY_NUMBER.get(Packets.ICMP);
@@ -41,10 +45,14 @@ public record Probe(
     /** Takes {@code arp}, or an IP protocol's name or number, in any case. */
     public static Protocol valueOf(String text) {
       return BY_NUMBER.stream()
-          .filter(each -> each == ARP ? text.equalsIgnoreCase("arp")
-              : text.equals(Integer.toString(each.number)) || text.equalsIgnoreCase(SecurityGroup.Protocol.NAMES.get(each.number)))
+          .filter(
+              each ->
+                  each == ARP
+                      ? text.equalsIgnoreCase("arp")
+                      : text.equals(Integer.toString(each.number))
+                          || text.equalsIgnoreCase(SecurityGroup.Protocol.NAMES.get(each.number)))
           .findAny()
           .orElseThrow(() -> new IllegalArgumentException("no such protocol: " + text));
     }
-}
+  }
 }

@@ -93,17 +93,21 @@ class TracerTest {
   @Test
   void knowsDhcpOtherProtocolsSharedAddressesAndMigrations() {
     saved.accept(Saved.putSwitches(2));
-    saved.accept("""
+    saved.accept(
+        """
         [{'op':'put','kind':'security_group','tenant':'t','name':'gre','rules':[{'direction':'ingress','protocol':47}]},
          {'op':'patch','kind':'subnet','tenant':'t','name':'island','dhcp':false},
          {'op':'patch','kind':'port','tenant':'t','name':'b','security_groups':['gre'],'migrating_to':'hv-1',
           'allowed_address_pairs':[{'ip':'10.0.2.100'}]}]
         """);
-    assertThat(trace("closed", Probe.Protocol.UDP, "255.255.255.255", 67, 64).reason()).startsWith("the hypervisor's agent leases it 10.0.1.");
-    assertThat(trace("alone", Probe.Protocol.UDP, "255.255.255.255", 67, 64).reason()).isEqualTo("subnet island has DHCP off");
+    assertThat(trace("closed", Probe.Protocol.UDP, "255.255.255.255", 67, 64).reason())
+        .startsWith("the hypervisor's agent leases it 10.0.1.");
+    assertThat(trace("alone", Probe.Protocol.UDP, "255.255.255.255", 67, 64).reason())
+        .isEqualTo("subnet island has DHCP off");
     assertThat(trace("a", Probe.Protocol.valueOf("gre"), "10.0.2.100", 64).port()).isEqualTo("b");
     assertThat(trace("a", Probe.Protocol.valueOf("253"), "10.0.2.100", 64).reason())
-        .isEqualTo("no ingress rule of the groups of port b (gre) allows protocol 253 from 10.0.1.2");
+        .isEqualTo(
+            "no ingress rule of the groups of port b (gre) allows protocol 253 from 10.0.1.2");
   }
 
   private Trace trace(String from, Probe.Protocol protocol, String to, int ttl) {
@@ -123,7 +127,8 @@ class TracerTest {
             port.ip(),
             9,
             OptionalLong.empty(),
-            Literals.ip(to), service,
+            Literals.ip(to),
+            service,
             ttl));
   }
 }

@@ -1,6 +1,5 @@
 package dev.tern.system.packets;
 
-import dev.tern.system.OnRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.client.RefusedException;
@@ -13,6 +12,7 @@ import dev.tern.pipeline.RandomTenants;
 import dev.tern.system.Fabric;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
+import dev.tern.system.OnRequest;
 import dev.tern.system.Rack;
 import dev.tern.system.TestCluster;
 import dev.tern.system.packets.Datagram.End;
@@ -134,13 +134,15 @@ class ForwardingTest {
     RandomTenants.TENANTS.forEach(tenant -> install(changes.newTenant(tenant)));
     var comparison = new Comparison(client, fabric, new Random(seed));
     for (int round = 0; round < 20; round++) {
-      for (JsonNode ops : List.of(changes.nextForGuests(), changes.nextForGuests(), changes.next())) {
+      for (JsonNode ops :
+          List.of(changes.nextForGuests(), changes.nextForGuests(), changes.next())) {
         offer(ops).ifPresent(saved -> awaitAllBut("", saved));
         comparison.observe();
       }
       comparison.round();
     }
-    assertThat(comparison.cases.keySet()).contains("through an appliance", "stale MAC", "allowed only with icmp_type");
+    assertThat(comparison.cases.keySet())
+        .contains("through an appliance", "stale MAC", "allowed only with icmp_type");
   }
 
   @Test

@@ -36,7 +36,7 @@ final class Reachability {
 
   private static final int ECHO_REQUEST = 8;
 
- private final Memories memories = new Memories();
+  private final Memories memories = new Memories();
   private final Consumer<String> cases;
   private Intent intent = new Intent(List.of(), List.of());
 
@@ -75,7 +75,9 @@ final class Reachability {
   }
 
   private static boolean fits(JsonNode rule, Oddity oddity) {
-    return !rule.has("protocol") || (oddity == Oddity.GRE && text(rule, "protocol").equals("gre")) || (oddity.tcp() && text(rule, "protocol").equals("tcp"));
+    return !rule.has("protocol")
+        || (oddity == Oddity.GRE && text(rule, "protocol").equals("gre"))
+        || (oddity.tcp() && text(rule, "protocol").equals("tcp"));
   }
 
   private Optional<Arrival> send(Machine sender, Datagram packet, Carrier carrier) {
@@ -83,7 +85,8 @@ final class Reachability {
       return dropped("from a disabled port");
     } else if (!packet.from().mac().equals(sender.mac())) {
       return dropped("spoofed MAC");
-    } else if (!packet.from().ip().equals(sender.ip()) && sender.ranges().stream().noneMatch(range -> within(packet.from().ip(), range))) {
+    } else if (!packet.from().ip().equals(sender.ip())
+        && sender.ranges().stream().noneMatch(range -> within(packet.from().ip(), range))) {
       return dropped(packet.kind() == Kind.ARP_REQUEST ? "spoofed ARP" : "spoofed IP");
     } else if (packet.kind() == Kind.ARP_REPLY) {
       return dropped("unasked ARP reply");
@@ -93,13 +96,19 @@ final class Reachability {
       return route(sender, packet, carrier);
     }
     boolean unicast = Integer.parseInt(packet.to().mac().substring(0, 2), 16) % 2 == 0;
-    Optional<Machine> addressed = live(sender, sender.network()).filter(port -> port.mac().equals(packet.to().mac())).findAny();
-    Optional<Machine> owner = owner(sender, sender.network(), packet.to().ip()).filter(_ -> unicast);
+    Optional<Machine> addressed =
+        live(sender, sender.network())
+            .filter(port -> port.mac().equals(packet.to().mac()))
+            .findAny();
+    Optional<Machine> owner =
+        owner(sender, sender.network(), packet.to().ip()).filter(_ -> unicast);
     boolean appliance = addressed.filter(port -> !port.ranges().isEmpty()).isPresent();
     if (owner.isPresent() && !owner.equals(addressed)) {
       cases.accept(appliance ? "through an appliance" : "stale MAC");
     }
-    return owner.filter(_ -> !appliance).or(() -> addressed)
+    return owner
+        .filter(_ -> !appliance)
+        .or(() -> addressed)
         .map(
             receiver ->
                 carrier.carry(
@@ -183,7 +192,8 @@ final class Reachability {
       return dropped("back to its sender");
     }
     // An address pair is in no security group.
-    Optional<Machine> member = Optional.of(sender).filter(_ -> packet.from().ip().equals(sender.ip()));
+    Optional<Machine> member =
+        Optional.of(sender).filter(_ -> packet.from().ip().equals(sender.ip()));
     Datagram first = new Datagram(packet.kind(), packet.to(), packet.from(), 0);
     Optional<String> sendersPeer = memories.peer(sender, first);
     Optional<String> receiversPeer = memories.peer(receiver, first);
@@ -194,8 +204,7 @@ final class Reachability {
       // An address has left its port. What one end remembers no longer counts for the other.
       cases.accept("a predecessor's connection");
       return Optional.of(new Arrival(receiver, packet, false))
-          .filter(
-              _ -> passes(receiver, false, receiversPeer.isPresent(), packet, member));
+          .filter(_ -> passes(receiver, false, receiversPeer.isPresent(), packet, member));
     }
     boolean answer = packet.kind() == Kind.PONG || packet.kind() == Kind.SYN_ACK;
     if (answer
