@@ -19,6 +19,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | [coming-back](coming-back.md) | Frequent snapshots that share their answers; what else made a restart take 17 s |
 | [state-machine](state-machine.md) | Checking a change against its end state; remembered answers as pages of bytes |
 | [apply-thread](apply-thread.md) | Overlapping cache misses on one thread, against a second thread; the input controllers' collector |
+| [state-as-bytes](state-as-bytes.md) | Each tenant as one array; looking ahead over commands; what a change says that it did |
 | [number-reuse](number-reuse.md) | Confirmations may refuse a change, but never alter an allocation |
 | [overload](overload.md) | Refusing changes by the work that is saved but not yet written |
 | [event-feed](event-feed.md) | A cursor that resumes on any node, and that no dead switch blocks |
