@@ -60,3 +60,44 @@ worth a second hash for each port in the apply thread.
 | **Probe, and list a pair only if each misses the other** | A probe is answered by a rule, so a block in either direction shows at both ends. A dead switch complains of nobody |
 
 A switch probes 8 peers in 3 s, so a block between two hypervisors with 200 peers each takes up to 80 s to show.
+
+## Cost
+
+Both releases ran on a quiet 32-core virtual machine, with 0.4.0 at `28eb242e`. The table has medians of three runs, and their ranges.
+
+```sh
+tools/ovs-bench.py /dev/shm/run --switches 200 --warm-up 200 --rates 100 --seconds 15    # alternately
+testing/hypervisor/stories.py cost --release UNPACKED_RELEASE                            # all six side by side
+```
+
+| | 0.3.0 | 0.4.0 | target |
+| --- | --- | --- | --- |
+| From `add-port` to the first datagram, ms | 58.5 (56.7 to 60.4) | 27.7 (27.4 to 28.4) | 25 |
+| Of that, `ovs-vsctl` itself | 18.0 | 17.2 | |
+| A hypervisor's share of a core, % | 4.55 (4.52 to 4.68) | 3.43 (3.40 to 3.48) | 3 |
+| Cores: all `ovs-vswitchd`, all `ovsdb-server` | 6.08, 0.27 | 5.77, 0.08 | |
+| Cores: all scripts, or all agents | 2.77 | 1.00 | |
+| Cores of the chassis layer | 1.19 | 0.97 | |
+| Install p50, ms | 8.7 (8.6 to 8.9) | 8.2 (7.9 to 8.4) | |
+| Install p99, ms | 20.0 (18.7 to 22.9) | 16.8 (16.4 to 21.4) | |
+| Until an added port is up: p50, p99 | 17.9, 33.4 | 13.4, 27.2 | |
+| The idle agent | | 0.07% of a core, 65 MB | 0.1%, 80 MB |
+
+Both targets were missed. The first was set on a machine where 0.3.0 took 44 ms, and the prototype 20; the ratio is the same here.
+These switches have no wires, so no tunnel was probed. The install times also contain the other changes of 0.4.0.
+
+Seating was expected to explain most of the 1.7 cores by which `ovs-vswitchd` exceeded [0.2.0's](real-switches.md). It does not: only 0.3 went.
+Not isolated, but new: each plugging writes the map, and so makes the switch check its cached verdicts once more, and three connections
+read a table again after an edit. Taking the rule from the monitor's notice would spare those readings. The agents were under a minute
+old, so part of their share is the compiler's.
+
+The idle agent first took 0.25% of a core. A wake-up costs about 0.4 ms in cold code, so all of the cure was fewer of them. By each thread's share
+beforehand: chores when they are due and not each second (0.10%), a pulse every 2 s (0.04%), and no periodic deflation of monitors in the JVM (0.03%).
+
+The plan was to end with less code. The product grew by about 700 lines: the prototype had no upkeep, no probes and no watchdog.
+
+## What was run
+
+With real taps, no datagram crossed tenants in any story of `testing/hypervisor/stories.py` on the user-space datapath, or, but for the
+case above, in those that need no controller on the kernel's. Two upgrades from 0.3.0 lost none of 19,445 datagrams. Under Debian's systemd, with no JDK installed,
+the unit replaced the guard's, and the watchdog restarted a stopped agent.
