@@ -1,6 +1,6 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.drive.Delivery;
+import dev.tern.chassis.drive.InFlight;
 import dev.tern.chassis.drive.Driver;
 import dev.tern.chassis.drive.Sector;
 import dev.tern.chassis.drive.Survey;
@@ -17,7 +17,7 @@ import dev.tern.node.Replica;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -52,7 +52,7 @@ final class Fleet {
   private final List<Post> posts = new ArrayList<>();
   private final int firstPost;
   private final Int2ObjectMap<DesiredTable> tables = new Int2ObjectLinkedOpenHashMap<>();
-  private final List<Delivery> inFlight = new ArrayList<>();
+  private final InFlight inFlight = new InFlight();
 
   private long head;
   private long forgotAt;
@@ -112,12 +112,9 @@ final class Fleet {
   /** Returns whether this replica is expected to write it. */
   boolean updated(int switchKey, Update update) {
     Post post = postOf(switchKey);
-    Delivery begun = post.sector.update(switchKey, update);
-    if (begun != null) {
-      inFlight.add(begun);
-      if (writes) {
-        post.sector.hurry();
-      }
+    post.sector.update(switchKey, update);
+    if (writes) {
+      post.sector.hurry();
     }
     return writes && twin.follows();
   }
@@ -226,11 +223,7 @@ final class Fleet {
         return Progress.COLD;
       }
     }
-    inFlight.removeIf(Delivery::finished);
-    var unconfirmed = new Int2LongOpenHashMap(Math.min(inFlight.size(), 1024));
-    for (Delivery delivery : inFlight) {
-      unconfirmed.mergeLong(delivery.update().tenant(), delivery.update().group(), Math::min);
-    }
+    Int2LongMap unconfirmed = inFlight.firstGroups();
     store.waiting().addFirstGroups(unconfirmed);
     return new Progress(cluster, head, Math.min(head, oldestUnwritten - 1), unconfirmed, forgotAt);
   }
@@ -273,7 +266,7 @@ final class Fleet {
     @Nullable Survey survey;
 
     Post(Driver driver) {
-      this.sector = driver.addSector(this);
+      this.sector = driver.addSector(inFlight, this);
     }
 
     @Override

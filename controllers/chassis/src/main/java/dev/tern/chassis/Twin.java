@@ -174,8 +174,17 @@ final class Twin {
     }
   }
 
+  /** The switches that this replica drives, less those that a leading twin has taken from it. */
   int ownDriven() {
-    return own.driven;
+    if (follows() || own.driven == 0) {
+      return own.driven;
+    }
+    return (int)
+        own.byKey
+            .keySet()
+            .intStream()
+            .filter(key -> own.of(key).drives() && !cover(key).serves())
+            .count();
   }
 
   /** Names each switch about which the twin's word may have changed since the last call. */

@@ -47,8 +47,7 @@ class BusyTwinsTest {
           assertThat(worst).isLessThan(ofSeconds(3));
           assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
-          // The busy node says what it serves only once its drivers have worked off their queues.
-          story.bed.until(() -> story.bed.served("chassis-1", false) == 0);
+          assertThat(story.bed.served("chassis-1", false)).isZero();
         });
   }
 

@@ -33,6 +33,10 @@ public record Cover(Kind kind, int monitor) {
     return kind != Kind.NONE && kind != Kind.HANDED_OVER;
   }
 
+  public boolean serves() {
+    return kind == Kind.SERVES || kind == Kind.VOUCHES;
+  }
+
   boolean vouches() {
     return kind == Kind.VOUCHES;
   }

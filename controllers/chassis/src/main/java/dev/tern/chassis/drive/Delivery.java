@@ -7,8 +7,9 @@ import java.util.Arrays;
  * An update, and those of its switches that are in one {@link Sector}. The compute loop counts it
  * as in flight until each of them has confirmed it, or is reported as lagging.
  */
-public final class Delivery implements Runnable {
+final class Delivery implements Runnable {
   final Update update;
+  final InFlight.Step step;
   private final Sector sector;
 
   // The compute loop fills these in before it hands the delivery over.
@@ -19,20 +20,10 @@ public final class Delivery implements Runnable {
   long takenAt;
   private int waitingFor;
 
-  /** The compute loop's. */
-  boolean finished;
-
-  Delivery(Sector sector, Update update) {
+  Delivery(Sector sector, Update update, InFlight.Step step) {
+    this.step = step;
     this.sector = sector;
     this.update = update;
-  }
-
-  public Update update() {
-    return update;
-  }
-
-  public boolean finished() {
-    return finished;
   }
 
   void addSwitch(int key) {

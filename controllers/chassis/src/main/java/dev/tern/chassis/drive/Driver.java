@@ -127,8 +127,8 @@ public final class Driver {
   }
 
   /** Adds a replica's sector, before the first flush. */
-  public Sector addSector(Sector.Listener hearer) {
-    sectors.add(new Sector(this, hearer));
+  public Sector addSector(InFlight inFlight, Sector.Listener hearer) {
+    sectors.add(new Sector(this, inFlight, hearer));
     return sectors.getLast();
   }
 

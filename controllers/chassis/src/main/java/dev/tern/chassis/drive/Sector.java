@@ -27,7 +27,7 @@ public final class Sector {
     /** Comes before the end of any delivery that the entry stands in for. Null if all is well. */
     void lagging(int switchKey, @Nullable LaggingSwitch entry);
 
-    /** Some deliveries have been {@linkplain Delivery#finished finished}. */
+    /** Some deliveries have been finished, and have left {@link InFlight}. */
     void progressed();
 
     void surveyed(Survey survey);
@@ -41,6 +41,7 @@ public final class Sector {
   }
 
   final Driver driver;
+  private final InFlight inFlight;
   private final Listener listener;
 
   private final Outlet outlet;
@@ -53,7 +54,7 @@ public final class Sector {
   private final Int2ObjectMap<SwitchControl> switches = new Int2ObjectOpenHashMap<>();
   private final List<SwitchControl> toTick = new ArrayList<>();
   private final List<SwitchControl> toReport = new ArrayList<>();
-  private List<Delivery> finished = new ArrayList<>();
+  private List<InFlight.Step> finished = new ArrayList<>();
   private Int2ObjectMap<Cover> covers = new Int2ObjectOpenHashMap<>();
 
   /** The compute loop's end, apart from the fields that the driver writes. */
@@ -70,7 +71,8 @@ public final class Sector {
     }
   }
 
-  Sector(Driver driver, Listener listener) {
+  Sector(Driver driver, InFlight inFlight, Listener listener) {
+    this.inFlight = inFlight;
     this.driver = driver;
     this.listener = listener;
     this.outlet = new Outlet();
@@ -107,18 +109,14 @@ public final class Sector {
     control.drop();
   }
 
-  /** Returns the delivery that the switch has begun, or null if it has joined the last one. */
-  public @Nullable Delivery update(int switchKey, Update update) {
+  public void update(int switchKey, Update update) {
     Delivery delivery = outlet.open;
-    if (delivery != null && delivery.update.equals(update)) {
-      delivery.addSwitch(switchKey);
-      return null;
+    if (delivery == null || !delivery.update.equals(update)) {
+      delivery = new Delivery(this, update, inFlight.begin(update.tenant(), update.group()));
+      outlet.post(delivery);
+      outlet.open = delivery;
     }
-    delivery = new Delivery(this, update);
     delivery.addSwitch(switchKey);
-    outlet.post(delivery);
-    outlet.open = delivery;
-    return delivery;
   }
 
   /** Has the driver's next flush take this sector's tasks. A standby's can wait for a tick. */
@@ -200,7 +198,7 @@ public final class Sector {
   }
 
   void finished(Delivery delivery) {
-    finished.add(delivery);
+    finished.add(delivery.step);
     driver.hasNews();
     if (delivery.update.group() % Stage.TIMED_ONE_IN == 0 && (twin.follows() || !twin.fit())) {
       Stage.INSTALL.observe(driver.loop.nanoTime() - delivery.takenAt);
@@ -232,11 +230,11 @@ public final class Sector {
     }
     toReport.clear();
     if (!finished.isEmpty()) {
-      List<Delivery> deliveries = finished;
+      List<InFlight.Step> steps = finished;
       finished = new ArrayList<>();
       driver.news.add(
           () -> {
-            deliveries.forEach(delivery -> delivery.finished = true);
+            steps.forEach(inFlight::finish);
             listener.progressed();
           });
     }

@@ -523,7 +523,7 @@ final class SwitchControl implements Session.Listener {
       if (vouched && !trust.vouches() && !trust.wrong()) {
         trust.leftToOthers(true);
       }
-    } else if (twins.vouches() || twins.kind() == Cover.Kind.SERVES) {
+    } else if (twins.serves()) {
       trust.leftToOthers(vouched);
     }
   }
