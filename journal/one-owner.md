@@ -91,6 +91,12 @@ woken by replies. And each loop reuses one buffer. At full size it cut a quarter
 That run's p50 was 26 ms, so a client was often waiting and the test is weak. The likely reason is that a driver wakes for each group anyway, and most replies arrive while it is still sending.
 Two bundles in flight were not built: they pay only with lazy replies. Nor were direct system calls, which would leave TLS on another path.
 
+## A collapse at 20,000 changes a second
+
+The first version collapsed at that rate, with installs of 35 s, where 0.3.0 had a median of 0.6 s. Its compute loops never slept. In a profile of a smaller overload a quarter of
+that loop went on reports, each of which walked every unfinished delivery, so the cost grew with the backlog. `InFlight` now keeps each tenant's first group as deliveries come and go.
+Held parts also got one slice for each turn of the loop, however long the turns were. They now get half of a busy loop.
+
 ## Wrong guesses
 
 - That the bookkeeping was most of the gap in cores. Tern's own share of a driver is now a fifth, and the layer still takes 2 cores more than the floor.

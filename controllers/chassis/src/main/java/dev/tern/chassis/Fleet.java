@@ -1,7 +1,7 @@
 package dev.tern.chassis;
 
-import dev.tern.chassis.drive.InFlight;
 import dev.tern.chassis.drive.Driver;
+import dev.tern.chassis.drive.InFlight;
 import dev.tern.chassis.drive.Sector;
 import dev.tern.chassis.drive.Survey;
 import dev.tern.chassis.drive.TwinWord;
