@@ -452,8 +452,9 @@ final class Admission {
                 ? backlog.own().growthIn(Deadlines.FLOOD)
                 : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
     boolean keeps = !crowded || !(flood || (shedding && !timed));
+long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     for (Payer payer : order) {
-      payer.line.removeIf(waiter -> !keeps(waiter, keeps));
+      payer.line.removeIf(waiter -> !keeps(waiter, keeps, verdictNanos));
       excess += queued(payer, flood);
     }
     if (crowded && excess > 0) {
@@ -470,8 +471,8 @@ final class Admission {
   }
 
   /** Refuses a change that is too old to stay. */
-  private boolean keeps(Waiter waiter, boolean may) {
-    if (!waiter.kept && now - waiter.ask.sinceNanos > Deadlines.VERDICT) {
+  private boolean keeps(Waiter waiter, boolean may, long verdictNanos) {
+    if (!waiter.kept && now - waiter.ask.sinceNanos > verdictNanos) {
       if (!may) {
         lastShedNanos = now;
         refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);

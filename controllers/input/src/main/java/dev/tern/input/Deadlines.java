@@ -46,7 +46,10 @@ final class Deadlines {
   /** By this age a queued change is refused, or else keeps its place until {@link #WAIT}. */
   static final long VERDICT = millis(700);
 
-  /** Nothing drained for this long: there is a stall, which says nothing of the speed. */
+  /** In a flood, a change that others have passed for this long is refused. */
+static final long FLOOD_VERDICT = millis(400);
+
+/** Nothing drained for this long: there is a stall, which says nothing of the speed. */
   static final long STALL = millis(250);
 
   /** How long a queue must be served without a stall before its speed is believed. */

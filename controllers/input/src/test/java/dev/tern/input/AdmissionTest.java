@@ -221,7 +221,8 @@ class AdmissionTest {
         .as("when a failure halves the speed")
         .isLessThan(Deadlines.PROMISE);
     assertThat(Deadlines.UNREAD + Deadlines.BURST).isLessThan(Deadlines.WAIT);
-    assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
+    assertThat(Deadlines.FLOOD_VERDICT).isBetween(Deadlines.FLOOD, Deadlines.VERDICT);
+assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
     assertThat(Deadlines.VERDICT).isBetween(Deadlines.MEASURE + Deadlines.STALL, SECOND);
   }
 
