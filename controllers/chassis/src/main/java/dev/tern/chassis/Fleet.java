@@ -68,9 +68,11 @@ final class Fleet {
 
   /**
    * As of the last tick, the oldest group that waits for its turn on any switch, or that most
-   * switches have yet to write.
+   * switches have yet to write, or that many have owed for seconds.
    */
   private long oldestUnwritten = Long.MAX_VALUE;
+
+  private final Starvation starvation = new Starvation();
 
   Fleet(Context context, RuleStore store, List<Driver> drivers, Position loaded) {
     this.context = context;
@@ -145,18 +147,23 @@ final class Fleet {
   }
 
   /** Judges the twin, which hears how things stand as soon as the drivers have said. */
-  void tick(Pulse pulse) {
+  void tick(Pulse pulse, long nowNanos) {
     twin.judge(cluster, head, whole(), pulse);
     hearTwin();
     long oldest = Long.MAX_VALUE;
     var unwritten = new LongArrayList();
+    var answering = new LongArrayList();
     for (Post post : posts) {
       if (post.survey != null) {
         oldest = Math.min(oldest, post.survey.oldestInLine());
         unwritten.addAll(post.survey.unwritten());
+        answering.addAll(post.survey.answering());
       }
     }
-    oldestUnwritten = Math.min(oldest, median(unwritten));
+    oldestUnwritten =
+        Math.min(
+            Math.min(oldest, median(unwritten)),
+            starvation.oldest(answering, tables.size(), head, nowNanos));
     if (surveysOwed >= 0) {
       reportToTwin(); // A driver is late.
     }

@@ -126,7 +126,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void tick() {
     pulse.tick(context.loop.nanoTime());
-    all.forEach(fleet -> fleet.tick(pulse));
+    all.forEach(fleet -> fleet.tick(pulse, context.loop.nanoTime()));
     long whole = all.getFirst().whole();
     pinger = (pinger + 1) % drivers.size();
     for (int i = 0; i < drivers.size(); i++) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -94,6 +95,20 @@ final class Admission {
     }
   }
 
+  /** A future would wrap any other failure in an exception of its own, with a stack trace. */
+  private static final class Refused extends CompletionException {
+    private static final long serialVersionUID = 1;
+
+    Refused(Response refusal) {
+      super(null, new ApiException(refusal));
+    }
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
   // For any thread.
   private final Map<String, Payer> tenants = new ConcurrentHashMap<>();
   private final Set<String> wide = ConcurrentHashMap.newKeySet();
@@ -105,6 +120,8 @@ final class Admission {
   private final AtomicBoolean serveDue = new AtomicBoolean();
   private volatile long written;
   private volatile boolean crowded;
+  private volatile boolean refusing;
+  private volatile long servedNanos;
   private volatile long readLateSinceNanos;
   private volatile boolean readsLate;
 
@@ -156,8 +173,15 @@ final class Admission {
     floodHoldNanos = MILLISECONDS.toNanos(tuning.get(Tunable.LOG_WAIT_MS));
   }
 
-  /** The 429 for a change that is read too late to be worth parsing, or null. For any thread. */
+  /**
+   * The 429 for a change that is not worth parsing, or null. A controller that refuses changes and
+   * is short of time stops telling operators' changes apart. For any thread.
+   */
   @Nullable Response screen(boolean byOperator, long unreadNanos, long nowNanos) {
+    if (byOperator && refusing && Math.max(unreadNanos, nowNanos - servedNanos) > Deadlines.BUSY) {
+      InputMetrics.BACKLOGGED.inc();
+      return BACKLOGGED;
+    }
     boolean late = unreadNanos > Deadlines.READ_LATE;
     if (late != readsLate) {
       readLateSinceNanos = nowNanos;
@@ -383,6 +407,8 @@ final class Admission {
     crowded = left <= 0;
     room.set(left);
     shed(order);
+    refusing = shedding() && !order.isEmpty();
+    servedNanos = now;
     order.forEach(payer -> payer.hasLine = !payer.line.isEmpty());
     waiting.removeIf(payer -> !payer.hasLine);
     byTicket.values().removeIf(waiter -> expire(waiter, NO_TURN, InputMetrics.TURN));
@@ -452,7 +478,7 @@ final class Admission {
                 ? backlog.own().growthIn(Deadlines.FLOOD)
                 : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
     boolean keeps = !crowded || !(flood || (shedding && !timed));
-long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
+    long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     for (Payer payer : order) {
       payer.line.removeIf(waiter -> !keeps(waiter, keeps, verdictNanos));
       excess += queued(payer, flood);
@@ -521,6 +547,6 @@ long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDI
 
   private static void refuse(Waiter waiter, Response refusal, CounterDataPoint cause) {
     cause.inc(waiter.ask.over.isDone() ? 0 : 1);
-    waiter.completeExceptionally(new ApiException(refusal));
+    waiter.completeExceptionally(new Refused(refusal));
   }
 }

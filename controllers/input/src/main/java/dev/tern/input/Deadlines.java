@@ -31,6 +31,9 @@ final class Deadlines {
   /** Requests that lay unread for this long are late. After a pause the next ones soon are not. */
   static final long READ_LATE = millis(100);
 
+  /** A controller whose threads are this late has no time to spare for what it will refuse. */
+  static final long BUSY = millis(30);
+
   /** If reading stays late for this long, it can catch up only by refusing. */
   static final long CATCH_UP = millis(500);
 
@@ -47,9 +50,9 @@ final class Deadlines {
   static final long VERDICT = millis(700);
 
   /** In a flood, a change that others have passed for this long is refused. */
-static final long FLOOD_VERDICT = millis(400);
+  static final long FLOOD_VERDICT = millis(400);
 
-/** Nothing drained for this long: there is a stall, which says nothing of the speed. */
+  /** Nothing drained for this long: there is a stall, which says nothing of the speed. */
   static final long STALL = millis(250);
 
   /** How long a queue must be served without a stall before its speed is believed. */

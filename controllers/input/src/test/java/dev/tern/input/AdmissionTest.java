@@ -222,7 +222,7 @@ class AdmissionTest {
         .isLessThan(Deadlines.PROMISE);
     assertThat(Deadlines.UNREAD + Deadlines.BURST).isLessThan(Deadlines.WAIT);
     assertThat(Deadlines.FLOOD_VERDICT).isBetween(Deadlines.FLOOD, Deadlines.VERDICT);
-assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
+    assertThat(Deadlines.RESERVE).isLessThan(Deadlines.WAIT / 2);
     assertThat(Deadlines.VERDICT).isBetween(Deadlines.MEASURE + Deadlines.STALL, SECOND);
   }
 

@@ -206,7 +206,7 @@ final class ModelCluster {
             })
         .whenComplete(
             (_, failure) -> {
-              if (failure instanceof ApiException refusal) {
+              if (failure != null && failure.getCause() instanceof ApiException refusal) {
                 sent.retryAfterMs =
                     1000 * Long.parseLong(refusal.response().headers().get("Retry-After"));
               }

@@ -14,7 +14,8 @@ import java.util.List;
  * @param cluster 0 while the replica is cold, and then nothing else here means anything
  * @param head the last group that the replica has computed
  * @param written the group before the oldest that waits for its turn on a sound switch, or that
- *     most switches have yet to write. It measures overload, and promises nothing
+ *     most switches have yet to write, or that many have owed for seconds. It measures overload,
+ *     and promises nothing
  * @param inFlight for each tenant, its first group that some prompt switch has yet to confirm. It
  *     is never changed afterwards
  * @param forgotAt the last group that dropped a switch, or that the replica loaded. Whoever has not

@@ -245,6 +245,7 @@ public final class Sector {
     long drivenThrough = whole;
     long oldestInLine = Long.MAX_VALUE;
     var unwritten = new LongArrayList();
+    var answering = new LongArrayList();
     for (SwitchControl control : toTick) {
       if (control.backlog.isEmpty()) {
         continue;
@@ -252,6 +253,9 @@ public final class Sector {
       long oldest = control.backlog.oldestGroup();
       if (control.diagnosis.writable()) {
         unwritten.add(oldest);
+        if (control.answers()) {
+          answering.add(oldest);
+        }
         oldestInLine = oldest < oldestInLine && control.waitsForItsTurn() ? oldest : oldestInLine;
       }
       if (control.duty.cover().drives() && !control.backlog.lagging()) {
@@ -263,7 +267,8 @@ public final class Sector {
       changed = covers;
       covers = new Int2ObjectOpenHashMap<>();
     }
-    var survey = new Survey(whole, drivenThrough, changed, oldestInLine, unwritten, connected);
+    var survey =
+        new Survey(whole, drivenThrough, changed, oldestInLine, unwritten, answering, connected);
     driver.news.add(() -> listener.surveyed(survey));
   }
 }

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * @param covers those that have changed since the last survey
  * @param oldestInLine the oldest group that waits only for its turn, or {@link Long#MAX_VALUE}
  * @param unwritten the oldest group of each switch that has one to write, and could
+ * @param answering the same, of those alone that answer
  */
 public record Survey(
     long whole,
@@ -18,4 +19,5 @@ public record Survey(
     Int2ObjectMap<Cover> covers,
     long oldestInLine,
     LongList unwritten,
+    LongList answering,
     int connected) {}

@@ -150,6 +150,12 @@ final class SwitchControl implements Session.Listener {
     return mode == Mode.WRITING && backlog.isEmpty() && jobs.idle();
   }
 
+  /** Whether it is working through its updates, as far as either replica knows. */
+  boolean answers() {
+    LaggingSwitch twins = duty.twinsEntry();
+    return !stalled() && diagnosis.trouble().harmless() && (twins == null || twins.busy());
+  }
+
   /**
    * Whether only a controller's own load keeps its updates waiting: the switch answers, takes its
    * bundles, has little to write, and has no bundle out.
