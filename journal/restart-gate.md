@@ -92,8 +92,8 @@ after 600,000 states. Everyone must now give the *same* answer twice, which make
 | 5 | 1, 0, 1 | 1, 0 | 18.3 million |
 | 5, one of which missed the growth | 0, 0, 1 | 2 at once, 0 | 21.3 million |
 
-Each of twelve safeguards, left out, loses an entry in one of these. `tools/mutants` does the same to the Java for fifteen. Six of
-those are caught only by a story or a scripted test, and by no seed of a thousand.
+Each of twelve safeguards, left out, loses an entry in one of these. `tools/mutants` does the same to the Java for fifteen. Seven of
+those are caught only by a story or a scripted test, and by none of 150 to 2,000 seeds.
 
 ### What is left
 

@@ -198,10 +198,12 @@ class GateStoriesTest {
     world.list(GateWorld.MACHINES);
     world.start("d");
     world.start("e");
+    work(world, "a");
     for (int size = 4; size <= 5; size++) {
       world.member("a").change(GateWorld.MACHINES.subList(0, size));
       work(world, "a");
     }
+    assertThat(world.history.newest().getLast().voters().current()).hasSize(5);
     losePower(world);
     world.reboot("a", true);
     world.reboot("b", true);
