@@ -10,6 +10,7 @@ Some pages are not decisions: [inside-the-layers](inside-the-layers.md) describe
 | entry | decision |
 | --- | --- |
 | [floor](floor.md) | The least program that does the main job, and what each design choice gains in it |
+| [ten-times](ten-times.md) | The bottlenecks at 40,000 switches, in order; pacing the heap's growth, which lost |
 | [floor-on-separate-machines](floor-on-separate-machines.md) | The same across a network; where 0.3.0 stood at ten times the size, and on 1,000 machines |
 | [raft-transport-and-log](raft-transport-and-log.md) | JRaft's core on Tern's own links and files; a change is bound to one term |
 | [election-timeout](election-timeout.md) | A short timeout that grows while peers' pings come late |

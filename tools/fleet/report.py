@@ -59,7 +59,7 @@ def show_role(role, nodes):
     if busy:
         print(f"  {role}: machines {statistics.median(busy):.0%} busy, at most {max(busy):.0%}; up to {max(stolen):.0%} stolen;",
               "UDP to the next layer", spread(ms for samples in nodes for s in samples for ms in s.get("trips", [])))
-    if role in CONTROLLERS:
+    if role in CONTROLLERS and nodes:
         threads = sum((growth(samples, "threads") for samples in nodes), Counter())
         rates = sum((growth(samples, "metrics") for samples in nodes), Counter())
         peak = max((s["metrics"]["process_resident_memory_bytes"] for samples in nodes for s in samples if "metrics" in s),
