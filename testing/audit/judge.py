@@ -85,6 +85,8 @@ def judge(folder):
     every = corruptions.OF_RECORD + corruptions.OF_LOG
     with multiprocessing.Pool(min(cores, 16), maxtasksperchild=1) as pool:
         counts = pool.map(violations_after, range(len(every)), 1)
+        pool.close()  # A worker that has only just been forked would miss the signal to end.
+        pool.join()
     missed, untried = [], []
     for index, ((promise, corrupt), count) in enumerate(zip(every, counts)):
         before = len(verdicts.broken[promise]) if index < len(corruptions.OF_RECORD) else 0

@@ -21,6 +21,10 @@ def judge(history, arrivals, verdicts):
                       if send.status == 429 and history.changes[send.number].register in PROMPT)
     verdicts.notes["fair"].append(f"429s to the modest tenants in the whole run: {dict(refused) or 'none'}")
     for window in history.windows("overloaded"):
+        for send in history.lines["send"]:
+            if send.status == 429 and window.start < send.start < window.end:
+                verdicts.check("refusals", "429s under overload that came in time", send.end - send.start <= LONGEST_HOLD,
+                               send, history.during(send.start))
         for change in history.committed():
             if change.register.startswith("bully") and change.acks and window.start < change.acks[0].start < window.end:
                 took = installed(change) - change.acks[0].start

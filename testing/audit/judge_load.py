@@ -54,7 +54,7 @@ def judge(history, verdicts):
                 start, case = change.refused, "from the last 429"
             slow[history.during(change.sent + BOUND / 2).partition(" into ")[2].rstrip("]"), case].append((end - change.sent, end - start))
             verdicts.check("load-delay", case, end - start <= BOUND, change, "took", (end - start) / SECOND, "s",
-                           history.during(start), end - start > BOUND and history.strain(start, end))
+                           end - start > BOUND and history.during(start))
         else:
             prompt += 1
             if end - start > worst[0] and not any(window.start < end and start < window.end for window in excuses):
