@@ -9,6 +9,8 @@ No run has shown a lost change, or a table that is not a prefix. This page lists
 | A switch whose round trip suddenly rises to about a second can pass the 10 s bound, with no 429 | [separate-machines](separate-machines.md) |
 | If a switch lately answered late, and its driver alone is cut off from it, the twin waits up to 6 s. An edit by hand is unseen meanwhile. This was found by reading, and has no test | the same |
 | By arithmetic, a cluster that is at its capacity, and suddenly drops to a quarter of it, can pass 10 s for what it has accepted | [true-cost](true-cost.md) |
+| **The 10 s bound broke** in `tern bench --scenario overload --targets leader,logical,chassis`: 4,854 changes took up to 10.9 s. The cause is not known | [true-cost](true-cost.md#results) |
+| `OverloadTest` fails on 8 busy cores: a refusal takes over 1 s at p99. Beside bullies, changes on other switches took up to 1.06 s, where 500 ms is wanted | the same |
 | Changes of up to 100 rules for a switch are not counted against it, so a stream of them can outrun one slow switch with no 429. Until an upgrade from 0.3.0 is finished, no change is | the same |
 | After a flush by hand, a stalled replica can fill the switch with an older group, whole, before it is brought up to date | [audit](audit.md) |
 | Old copies of most disks, on machines that also rebooted, start no new history. Nor does a forced recovery in the middle of an upgrade. A clock that is set back can repeat numbers | [new-history](new-history.md) |
@@ -33,4 +35,4 @@ No run has shown a lost change, or a table that is not a prefix. This page lists
 - No test covers overload among a minority of switches that the leading replica has left to its twin. It does not count towards refusing.
 - The audit does not try `up`, seats or forced recovery. Only their own tests do.
 - The systemd units, the guard's included, have never run under systemd. `tools/kernel-test` was not run whole on this release, only some of its cases.
-- Admission is about 1,640 lines without the estimates that old logs need. That is 400 more than in 0.3.0, where fewer were wanted. Main source grew by about 3,700 lines since `d01a660`.
+- Admission is about 1,700 lines without the estimates that old logs need. That is over 400 more than in 0.3.0, where fewer were wanted. Main source grew by about 3,700 lines since `d01a660`.

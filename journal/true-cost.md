@@ -66,6 +66,26 @@ The stories above, one run each on 8 cores of a busy machine:
 | forbidden requests | the read took 28 ms |
 | eight moves of 19,900 ports at once, each taking 1.7 s | three were saved within 5.2 s, and five refused. A bystander waited 1.5 s on their switches and 0.3 s on others |
 
+`tern bench` on a quiet 32-core virtual machine, as of `3bd21b16`. Each row is one run, at full size and of 15 to 20 s unless it says otherwise, after 5 s of warm-up. The checker passed all but the last.
+
+| scenario | wanted | result |
+| --- | --- | --- |
+| `crowd` | 10 s; bystanders 3 s on that switch and 500 ms on others | worst 3.6 s; revocations 64 ms and 45 ms; no 429 to others |
+| `bully` | the same | worst 5.5 s. Same switches 1.9 s. **Other switches 1.06 s** (p99 758 ms), and their revocations 382 ms. No 429 to others |
+| `heavy`, for 10 s at scale 0.2 and 200 changes a second | 0.3.0's times | moves 0.81 s, drain 1.62 s, import 2.12 s; 0.3.0 took 1.00, 2.46 and 2.53 s in the run before. Other work of this release has its part in that |
+| `--rate 20000 --retry-for 0` | no 429 | none; worst 1.15 s. 4% of the changes got a 404, and I did not look into why |
+| `overload --targets leader,logical,chassis` | 10 s; refusals 1 s | 18,100 of 20,000 saved a second; refusals 11 ms at the median and 430 ms at worst. **4,854 changes took 10 to 10.9 s** |
+
+That last run offered only about 1.1 times the capacity. I did not find the cause of its late changes. The median took 2.2 s, as intended, so my guess is a stall
+after the kills or a starved minority, on top of that backlog. Three times the capacity was run only in the model and the story above.
+
+`OverloadTest` keeps every promise, but fails its own limit of 1 s for a refusal at p99, on 8 cores of a busy machine. With the logical layer slowed it gave 1.1 s, then 1.3 s
+with a flood's changes refused after 400 ms, and then 1.03 s with operators refused unparsed while a refusing controller is short of time. With the chassis layer slowed it passed
+twice, and then gave 1.01 s. In a like run most slow refusals had lain unread, while cold controllers lacked CPU. 0.3.0 passed it, on another day.
+
+The least speed of a switch in the guarantee is arithmetic: 4.5 s of waiting, 1 s for what the switch owes, and 3 s for the change leave 1.5 s for a failure.
+No run here measured how many rules a second real Open vSwitch writes.
+
 ## What I got wrong
 
 - **Every controller took all the room that it saw.** Whichever looked first after a report got all of it, and in the model another controller's
@@ -79,8 +99,11 @@ The stories above, one run each on 8 cores of a busy machine:
   The order now goes by the work itself.
 - **Two seconds of backlog at all times.** Layers that keep up with a delay of two seconds were then refused work, as `OrdinaryLoadTest` showed.
 - **Every large change was followed until its switches had it.** In an overload that took about a quarter of the `installs` thread. Now only those on a switch that owes much are.
+- **That the chassis layer's word of progress covered its own overload.** It left out switches with many rules to write, and went by the median of the rest. A starved minority's merged
+  updates look just like that. A twentieth of a shard's switches that answer, and have owed a group for two seconds, now count too. This came from reading, after a run at
+  20,000 changes a second had collapsed; no run shows what it gains by itself.
 - **That this would be less code.** The guesses, the baton and the lock went. But the budget's format, the counting, the turns and the timing of switches
-  are larger: 1,640 lines, from 1,230.
+  are larger: about 1,700 lines, from 1,230.
 
 ## Connections and readers
 
