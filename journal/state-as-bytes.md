@@ -27,14 +27,14 @@ of which a third to a half are refused. Nine seeds gave the same answers, record
 
 The three parts of the third step were measured only together.
 
-| Three rounds, side by side | 0.3.0 | now |
+| Four rounds, side by side | 0.3.0 | now |
 | --- | --- | --- |
-| µs a change | 43.9, 36.2, 38.8 | 13.5, 15.6, 14.1 |
-| writing a snapshot, s | 2.6 to 4.5 | 0.8 to 1.0 |
+| µs a change | 43.9, 36.2, 38.8, 35.5 | 13.5, 15.6, 14.1, 15.0 |
+| writing a snapshot, s | 2.5 to 4.5 | 0.8 to 1.0 |
 | its garbage, MB | 927 | 145 |
-| loading it, s; CPU s | 7.5 to 8.5; 33 to 35 | 3.2 to 3.7; 15 to 16 |
+| loading it, s; CPU s | 7.2 to 8.5; 31 to 35 | 3.1 to 3.7; 15 to 16 |
 
-**So a change takes a third of the time, and the bound of 10 µs was not shown.**
+**So a change takes about two fifths of the time, and the bound of 10 µs was not shown.** Four more runs of this build alone took 13.8 to 17.4 µs.
 
 `experiments/state/inputs` runs three input controllers alone, at ten times the size and 20,000 changes a second. Two runs ended on
 24 cores of a virtual machine whose host was busy. A third was cut off before the restarted controller served.
@@ -78,7 +78,7 @@ on cold code, while more arrives. A whole controller's memory at 100,000 switche
 ## Wrong guesses
 
 - That bytes would be quicker by themselves. They gained memory only. Six tenths of the time was still cache misses in the shared tables.
-- That a small state would then be much quicker than a large one. At the usual size and this rate a change takes 18 to 20 µs.
+- That a small state would then be much quicker than a large one. At the usual size and this rate a change takes 14 to 20 µs.
   Probably this is because the busy tenants outgrow the 4 KB that looking ahead fetches whole.
 - That the machine alone tells the cost in a controller. There the thread took 33 µs a change at 10,000 a second on busy cores, with the same
   profile. Entries are smaller, and the thread probably starts each with cold caches.
