@@ -8,6 +8,7 @@ import dev.tern.node.ClusterFile;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.http.Response;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -113,12 +114,13 @@ record StatusRoutes(
               installs.status(heard::complete);
               return heard;
             })
-        .thenApplyAsync(
+        .thenComposeAsync(
             heard -> {
               Map<String, JsonNode> answers = new HashMap<>();
               reports.forEach(
                   (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
-              return Response.json(assemble(answers, heard, askedAt));
+              return OverdueSwitches.find(heard, configuration, workers.bulk())
+                  .thenApply(overdue -> Response.json(assemble(answers, heard, overdue, askedAt)));
             },
             workers.bulk());
   }
@@ -127,7 +129,8 @@ record StatusRoutes(
    * A node that does not serve may be far behind, so it goes by the others. One that serves
    * measures lag from the group at which the nodes were asked, not from a later one.
    */
-  private Status assemble(Map<String, JsonNode> reports, InstallStatus heard, long askedAt) {
+  private Status assemble(
+      Map<String, JsonNode> reports, InstallStatus heard, Int2LongMap overdue, long askedAt) {
     Monitor.Own own = monitor.own();
     reports.put(name, Json.MAPPER.valueToTree(own));
     List<JsonNode> inputs =
@@ -163,7 +166,7 @@ record StatusRoutes(
         state.switches(),
         state.switchesChanged(),
         nodes,
-        lagging(heard, committed, installed),
+        lagging(heard, overdue, committed, installed),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
         Advice.on(nodes, outage));
   }
@@ -172,8 +175,11 @@ record StatusRoutes(
     return reports.stream().mapToLong(it -> it.path(field).asLong(0)).max().orElse(0);
   }
 
-  /** No news of a switch is good news only while its chassis shard is heard. */
-  private List<Lagging> lagging(InstallStatus heard, @Nullable Long committed, long installed) {
+  /**
+   * No news of a switch is good news only while its chassis shard is heard, and is not in arrears.
+   */
+  private List<Lagging> lagging(
+      InstallStatus heard, Int2LongMap overdue, @Nullable Long committed, long installed) {
     var byKey = new TreeMap<Integer, Lagging>();
     var unknown = "unknown: no chassis controller speaks for it";
     configuration
@@ -185,6 +191,15 @@ record StatusRoutes(
                     node.key(),
                     new Lagging(
                         node.name(), lag(committed, installed), unknown, true, null, null)));
+    var waiting = "waiting: it may lack a change that is still on its way";
+    if (!overdue.isEmpty()) {
+      for (Resource node : configuration.switches().toList()) {
+        if (overdue.containsKey(node.key())) {
+          Long lag = lag(committed, Math.max(installed, overdue.get(node.key()) - 1));
+          byKey.put(node.key(), new Lagging(node.name(), lag, waiting, true, null, null));
+        }
+      }
+    }
     long written =
         heard.reporters().stream()
             .mapToLong(chassis -> chassis.loaded() ? chassis.written() : 0)

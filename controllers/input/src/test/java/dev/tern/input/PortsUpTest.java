@@ -4,6 +4,7 @@ import static dev.tern.input.CheckedApi.put;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.Catalog;
+import dev.tern.config.ResourceName;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.InputLinks;
 import dev.tern.confirm.LaggingSwitch;
@@ -17,6 +18,7 @@ import dev.tern.model.Resource;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
@@ -28,6 +30,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -62,6 +65,43 @@ class PortsUpTest {
   void stop() throws IOException {
     chassis.host.close();
     inputs.close();
+  }
+
+  @Test
+  void theStatusListsTheSwitchesOfATenantWhoseChangeStaysInFlight() throws InterruptedException {
+    addSwitches(3);
+    api.addTenant("acme");
+    api.addTenant("bolt");
+    api.change("", put("port", "acme/a", ON_0)).ok();
+    api.change("", put("port", "bolt/b", "'subnet': 'web', 'switch': 'hv-2'")).ok();
+    Catalog before = chassis.catalog();
+    int acme = Objects.requireNonNull(before.find(ResourceName.ofTenant("acme"))).key();
+    chassis.inFlight = Int2LongMaps.singleton(acme, before.position().group() + 1);
+    api.send("PATCH", "/v1/tenants/acme/ports/a", "{'switch': 'hv-1'}").ok();
+
+    awaitLagging("hv-0 waiting", "hv-1 waiting");
+    chassis.inFlight = Int2LongMaps.EMPTY_MAP;
+    awaitLagging();
+  }
+
+  private void awaitLagging(String... expected) throws InterruptedException {
+    List<String> listed = List.of("nothing was asked");
+    for (int i = 0; i < 300 && !listed.equals(List.of(expected)); i++) {
+      Thread.sleep(50);
+      listed =
+          api.get("/v1/status")
+              .ok()
+              .get("lagging_switches")
+              .valueStream()
+              .map(
+                  it ->
+                      it.get("name").asString()
+                          + " "
+                          + it.get("reason").asString().split(":", 2)[0])
+              .sorted()
+              .toList();
+    }
+    assertThat(listed).containsExactly(expected);
   }
 
   @Test
@@ -322,6 +362,8 @@ class PortsUpTest {
           });
     }
 
+    volatile Int2LongMap inFlight = Int2LongMaps.EMPTY_MAP;
+
     Catalog catalog() {
       return inputs.controller(0).configuration().current();
     }
@@ -348,7 +390,7 @@ class PortsUpTest {
     @Override
     public Progress progress() {
       var at = catalog().position();
-      return new Progress(at.cluster(), at.group(), at.group(), Int2LongMaps.EMPTY_MAP, 0);
+      return new Progress(at.cluster(), at.group(), at.group(), inFlight, 0);
     }
 
     @Override

@@ -1,6 +1,8 @@
 package dev.tern.confirm;
 
+import dev.tern.node.Shard;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -11,12 +13,14 @@ import java.util.function.IntPredicate;
  * @param installed every switch has confirmed every group through this one, leaving out deleted
  *     switches that cannot be reached
  * @param covered the shards of which some replica is heard just now, and keeps up with the log
+ * @param arrears those of each such replica, or none if they confirm all that is a second old
  */
 public record InstallStatus(
     long installed,
     List<Reporter> reporters,
     Int2ObjectMap<LaggingSwitch> laggingByKey,
-    List<Shards> covered) {
+    List<Shards> covered,
+    List<Arrears> arrears) {
   /** In order of key. */
   public List<LaggingSwitch> lagging() {
     return laggingByKey.values().stream()
@@ -27,6 +31,18 @@ public record InstallStatus(
   /** Whether the switch would be among the lagging, if something were wrong with it. */
   public boolean knows(int switchKey) {
     return covered.stream().anyMatch(shards -> shards.own(switchKey));
+  }
+
+  /**
+   * The first group in arrears that a switch with these tenants may lack, or {@link Arrears#NONE}.
+   * What a replica confirms is a fact, so the one that knows most decides.
+   */
+  public long firstOverdue(int switchKey, IntCollection tenants) {
+    return arrears.stream()
+        .filter(each -> Shard.of(switchKey, each.shard().count()) == each.shard().index())
+        .mapToLong(each -> each.firstGroup(switchKey, tenants))
+        .max()
+        .orElse(Arrears.NONE);
   }
 
   /** Whether the switch's table is known to be right just now, but for groups that it lacks. */

@@ -168,9 +168,14 @@ public final class Installs {
     loop.execute(
         () -> {
           raiseFrontier();
+          var lagging = tiers.lagging();
           answer.accept(
               new InstallStatus(
-                  installedOnLive, tiers.reporters(), tiers.lagging(), tiers.covered()));
+                  installedOnLive,
+                  tiers.reporters(),
+                  lagging,
+                  tiers.covered(),
+                  tiers.arrears(lagging.keySet())));
         });
   }
 

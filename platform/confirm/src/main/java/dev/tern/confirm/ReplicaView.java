@@ -2,6 +2,7 @@ package dev.tern.confirm;
 
 import dev.tern.confirm.LaggingSwitch.Sight;
 import dev.tern.node.ProtocolException;
+import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -243,6 +244,25 @@ public final class ReplicaView {
 
   private static long before(NavigableMap<Long, Integer> lacking, long limit) {
     return lacking.isEmpty() ? limit : Math.min(limit, lacking.firstKey() - 1);
+  }
+
+  /** What is unconfirmed through the group, leaving out the switches that are listed already. */
+  Arrears arrears(Shard shard, long due, IntSet listed) {
+    var tenants = new Int2LongOpenHashMap(0);
+    if (promptFrontier < due) {
+      for (Int2LongMap.Entry entry : Int2LongMaps.fastIterable(inFlight)) {
+        if (entry.getLongValue() <= due) {
+          tenants.put(entry.getIntKey(), entry.getLongValue());
+        }
+      }
+    }
+    var switches = new Int2LongOpenHashMap(0);
+    for (LaggingSwitch entry : lagging.values()) {
+      if (!listed.contains(entry.key()) && entry.firstLacking() <= due) {
+        switches.put(entry.key(), entry.firstLacking());
+      }
+    }
+    return new Arrears(shard, tenants, switches);
   }
 
   /** Whether the replica knows some switch's table to be wrong. */

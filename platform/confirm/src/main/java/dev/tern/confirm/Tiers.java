@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -397,6 +398,28 @@ final class Tiers {
       covered.add(new Shards(tier.count(), indexes));
     }
     return covered;
+  }
+
+  /** Those of every replica that covers a shard, or none if some tier has nothing in arrears. */
+  List<Arrears> arrears(IntSet listed) {
+    long due = recentGroups[oldestRecent];
+    List<Arrears> all = new ArrayList<>();
+    for (Tier tier : tiers) {
+      boolean clear = true;
+      for (Replicas each : tier.shards) {
+        List<Arrears> ofShard =
+            heard(each)
+                .filter(voice -> voice.view().head() >= due)
+                .map(voice -> voice.view().arrears(each.shard, due, listed))
+                .toList();
+        clear &= ofShard.stream().anyMatch(Arrears::isEmpty);
+        all.addAll(ofShard);
+      }
+      if (clear) {
+        return List.of();
+      }
+    }
+    return all.stream().allMatch(Arrears::isEmpty) ? List.of() : all;
   }
 
   List<InstallStatus.Reporter> reporters() {
