@@ -97,6 +97,21 @@ The first version collapsed at that rate, with installs of 35 s, where 0.3.0 had
 that loop went on reports, each of which walked every unfinished delivery, so the cost grew with the backlog. `InFlight` now keeps each tenant's first group as deliveries come and go.
 Held parts also got one slice for each turn of the loop, however long the turns were. They now get half of a busy loop.
 
+**That did not end it.** The compute loops fell from 1.9 cores to 1.0, but the run below still broke the 10 s bound, which counts from a change's first sending. Where its time went was not traced.
+
+## Other loads
+
+One run each of 10 s, at full size, on a machine whose host took much of its time. The checker passed in all. There is no calm run beside them, so they show that nothing breaks, and not how fast it is.
+
+| | p50 / p99 / worst, ms | Chassis cores | Stolen cores |
+| --- | --- | --- | --- |
+| `--rate 200` | 5.3 / 14 / 23 | 1.6 | 0.0 |
+| `--scenario wide` | 4.9 / 60 / 259 | 5.5 | 1.5 |
+| `--scenario stutter` | 5.4 / 66 / 132 | 5.2 | 1.9 |
+| `--scenario delay` | 14 / 200 / 381 | 5.4 | 7.7 |
+| `--scenario kill --targets chassis` | 9.6 / 106 / 175 | 6.7 | 3.1 |
+| `--rate 20000`; **over the bound**, and 15 changes not saved | 6,357 / 24,314 / 26,231 | 5.9 | 1.3 |
+
 ## Wrong guesses
 
 - That the bookkeeping was most of the gap in cores. Tern's own share of a driver is now a fifth, and the layer still takes 2 cores more than the floor.
