@@ -191,3 +191,58 @@ None of them can tear a table or call a change installed too soon. No test was r
 If only the driver's link to that switch is then cut with a job out, the twin steps in after up to 6 s, where it took 0.1 s. That is within the 10 s for a change.
 But the twin does not watch meanwhile. A flush in that time can stay unrepaired past the 2 s, and a smaller edit waits for a routine audit.
 At best the status lists the switch as behind. The guarantees excuse only an edit "just as the switch changes controllers", and never a flush.
+
+## The check of 0.4.0
+
+It was made by someone who had written none of the release.
+
+### What the audit now demands
+
+| Change | Why |
+| --- | --- |
+| No edit by hand is excused, and every last table is compared | The guarantee lost its exception for takeovers. `edit_in_takeover` stops each chassis controller and at once edits two switches that nothing else edits |
+| `overload`: every logical controller runs a tenth of the time under the bullies, and the leader dies | Only a 429 inside it restarts the 10 s of the audit's changes. A 429 must come in 5.5 s, where a bully's had 7 |
+| `lossy_links`: one controller of each layer is 50 ms away and loses 5% | The deck had only 1% loss, and one far node |
+| `replace_leader`, `replace_lost_disk` | A removed leader runs on and must answer nothing. Disks are lost before and after a change of members, and the leader dies in mid-change |
+| Every change of the load is held to 10 s | Before, only the audit's own were, and 15 s went untraced. A change counts as installed when some status first says so, which can only overstate its time |
+| A put that changes nothing keeps its revision; a wait that ran out names some switch; no cursor is ever lost | New promises of the manual |
+
+Each check of the load, the puts and the waits has a corruption. The judge could also hang for good as it ended its workers, since one that was just forked missed the signal.
+
+**Not judged here:** packets, and so Isolation, DHCP, NAT and live migration; `up` and the agent; a forced recovery, a restore and the loss of most disks; a new member under a new name,
+and more than three members; a missing `fsync`; a hung disk; an upgrade that changes the rules; slow switches; labels, the audit trail and compute tokens.
+Rules that carry no address, in tables 24 and 46, are compared only at the end and by `tern check`. For changes that are not its own, the audit believes Tern that they altered nothing.
+
+### Tests that changed with their code
+
+| Test | Verdict |
+| --- | --- |
+| `BusyTwinsTest`, the busy survivor | It had become **too lax:** the hand-back got 2 s, and after a failure 30 s. The product was mended, and it is immediate again. Two reads of each table are rightly allowed, since the guarantee now needs them |
+| `WrongSwitchTest`, `RandomFaultsTest`, `FidelityTest`, the model switch | Stricter or as strict. Every edit is back under a takeover, with no routine audit to help, and a flush erases no mark |
+| `AdmissionTest`, `CostTest`, for `DoorwayTest` too | Stricter. But the model now runs 400 ms first, so nothing there tries a cluster that has no budget yet |
+| `PluggingTest`; `BindingTest` for `SeatingTest` | **Weaker, as the product is,** in one case: a namesake tap that is set up under an old label. The rest is as strict. The crash of a host is now tried only on request |
+| The story `up_first` | **Looser.** On the emulated kernel, 4 to 10 datagrams crossed with a gap of 250 ms, and the gap became 1 s. That lies in the first stated window |
+| `GuestsTest`, the migrations | **Looser,** after one lost ping. The destination is now plugged in 1.2 s before `migrating_to`, and the manual has it after. The cause was shown without a migration, but no test demands no loss in the manual's order |
+| The gate's simulation | As strict for safety. Healing got 200 rounds for 100, but the 1,000 seeds pass with 100. It also deposes every leader after ten idle rounds, without which 4 seeds stall. The one that I read had a leader without a majority, which JRaft deposes too |
+| `SplitGroupTest` | As strict. It sets the old `backlog_floor`, or the API would close before the groups that it needs are held |
+| `EventFeedTest`, `RestartedInputTest`, the audit's events | Right. A late change is told after 2 s, and its second event is demanded |
+| `StoredFormatTest` | Stricter, now that format 5 is stored. A restore must revoke tokens |
+| `ChangesTest`, `ConditionalRequestsTest`, `Reachability`, `RuleGrowthTest`, `SequencerTest` | They follow deliberate changes. Of several empty patches with one tag, all now succeed |
+| The others | Renamed, moved or widened. No count of seeds fell |
+
+### The guarantees
+
+| Guarantee | Against 0.3.0 |
+| --- | --- |
+| Prefix | Stronger: 2 s for every edit. The agent's tables are left out |
+| Forward only | Stronger after a flush. It now names `ovs-ctl restart`, which could always put old rules back |
+| Bounded delay | "A few slow switches can take longer" became a least speed of 25,000 rules a second. That is no weaker, but I found no measurement that Open vSwitch reaches it |
+| Isolation | **Weaker in one case,** by design: a tap that is set up under a vanished guest's label is taken for that guest until it is relabelled. The guard prevented that. The manual called the windows short, and no longer does |
+
+### Small runs
+
+Three ran at `--scale 0.05`, on 8 crowded cores. They found one fault.
+
+| Finding | How it showed |
+| --- | --- |
+| While the logical layer was slow, the status listed no switch, since it knew only of those behind the chassis layer | Three switches lacked changes that had been acknowledged 2.0 to 2.4 s before. `installed` was true to the logs |
