@@ -225,6 +225,7 @@ Rules that carry no address, in tables 24 and 46, are compared only at the end a
 | `GuestsTest`, the migrations | **Looser,** after one lost ping. The destination is now plugged in 1.2 s before `migrating_to`, and the manual has it after. The cause was shown without a migration, but no test demands no loss in the manual's order |
 | The gate's simulation | As strict for safety. Healing got 200 rounds for 100, but the 1,000 seeds pass with 100. It also deposes every leader after ten idle rounds, without which 4 seeds stall. The one that I read had a leader without a majority, which JRaft deposes too |
 | `SplitGroupTest` | As strict. It sets the old `backlog_floor`, or the API would close before the groups that it needs are held |
+| `UpkeepTest`'s meters | Rightly deleted. 0.3.0 has removed the old meters, and removing every meter was itself a fault |
 | `EventFeedTest`, `RestartedInputTest`, the audit's events | Right. A late change is told after 2 s, and its second event is demanded |
 | `StoredFormatTest` | Stricter, now that format 5 is stored. A restore must revoke tokens |
 | `ChangesTest`, `ConditionalRequestsTest`, `Reachability`, `RuleGrowthTest`, `SequencerTest` | They follow deliberate changes. Of several empty patches with one tag, all now succeed |
@@ -245,4 +246,30 @@ Three ran at `--scale 0.05`, on 8 crowded cores. They found one fault.
 
 | Finding | How it showed |
 | --- | --- |
-| While the logical layer was slow, the status listed no switch, since it knew only of those behind the chassis layer | Three switches lacked changes that had been acknowledged 2.0 to 2.4 s before. `installed` was true to the logs |
+| While the logical layer was slow, the status listed no switch, since it knew only of those behind the chassis layer | Three switches lacked changes that had been acknowledged 2.0 to 2.4 s before. `installed` was true to the logs. Fixed in `d3120b47` |
+
+### The run at full size
+
+`python3 testing/audit --seed 14002 --duration 400` ran once, on `32dfb849`, with 32 cores to itself: 4,000 switches and 2,000 changes a second.
+It **failed**, through a fault of Tern's, and ended at the 11th of 33 faults.
+
+| | |
+| --- | --- |
+| What happened | The leader was killed in `overload`, and started again. It applied about 30 entries a second, and was 83,000 behind and not ready two minutes later. It gave no wrong answer, and the other two went on |
+| Cause | Every removal of a port rebuilt a `SharedTable` of all ports. A table was rebuilt when it had under 8 entries for each place in its directory, and one crowded page makes the directory that large again |
+| Why that node | The hash's factor is random in each process, and the bits that choose a page were a plain product. Its heap dump had `0x473328033fc4f207`, which puts 383 of 60,000 consecutive keys where a page holds 204 |
+| How often | 4 of 20,000 random factors do that to 60,000 or 70,000 consecutive keys. So a run that passes does not show it mended; a test with that factor does |
+
+The other 26 verdicts held, and `tern check` agreed. The judge caught 56 of 59 corruptions; the other three need a run that ends.
+
+| | |
+| --- | --- |
+| Played | `lose_data` twice, `refuse_repair`, `replace_lost_disk`, `isolate_leader`, `lossy_links`, `stall_switches`, `edit_in_takeover`, `bully`, `spoil_paths`, `overload` |
+| Judged | 15.7 million bundles; 29,901 acknowledged changes of the audit's own, and 603,827 of the load's, which were all saved |
+| The audit's slowest change | 1.99 s during a fault; 2.53 s from the end of a larger outage |
+| Over 10 s | 7,272 of the load's, up to 17.4 s from the first sending. All fell in the two `lose_data` faults, which leave no majority, and were installed at most 1.3 s after all nodes were ready. Outside outages and stalls the slowest took 1.91 s |
+| Edits by hand | Each was repaired or reported in 2 s, with no excuse. The slowest repair took 3.23 s, in a takeover |
+| Bullies | They saved 229, 256 and 258 changes. The modest tenants got no 429 |
+
+**Not tried at this size:** the other 22 faults, among them `replace_leader`, `lose_roles`, `edit_unseen`, `kill_all` and every `each_layer`; and the comparison of the last tables.
+`overload` was mild: it earned the audit's clients some 300 refusals, and says nothing of ten times the rate. The whole deck needs about `--duration 620`.
