@@ -52,6 +52,9 @@ final class SharedTable<V> {
   private int mask;
   private int size;
 
+  /** Since it was built. They pay for the next rebuilding, however the hashes fall. */
+  private long removals;
+
   private SharedTable(long edition, boolean ofObjects, int slots) {
     this.edition = edition;
     mask = slots - 1;
@@ -65,6 +68,7 @@ final class SharedTable<V> {
     objects = other.objects == null ? null : other.objects.clone();
     mask = other.mask;
     size = other.size;
+    removals = other.removals;
   }
 
   static SharedTable<Void> ofNumbers() {
@@ -177,7 +181,8 @@ final class SharedTable<V> {
     long[] words = pages[page];
     if (number == 0 && object == null) {
       remove(page, key, hash);
-      return pages.length > 1 && size < pages.length * (SLOTS / 32) ? rebuilt() : this;
+      boolean sparse = pages.length > 1 && size < pages.length * (SLOTS / 32);
+      return ++removals > size && sparse ? rebuilt() : this;
     }
     if (words[SIZE] >= mask - mask / 5) {
       grow(page);
@@ -314,7 +319,12 @@ final class SharedTable<V> {
   }
 
   private static long hash(long key) {
-    return HashCommon.mix(key * SCATTER);
+    return hash(key, SCATTER);
+  }
+
+  /** A mere product would crowd consecutive keys into few pages, for some factors. */
+  static long hash(long key, long scatter) {
+    return HashCommon.murmurHash3(key * scatter);
   }
 
   private int page(long hash) {

@@ -3,6 +3,7 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,17 @@ class SharedTableTest {
           .isEqualTo(expected.values().stream().sorted().toList());
       assertThat(List.of(numbers.size(), objects.size())).containsOnly(expected.size());
     }
+  }
+
+  /** With the first factor, a product put 383 of them under one prefix, where 15 are usual. */
+  @ParameterizedTest
+  @ValueSource(longs = {0x473328033fc4f207L, 1, -1, 0x100000001L})
+  void consecutiveKeysSpreadOverThePagesWhateverFactorIsDrawn(long scatter) {
+    int[] byPrefix = new int[1 << 12];
+    for (long key = 1; key <= 60_000; key++) {
+      byPrefix[(int) (SharedTable.hash(key, scatter) >>> 52)]++;
+    }
+    assertThat(Arrays.stream(byPrefix).max().orElseThrow()).isLessThan(50);
   }
 
   @ParameterizedTest
