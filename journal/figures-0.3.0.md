@@ -1,6 +1,6 @@
 # The figures of release 0.3.0, on one machine
 
-Every run behind [performance](../docs/performance.md), which has the method. The checker passed in each, and every change was saved.
+Every run behind the figures that 0.3.0 was released with. [Performance](../docs/performance.md) has the method, and the current ones. The checker passed in each, and every change was saved.
 Each table is from one fresh machine, in the order of its runs. 0.2.0 is `92b869f`. Times are in ms. Cores are those of the input, logical and
 chassis layers. "Stolen" is how many seconds the cores together waited for the host's, set-up and check included.
 
