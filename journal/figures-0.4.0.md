@@ -65,3 +65,19 @@ Nothing was refused with 429, so the cluster was not overloaded. This run theref
 
 **20,000 a second** also has a worse run. At `bd3ed162`, shortly before, with 8 s of warm-up and 1.3 cores stolen, the median was 6.4 s and the worst 26 s from the first sending,
 and 15 changes were never saved. The checker passed, but the benchmark's bound of 10 s was broken. The cause was not traced, and nothing is known to have mended it.
+
+## A real overload
+
+Since the first `overload` refused nothing, it ran once more with `--rate 30000` (seed 29086, 34 s stolen). The checker passed.
+
+| | |
+| --- | --- |
+| saved | 17,474 of 30,131 a second |
+| answers other than 200 | 174,410 of 429; 73,264 of 404; 202 of 503; 5,848 none |
+| from the accepted sending: p99; worst | 3,183; 5,325 |
+| from when a change was due: p50; p99; worst | 1,191; 8,987; 20,529, while the generator sent changes up to 18,022 late |
+| a refusal: p50; p99; worst | 54; 721; 925 |
+| the bystanders | a revocation took 1,977 at worst, and they got five 429s |
+| cores; MB | 7.51, 2.11, 5.88; 12,359 |
+
+So the bound held at 1.7 times what was saved. One run that passes does not explain the one that failed, and that fault stays open.
