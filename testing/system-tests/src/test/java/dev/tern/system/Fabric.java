@@ -51,6 +51,7 @@ public final class Fabric {
 
   private final Switches switches;
   private final Set<Plug> plugged = new HashSet<>();
+  private int rounds;
 
   /** On a cluster that was started with {@code --ovs}. */
   public Fabric(LocalCluster cluster) {
@@ -90,6 +91,19 @@ public final class Fabric {
           }
           all.forEach(each -> words.addAll(List.of("--", "set", "interface", plug.device(), each)));
         });
+  }
+
+  /**
+   * Open vSwitch grants a number that is taken only when it next reconfigures, which any device of
+   * the host can set off. It then makes both interfaces again, with their counters at zero.
+   */
+  public void settleNumbers() {
+    Map<Plug, Integer> before;
+    do {
+      before = numbers();
+      var change = List.of("set", "bridge", OpenVSwitch.BRIDGE, "other_config:round=" + rounds++);
+      switches.names().forEach(name -> switches.vsctl(name, change));
+    } while (!numbers().equals(before));
   }
 
   public void unplug(Collection<Plug> plugs) {

@@ -88,6 +88,7 @@ final class Plugging {
         .filter(port -> of(port).isEmpty())
         .forEach(port -> add(port.switchName(), port.label(), port, port.ofport()));
     send();
+    fabric.settleNumbers();
     await(ports);
   }
 
