@@ -7,7 +7,9 @@ This page lists what is known to be wrong or unfinished.
 
 | what | where |
 | --- | --- |
-| **It broke** in `tern bench --scenario overload --targets leader,logical,chassis`: 4,854 changes took up to 10.9 s. The cause is not known | [true-cost](true-cost.md#results) |
+| **It broke** in `tern bench --scenario overload --targets leader,logical,chassis`: 4,854 changes took up to 10.9 s. The cause is not known. The chassis layer has since been made cheaper | [true-cost](true-cost.md#results) |
+| With three or four clusters on 8 cores, 20 of 1,200 bindings to one switch took up to 12.3 s, and an import of 15,000 ports was not installed in 10 s. Both stories had passed before. Starved cores are suspected | |
+| On a slow host, 20,000 changes a second with retries took up to 26 s from their first sending, through 429s | [one-owner](one-owner.md) |
 | By arithmetic, a cluster that is at its capacity, and suddenly drops to a quarter of it, can pass 10 s for what it has accepted | the same |
 | Changes of up to 100 rules for a switch are not counted against it, so a stream of them can outrun one slow switch with no 429. Until an upgrade from 0.3.0 is finished, no change is | the same |
 | The guarantee asks 25,000 rules a second of a switch. That is arithmetic, and was not measured on Open vSwitch | the same |
@@ -46,6 +48,8 @@ This page lists what is known to be wrong or unfinished.
 
 - The misses on one machine are in [figures-0.4.0](figures-0.4.0.md), and those on many in [ten-times](ten-times.md).
 - An input controller stalls for up to seconds while its heap grows on a virtual machine. At ten times the size that sets the p99, and the thread for confirmations is two thirds full.
+- The controllers take as many cores as 0.3.0's, which is 2.3 times the floor's.
+- On 55 machines the p99 is two to four times the floor's, and far more if some machines of switches are short of CPU. Twins still call each other unfit there, about eight times a second.
 - Applying a change takes 14 µs at 1.5 million ports, where 10 is wanted. The rules do not yet work on rows of primitive columns: see [state-as-bytes](state-as-bytes.md).
 - A cluster is slow in its first seconds, and for six seconds after killed controllers return: see [cheap-groups](cheap-groups.md).
 - On real Open vSwitch, the first packet takes 28 ms and a hypervisor 3.4% of a core, where 25 and 3 are wanted: see [binding](binding.md).

@@ -8,7 +8,7 @@ full ([floor-on-separate-machines](floor-on-separate-machines.md)). These runs a
 ## Method
 
 143 virtual machines, sized as in that entry, with default settings and TLS between controllers. Times are in ms, at the client.
-Each row is one run, and the runs on this page were **not checked**. [scaling](../docs/scaling.md) has the checked ones.
+Each row is one run. Those in this table were **not checked**; the checked ones are [below](#the-releases-runs).
 
 ```sh
 tools/fleet plan --generators 4 --logical 8 --chassis 64 --switches 40000 HOST...
@@ -64,3 +64,27 @@ Its work grows with the shards times the tenants in flight, and should grow with
 
 A round trip between layers had a median of 6 to 8 ms and a p99 of 25 to 40, and hosts took up to 44% of a machine's time. A chassis controller waits
 11 ms for the slowest logical shard, and 10 ms for a switch. Twins still called each other unfit 2,200 times in the first run, but fewer than 2 bundles in 10,000 were overtaken.
+
+## The release's runs
+
+These are of `32dfb849`, in the order run. The 55 machines are laid out as in the floor's entry, and every change waits (`--wait`).
+
+| machines | program | p50 / p99 / worst | checked |
+| --- | --- | --- | --- |
+| 55, first set | floor, 30 s | 24 / 48 | its own check |
+| | 0.4.0, 85 s with a power loss and a pause | 129 / 777 / 1,743 | 3,500 switches |
+| | floor | 31 / 83 | its own check |
+| 55, second set | 0.3.0, 20 s | 45 / 303 / 1,055 | no |
+| | 0.4.0, the same schedule | 25 / 178 / 470 | all switches |
+| | floor, 20 s | 20 / 46 | its own check |
+| | 0.4.0, 20 calm seconds | 25 / 97 / 284 | everything |
+| | and the 25 s with a power loss | 41 / 939 / 1,228 | |
+| 143 | 0.4.0, 44 calm seconds | 104 / 794 / 1,754 | 37,500 switches, and the clients' records |
+| | and the 26 s with a power loss | 91 / 482 / 935 | |
+| | floor, 20 s | its percentiles were cut from the output. The median of its widest changes was 489 | its own check |
+
+So on 55 machines the p99 is 2.1 to 3.9 times the floor's, where 1.3 is wanted, and a failure costs 1.2 s, where 0.5 is.
+
+The first run looked like a regression, and we ran 0.3.0 beside it to see. On the second set it is none. In the first, ten of the 40 machines of switches were over 90% busy
+and the rest about 13%, a bundle took 25 ms, and only 32,000 went out a second. The floor sent 75,000 on the same machines. Our guess is that slow switches fill the
+window of bundles, and so hold up the quick ones. It was not tested, and 0.3.0 was not run on that set.
