@@ -273,3 +273,14 @@ The other 26 verdicts held, and `tern check` agreed. The judge caught 56 of 59 c
 
 **Not tried at this size:** the other 22 faults, among them `replace_leader`, `lose_roles`, `edit_unseen`, `kill_all` and every `each_layer`; and the comparison of the last tables.
 `overload` was mild: it earned the audit's clients some 300 refusals, and says nothing of ten times the rate. The whole deck needs about `--duration 620`.
+
+### The run after the fix
+
+`ad869e4a` mixes the hash fully, lets removals pay for each rebuild, and tests the factor above. `python3 testing/audit --seed 60417 --duration 620` then ran once on that commit,
+which has the release's product code. It played the whole deck, 34 faults, and **all 27 verdicts held**. It was stopped after the verdicts, so the judge's trial on corrupted evidence did not end.
+
+| | |
+| --- | --- |
+| The audit's slowest change | 6.73 s, after all controllers were killed |
+| Over 10 s from the first sending | Changes of the load, while there was no majority or a logical shard had lost both replicas. They took up to 21.4 s in the three such faults that we looked at |
+| Slowest repair of an edit | 3.66 s outside an outage, and it was reported in 2 s |
