@@ -8,7 +8,7 @@ This page lists what is known to be wrong or unfinished.
 | what | where |
 | --- | --- |
 | **It broke** in `tern bench --scenario overload --targets leader,logical,chassis`: 4,854 changes took up to 10.9 s. The cause is not known. On the release's code, that scenario at 30,000 changes a second took 5.3 s at worst | [true-cost](true-cost.md#results) |
-| With three or four clusters on 8 cores, 20 of 1,200 bindings to one switch took up to 12.3 s, and an import of 15,000 ports was not installed in 10 s. Both stories had passed before. Starved cores are suspected | |
+| With three or four clusters on 8 cores, 20 of 1,200 bindings to one switch took up to 12.3 s, and an import of 15,000 ports was not installed in 10 s. Both stories pass on the release's code with 8 cores to themselves | |
 | On a slow host, 20,000 changes a second with retries took up to 26 s from their first sending, through 429s | [one-owner](one-owner.md) |
 | By arithmetic, a cluster that is at its capacity, and suddenly drops to a quarter of it, can pass 10 s for what it has accepted | the same |
 | Changes of up to 100 rules for a switch are not counted against it, so a stream of them can outrun one slow switch with no 429. Until an upgrade from 0.3.0 is finished, no change is | the same |
@@ -61,7 +61,7 @@ This page lists what is known to be wrong or unfinished.
 - Two tests were timed anew after they failed, and the [independent check](audit.md) found both looser. The migration tests plug the destination in before they count
   packets, so "loses no packet" is untested in the manual's order. The story `up_first` leaves 1 s on the kernel datapath, where it left 250 ms.
 - `ForwardingTest.nothingCrossesTenantsWhileASwitchIsHeldBack` once lost count of its frames. Late renumbering by Open vSwitch is the likely cause, and is now waited for.
-  With `-Dtern.seeds=3` it also fails to name a receiver. In both cases the frame stayed in its tenant, and the port seems to have moved off the held switch.
+  With `-Dtern.seeds=3` it also fails to name a receiver. In both cases the frame stayed in its tenant, and the port seems to have moved off the held switch. 0.3.0 fails there too.
 - Guests were namespaces and taps, never libvirt or QEMU. The packet model does not know NAT, DHCP, migration or shared addresses. Gateway failover and keepalived were not judged on the kernel datapath.
 - The audit does not try `up` or forced recovery. Only their own tests do.
 - The controllers' units have never run under systemd. `tools/kernel-test` was not run whole on this release.
