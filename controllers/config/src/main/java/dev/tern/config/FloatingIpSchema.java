@@ -59,10 +59,15 @@ final class FloatingIpSchema extends Schema<FloatingIp> {
   }
 
   private static void checkWayOut(Written it, Port port, int network) {
-    Store store = it.resolver().store();
-    var subnet = (Subnet) store.get(Kind.SUBNET, port.subnet());
+    Resolver resolver = it.resolver();
+    ResourceName name = it.draft().name;
+    var subnet =
+        (Subnet)
+            resolver.referent(name.referent(Kind.PORT, port.name()), Kind.SUBNET, port.subnet());
     if (!(subnet.routed()
-        && store.get(Kind.ROUTER, subnet.router()) instanceof Router router
+        && resolver.referent(
+                name.referent(Kind.SUBNET, subnet.name()), Kind.ROUTER, subnet.router())
+            instanceof Router router
         && router.outlet() != null
         && router.outlet().network() == network)) {
       throw new Refusal(

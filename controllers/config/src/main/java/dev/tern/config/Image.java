@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Image {
   private static final int MAGIC = 0x54434647;
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final int RESOURCES_PER_BLOCK = 1_024;
   private static final long PART_MILLIS = 5_000;
 
@@ -116,7 +116,14 @@ public final class Image {
     tokens = state.tokens.capture(version);
 
     answers = state.answers.capture();
-    state.sections().forEach((id, section) -> sections.put(id, section.capture()));
+    state
+        .sections()
+        .forEach(
+            (id, section) -> {
+              if (section.since() <= version) {
+                sections.put(id, section.capture());
+              }
+            });
   }
 
   public Position position() {

@@ -113,8 +113,15 @@ final class Outlets {
                 .thenComparingLong(key -> Digests.HASH.hashLongLongToLong(it.tenant(), key)))
         .map(
             key ->
+                it.resolver()
+                    .referent(
+                        it.draft().name.referent(Kind.EXTERNAL_NETWORK, network.name()),
+                        Kind.SWITCH,
+                        key))
+        .map(
+            gateway ->
                 Objects.requireNonNull(seating)
-                    .besides(key, it.tenant(), old == null ? null : old.at()))
+                    .besides(gateway.key(), it.tenant(), old == null ? null : old.at()))
         .orElse(null);
   }
 

@@ -44,6 +44,22 @@ record Resolver(
     return key(port, PortSchema.SWITCH);
   }
 
+  /**
+   * What a saved resource refers to by key. The change may have taken it out of the store, and is
+   * then refused.
+   */
+  Resource referent(ResourceName from, Kind kind, int key) {
+    if (store.has(kind, key)) {
+      return store.get(kind, key);
+    }
+    Draft deleted =
+        drafts.of(kind).stream()
+            .filter(draft -> draft.before != null && draft.before.key() == key)
+            .findFirst()
+            .orElseThrow();
+    throw inUse(deleted, from);
+  }
+
   /** The refusal of a delete, which names the referrer. */
   static Refusal inUse(@Nullable Draft deleted, ResourceName referrer) {
     Refusal refusal =

@@ -1,10 +1,16 @@
 package dev.tern.config;
 
+import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
 import java.util.function.Consumer;
 
 /** A part of the {@link State} that an {@link Image} stores under an id, from version 5 on. */
 interface Section {
+  /** The first version of the image that has it. An older release refuses an id that it lacks. */
+  default int since() {
+    return FeatureLevel.GUESTS;
+  }
+
   /** Runs under the machine's lock. What it returns runs later, on another thread. */
   Consumer<ByteBuf> capture();
 

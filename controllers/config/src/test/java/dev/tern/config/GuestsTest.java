@@ -56,6 +56,21 @@ class GuestsTest {
   }
 
   @Test
+  void whatIsInUseCannotBeDeletedBesideAWriteThatLeadsToIt() {
+    driver.accept(
+        "patch external_network public {switches: ['hv-2']}",
+        "patch router acme/edge {external_network: 'public'}");
+    String put = "put floating_ip acme/f {external_network: 'public', port: 'vm'}";
+    assertThat(driver.refuse("delete router acme/edge", put))
+        .contains("subnet acme/web still refers to it");
+    assertThat(driver.refuse("delete subnet acme/web", put))
+        .contains("port acme/vm still refers to it");
+    assertThat(driver.refuse("delete switch hv-2", "patch router acme/edge {description: 'x'}"))
+        .contains("external_network public still refers to it");
+    driver.accept(put);
+  }
+
+  @Test
   void aTenantLeavesAGatewayThatIsDownAndKeepsItsAddresses() {
     driver.accept(
         "patch router acme/edge {external_network: 'public'}",

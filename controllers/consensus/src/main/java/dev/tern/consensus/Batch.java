@@ -1,6 +1,5 @@
 package dev.tern.consensus;
 
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,10 +15,6 @@ import java.util.List;
  */
 record Batch(long timeMillis, long offeredId, List<ProposedCommand> commands, int offeredLevel) {
   private static final int VERSION = 1;
-
-  Batch(long timeMillis, long offeredId, List<ProposedCommand> commands) {
-    this(timeMillis, offeredId, commands, offeredId == 0 ? 0 : FeatureLevel.TOP);
-  }
 
   ByteBuffer encode() {
     return ByteBuffer.wrap(

@@ -23,6 +23,7 @@ import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -246,12 +247,17 @@ final class RaftMember<R> implements ReplicatedLog<R> {
                 settings,
                 pace,
                 next.term());
-        sequencer.appendEmpty();
+        sequencer.appendEmpty(offeredLevel());
       }
     }
     availability.update(next);
     proposer.follow(next);
     barriers.leaderChanged();
+  }
+
+  /** A restored cluster may have members of release 0.4.0, so its level rises as in an upgrade. */
+  private int offeredLevel() {
+    return folder.promises().cluster() == 0 ? FeatureLevel.TOP : FeatureLevel.GUESTS;
   }
 
   private boolean forward(Leader to, List<ProposedCommand> commands, boolean urgent) {
@@ -413,7 +419,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       if (Replies.failedWith(SnapshotFile.UNUSABLE, reply)
           && sequencer != null
           && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
-        sequencer.appendEmpty();
+        sequencer.appendEmpty(offeredLevel());
       }
       callback.complete(reply, error);
     };

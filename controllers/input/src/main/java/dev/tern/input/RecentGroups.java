@@ -2,7 +2,6 @@ package dev.tern.input;
 
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.node.Digests;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import io.netty.buffer.ByteBuf;
@@ -23,10 +22,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the groups that a snapshot takes out of the log, for as long as an event cursor may still
  * wait for them. Each snapshot adds a file with the groups since the last. The files are only a
- * cache: one that is missing, damaged or from another release shortens the {@link GroupHistory}.
+ * cache: one that is missing, damaged or of another format shortens the {@link GroupHistory}.
  */
 final class RecentGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
+  private static final int FORMAT = 5;
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
   private record Saved(Path file, long last, long appliedNanos) {}
@@ -71,7 +71,7 @@ final class RecentGroups {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     if (end <= 0
         || in.getLong(end) != Digests.HASH.hashBytesToLong(bytes, 0, end)
-        || in.readInt() != FeatureLevel.TOP
+        || in.readInt() != FORMAT
         || in.readLong() != cluster) {
       Files.delete(file);
       return;
@@ -94,7 +94,7 @@ final class RecentGroups {
       return;
     }
     Entry last = entries.getLast();
-    ByteBuf out = Unpooled.buffer().writeInt(FeatureLevel.TOP).writeLong(cluster);
+    ByteBuf out = Unpooled.buffer().writeInt(FORMAT).writeLong(cluster);
     out.writeLong(entries.getFirst().group());
     Wire.writeList(out, entries, (to, entry) -> Wire.writeBytes(to, entry.encoded()));
     out.writeLong(Digests.HASH.hashBytesToLong(out.array(), 0, out.writerIndex()));

@@ -24,6 +24,8 @@ class RulesVersionTest {
           3,
           "235dbc549a4e47b7",
           4,
+          "bac09d61980d8bb4",
+          5,
           "bac09d61980d8bb4");
   private static final Shard WHOLE = new Shard(0, 1);
 

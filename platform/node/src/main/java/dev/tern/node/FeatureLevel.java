@@ -18,8 +18,11 @@ public final class FeatureLevel {
   /** Release 0.4.0. The changelog lists what it adds, and what it judges differently. */
   public static final int GUESTS = 5;
 
+  /** Release 0.5.0. The changelog lists what it judges or stores differently. */
+  public static final int MENDED = 6;
+
   /** The highest level of this release, at which it founds a cluster. */
-  public static final int TOP = GUESTS;
+  public static final int TOP = MENDED;
 
   private FeatureLevel() {}
 }

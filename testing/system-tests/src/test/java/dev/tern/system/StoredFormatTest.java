@@ -129,6 +129,29 @@ class StoredFormatTest {
     }
   }
 
+  /**
+   * Each log ends with a change at which release 0.4.0 stopped: it deletes something in use, beside
+   * a write that leads to it.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"router", "subnet", "switch"})
+  void aLogThatStoppedRelease040OpensAndGoesOn(String deleted) throws IOException {
+    Path stored = RESOURCES.resolve("stopped-0.4.0");
+    try (Ports ports = Ports.reserve(SoleInput.PORTS)) {
+      var cluster = SoleInput.cluster(ports);
+      var input = cluster.inputs().getFirst();
+      PathUtils.copyDirectory(stored.resolve(deleted), data);
+      Files.deleteIfExists(NoteFile.pathOf(input));
+      try (var _ = InputController.start(cluster, input.name(), data, false);
+          var client =
+              new TernClient(Deployment.access(cluster, SoleInput.TOKEN), Duration.ofSeconds(60))) {
+        JsonNode expected = Json.MAPPER.readTree(stored.resolve("expected.json"));
+        assertThat(listed(client, expected)).isEqualTo(expected);
+        client.change(List.of(Ledger.create("newer")));
+      }
+    }
+  }
+
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
   @ValueSource(ints = {2, 3, 4, 5})

@@ -19,20 +19,29 @@ import org.jspecify.annotations.Nullable;
  * <p>The rules version, less one, stands in the top 16 bits of {@code xreg2}. It is also added to
  * {@code xreg1}, so release 0.2.0 takes later rules for another cluster's and leaves them alone.
  *
+ * <p>Release 0.4.0, with rules 4, let a creating group of over 48 bits spill into those top bits.
+ * Whatever has all the bits of rules 4 is therefore read as rules 4, and no release may have a
+ * multiple of 4 for its own.
+ *
  * @param rules the rules version of the release that wrote it
  * @param digest the sum of the digests of all the other rules
- * @param created the group that created the switch
+ * @param created the group that created the switch; from rules 5 on, its low 48 bits
  */
 public record Version(long cluster, int rules, long group, long digest, long created) {
   public static final int TABLE = 250;
   static final int PRIORITY = 1;
   private static final int CREATED_BITS = 48;
+  private static final int SPILLING_RULES = 4;
 
   private static final byte[] TEMPLATE = new Version(0, 1, 0, 0, 0).spelledOut().encode().bytes();
 
   // Where the values stand in its match: a 64-bit field, and then 32-bit ones, each after a header.
   private static final int GROUP_AT = 8;
   private static final int REGISTERS_AT = 20;
+
+  public Version {
+    created = rules == SPILLING_RULES ? created : created & ((1L << CREATED_BITS) - 1);
+  }
 
   public EncodedRule rule() {
     byte[] bytes = TEMPLATE.clone();
@@ -101,14 +110,15 @@ public record Version(long cluster, int rules, long group, long digest, long cre
 
   private static @Nullable Version of(EncodedRule rule) {
     Match match = rule.decode().map(Rule::match).orElse(Match.ANY);
-    int later = (int) (match.value(MatchField.XREG2) >>> CREATED_BITS);
+    int top = (int) (match.value(MatchField.XREG2) >>> CREATED_BITS);
+    int later = (top + 1) % SPILLING_RULES == 0 ? SPILLING_RULES - 1 : top;
     var version =
         new Version(
             match.value(MatchField.XREG1) - later,
             later + 1,
             match.value(MatchField.METADATA),
             match.value(MatchField.XREG0),
-            match.value(MatchField.XREG2) & ((1L << CREATED_BITS) - 1));
+            match.value(MatchField.XREG2) & ~((long) later << CREATED_BITS));
     return version.rule().key().equals(rule.key()) ? version : null;
   }
 }

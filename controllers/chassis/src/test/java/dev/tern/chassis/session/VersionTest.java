@@ -6,6 +6,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.ChassisRecord;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,33 @@ class VersionTest {
                 .toString());
     assertThat(new Version(0xc1, 2, 9, 0xd, 3).spelledOut().match().value(MatchField.XREG1))
         .isNotEqualTo(0xc1);
+  }
+
+  @Test
+  void aSwitchThatANewHistoryCreatedReadsAsItWasWritten() {
+    long created = 1_799_250_000_000_000L;
+    var version = new Version(0xc1, ChassisRecord.RULES_VERSION, created + 9, 0xd, created);
+    assertThat(Version.in(List.of(version.rule()))).isEqualTo(version);
+  }
+
+  @Test
+  void whatRelease040WroteForSuchASwitchIsOfItsClusterAndRules() {
+    long created = 1_799_250_000_000_000L;
+    EncodedRule spilled =
+        Rule.of(
+                250,
+                1,
+                Match.ANY
+                    .with(MatchField.METADATA, created + 9)
+                    .with(MatchField.XREG0, 0xd)
+                    .with(MatchField.XREG1, 0xc1 + 3)
+                    .with(MatchField.XREG2, 3L << 48 | created))
+            .encode();
+    Version read = Version.in(List.of(spilled));
+    assertThat(read.cluster()).isEqualTo(0xc1);
+    assertThat(read.rules()).isEqualTo(4);
+    assertThat(read.rule()).isEqualTo(spilled);
+    assertThat(read.withRules(5)).isEqualTo(new Version(0xc1, 5, created + 9, 0xd, created));
   }
 
   @Test
