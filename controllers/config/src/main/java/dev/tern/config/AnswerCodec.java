@@ -14,22 +14,33 @@ import org.jspecify.annotations.Nullable;
  * operation that wrote it and the fields in which it differs.
  */
 final class AnswerCodec {
+  private static final int REFUSED = 0;
+  private static final int ACCEPTED = 1;
+  private static final int DONE = 2;
+  private static final int GRANTED = 3;
+
   private AnswerCodec() {}
 
   static void write(ByteBuf out, List<Operation> ops, Result result) {
-    out.writeBoolean(result instanceof Result.Accepted);
     switch (result) {
-      case Result.Accepted accepted -> writeAccepted(out, ops, accepted);
-      case Result.Refused(Problem problem) -> writeProblem(out, problem);
-      case Result.Done _, Result.Deferred _ ->
-          throw new IllegalArgumentException("not the answer to a change");
+      case Result.Accepted accepted -> writeAccepted(out.writeByte(ACCEPTED), ops, accepted);
+      case Result.Refused(Problem problem) -> writeProblem(out.writeByte(REFUSED), problem);
+      case Result.Done _ -> out.writeByte(DONE);
+      case Result.Granted(Grant grant) -> Grant.write(out.writeByte(GRANTED), grant);
+      case Result.Deferred _ -> throw new IllegalArgumentException("not a lasting answer");
     }
   }
 
   static Result read(ByteBuf in, List<Operation> ops) {
-    if (!in.readBoolean()) {
-      return new Result.Refused(readProblem(in));
-    }
+    return switch (in.readByte()) {
+      case REFUSED -> new Result.Refused(readProblem(in));
+      case DONE -> new Result.Done();
+      case GRANTED -> new Result.Granted(Grant.read(in));
+      default -> readAccepted(in, ops);
+    };
+  }
+
+  private static Result readAccepted(ByteBuf in, List<Operation> ops) {
     return new Result.Accepted(
         Wire.readVarLong(in),
         Wire.readList(
@@ -84,7 +95,8 @@ final class AnswerCodec {
     Wire.writeList(out, accepted.switches(), (to, key) -> Wire.writeVarLong(to, key));
   }
 
-  private static @Nullable String optional(ByteBuf in) {
+  /** Reads text that is empty for null. */
+  static @Nullable String optional(ByteBuf in) {
     String text = Wire.readString(in);
     return text.isEmpty() ? null : text;
   }

@@ -8,8 +8,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +114,34 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * An operator's call that is not a change. Its caller is checked when it is applied, and its
+   * answer is kept under its key as a change's is.
+   *
+   * @param call a {@link GrantToken}, a {@link RevokeToken} or a {@link Forget}
+   */
+  record OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call) implements Command {
+    static final byte TYPE = 50;
+
+    @Override
+    public int level() {
+      return FeatureLevel.MENDED;
+    }
+
+    /**
+     * The same for every try, though each try to issue draws another token. No change's key has a
+     * line break, so these are apart from those. What takes something away is never refused for a
+     * key that was used before.
+     */
+    Answers.Key key(Access access) {
+      if (call instanceof GrantToken grant) {
+        return Answers.Key.of(access, idempotencyKey + "\n", grant.request());
+      }
+      return Answers.Key.of(
+          access, idempotencyKey + "\n" + HexFormat.of().formatHex(call.encode()), 0);
+    }
+  }
+
   /** From here on, a change that would add and remove more rules than this is refused. */
   record LimitRules(long perChange) implements Command {}
 
@@ -188,11 +218,13 @@ public sealed interface Command {
     return Wire.toBytes(
         out -> {
           switch (this) {
-            case Submit(Caller.Operator _, Change change) ->
-                Change.encode(out.writeByte(1), change);
-            case Submit(Token token, Change change) ->
-                Change.encode(
-                    out.writeByte(2).writeLong(token.high()).writeLong(token.low()), change);
+            case Submit(Caller caller, Change change) ->
+                Change.encode(writeSubmitter(out, caller), change);
+            case OnBehalf(Caller caller, String key, Command call) -> {
+              Wire.writeString(
+                  writeSubmitter(out.writeByte(OnBehalf.TYPE), caller), Objects.toString(key, ""));
+              out.writeBytes(call.encode());
+            }
             case Conditional(Precondition precondition, Submit submit) -> {
               precondition.write(out.writeByte(Conditional.TYPE));
               out.writeBytes(submit.encode());
@@ -235,6 +267,12 @@ public sealed interface Command {
         });
   }
 
+  private static ByteBuf writeSubmitter(ByteBuf out, Caller caller) {
+    return caller instanceof Token token
+        ? out.writeByte(2).writeLong(token.high()).writeLong(token.low())
+        : out.writeByte(1);
+  }
+
   /** Reads up to a submit's change, and gives its caller; or null for any other command. */
   static @Nullable Caller readSubmitter(ByteBuf in) {
     return switch (in.readByte()) {
@@ -266,6 +304,11 @@ public sealed interface Command {
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
+      case OnBehalf.TYPE ->
+          new OnBehalf(
+              Objects.requireNonNull(readSubmitter(in)),
+              AnswerCodec.optional(in),
+              decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));

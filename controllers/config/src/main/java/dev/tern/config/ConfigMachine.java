@@ -331,29 +331,64 @@ public final class ConfigMachine {
             : state.answers.answer(
                 access, key, change.ops(), full -> first(logged, access, change, group, full));
       }
+      case Command.OnBehalf call -> {
+        return onBehalf(call, group, timeMillis);
+      }
       case Command.Conditional _, Command.Refuse _, Command.Resubmit _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
-      case Command.IssueToken(String name, Token token) ->
-          state.tokens.issue(
-              new Grant(token, Tokens.ofTenant(tenant(name).key(), name, token), 0, 0, 0));
-      case Command.GrantToken(var role, String name, Token token, long request, long salt) -> {
-        Access access =
-            role == Access.Role.TENANT
-                ? Tokens.ofTenant(tenant(name).key(), name, token)
-                : Access.named(role, name);
-        state.tokens.issue(new Grant(token, access, timeMillis, request, salt));
+      case Command.IssueToken(String name, Token token) -> {
+        return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), group, 0);
       }
-      case Command.RevokeToken(String name, String id) ->
-          state.tokens.revoke(
-              name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
-      case Command.Forget(String name) -> group.forget(name);
+      case Command.GrantToken _, Command.RevokeToken _, Command.Forget _ -> {
+        return call(logged.command, group, timeMillis);
+      }
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.Allow(Budget budget) -> state.spending.follow(budget);
       case Command.RaiseLevel _, Command.ReportUsage _ -> {}
       case Command.ReportUp(var seats, long seen) ->
           seats.forEach((key, taken) -> state.upPorts.report(state.store, key, taken, seen));
+    }
+    return new Result.Done();
+  }
+
+  /**
+   * These answers are short and only operators get them, so they are kept when the room is full.
+   */
+  private Result onBehalf(Command.OnBehalf request, OpenGroup group, long timeMillis) {
+    Access access = authenticate(request.caller());
+    if (request.idempotencyKey() == null) {
+      return call(request.call(), group, timeMillis);
+    }
+    return state.answers.answer(
+        access,
+        request.key(access),
+        List.of(),
+        _ -> {
+          try {
+            return call(request.call(), group, timeMillis);
+          } catch (Refusal refusal) {
+            return new Result.Refused(refusal.problem().explained(""));
+          }
+        });
+  }
+
+  private Result call(Command command, OpenGroup group, long timeMillis) {
+    switch (command) {
+      case Command.GrantToken(var role, String name, Token token, long request, long salt) -> {
+        Access access =
+            role == Access.Role.TENANT
+                ? Tokens.ofTenant(tenant(name).key(), name, token)
+                : Access.named(role, name);
+        return new Result.Granted(
+            state.tokens.issue(new Grant(token, access, timeMillis, request, salt)));
+      }
+      case Command.RevokeToken(String name, String id) ->
+          state.tokens.revoke(
+              name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
+      case Command.Forget(String name) -> group.forget(name);
+      default -> throw new IllegalArgumentException("not an operator's call");
     }
     return new Result.Done();
   }

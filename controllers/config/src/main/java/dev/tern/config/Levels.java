@@ -60,6 +60,11 @@ public final class Levels {
     }
   }
 
+  /** An operator's call in the safest form that every member can read. */
+  public Command fit(Command.OnBehalf request) {
+    return current() >= request.level() ? request : request.call();
+  }
+
   /** Drops from a request what this level ignores, and its members could not read. */
   public List<Operation> fit(List<Operation> ops) {
     return current() >= FeatureLevel.GUESTS ? ops : ops.stream().map(Operation::unread).toList();

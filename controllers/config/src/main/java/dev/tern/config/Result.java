@@ -20,6 +20,9 @@ public sealed interface Result {
   /** Nothing was applied. The change is to be sent again once a {@link Budget} calls its ticket. */
   record Deferred(long ticket) implements Result {}
 
-  /** A command that is not a change took effect. */
+  /** The token that the request got when it first came. It may have been revoked since. */
+  record Granted(Grant grant) implements Result {}
+
+  /** Any other command that is not a change took effect. */
   record Done() implements Result {}
 }

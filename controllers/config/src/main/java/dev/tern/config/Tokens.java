@@ -37,12 +37,14 @@ final class Tokens {
     return new Access(key, name, Role.TENANT, token.id());
   }
 
-  /** It does nothing if the same request has a token already. */
-  void issue(Grant grant) {
+  /** Gives the token that the same request has already, if it has one, and then does nothing. */
+  Grant issue(Grant grant) {
     Access access = grant.access();
     List<Grant> held = of(access.key());
-    if (grant.request() != 0 && held.stream().anyMatch(each -> each.request() == grant.request())) {
-      return;
+    for (Grant earlier : held) {
+      if (grant.request() != 0 && earlier.request() == grant.request()) {
+        return earlier;
+      }
     }
     if (byHash.containsKey(grant.token())) {
       throw new Refusal(Code.CONFLICT, "this token was issued already");
@@ -55,6 +57,7 @@ final class Tokens {
     }
     byHash.put(grant.token(), access);
     byHolder.put(access.key(), Stream.concat(held.stream(), Stream.of(grant)).toList());
+    return grant;
   }
 
   void revoke(int holder, String tenant, String id) {

@@ -18,7 +18,8 @@ class TenantAccessTest {
 
   @BeforeEach
   void issue() {
-    assertThat(driver.apply(new Command.IssueToken("acme", acme))).isEqualTo(new Result.Done());
+    assertThat(driver.apply(new Command.IssueToken("acme", acme)))
+        .isInstanceOf(Result.Granted.class);
     driver.accept("put port acme/a {subnet: 'web', switch: 'hv-1'}");
   }
 

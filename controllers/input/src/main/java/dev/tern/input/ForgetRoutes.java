@@ -17,7 +17,12 @@ record ForgetRoutes(Configuration configuration, Workers workers) {
   private CompletableFuture<Response> forget(Call call) {
     String name = call.variable("name");
     return configuration
-        .submit(new Command.Forget(name))
+        .submit(
+            configuration
+                .levels()
+                .fit(
+                    new Command.OnBehalf(
+                        call.caller(), call.idempotencyKey(), new Command.Forget(name))))
         .thenApplyAsync(
             result -> {
               if (result instanceof Result.Refused(Problem problem)) {

@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -97,16 +96,8 @@ record TokenRoutes(Configuration configuration, Workers workers) {
     return submit(
         call,
         command,
-        () -> {
-          Grant grant =
-              configuration.grants(holder(call, configuration.current())).stream()
-                  .filter(each -> each.request() == request || each.token().equals(token))
-                  .findAny()
-                  .orElseThrow(
-                      () ->
-                          new Refusal(
-                              Problem.Code.CONFLICT,
-                              "the token was revoked as soon as it was issued"));
+        result -> {
+          Grant grant = ((Result.Granted) result).grant();
           LOG.info(
               "{} issued token {} to {}",
               call.access().who(),
@@ -121,22 +112,26 @@ record TokenRoutes(Configuration configuration, Workers workers) {
     return submit(
         call,
         command,
-        () -> {
+        _ -> {
           LOG.info("{} revoked token {}", call.access().who(), command.id());
           return new Shown(command.id(), null, null, null, null);
         });
   }
 
-  private CompletableFuture<Response> submit(Call call, Command command, Supplier<Shown> answer) {
+  private CompletableFuture<Response> submit(
+      Call call, Command command, Function<Result, Shown> answer) {
     return configuration
-        .submit(command)
+        .submit(
+            configuration
+                .levels()
+                .fit(new Command.OnBehalf(call.caller(), call.idempotencyKey(), command)))
         .thenApplyAsync(
             result -> {
               if (result instanceof Result.Refused(Problem problem)) {
                 throw new Refusal(
                     configuration.current().explain(call.access(), problem, List.of()));
               }
-              return Response.json(answer.get()).withHeader("Cache-Control", "no-store");
+              return Response.json(answer.apply(result)).withHeader("Cache-Control", "no-store");
             },
             workers.bulk());
   }

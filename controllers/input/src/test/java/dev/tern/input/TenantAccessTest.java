@@ -72,15 +72,16 @@ class TenantAccessTest {
         List.of("/v1/tenants/hidden-rival/tokens", "/v1/tokens?name=ann&role=operator")) {
       String list = path.replaceFirst("\\?.*", "");
       int before = operator.get(list).ok().get("items").size();
-      JsonNode first = operator.send("POST", path, "", "Idempotency-Key", "k").ok();
-      assertThat(inputs.api(1).send("POST", path, "", "Idempotency-Key", "k").ok())
+      JsonNode first = operator.send("POST", path, "", "Idempotency-Key", path).ok();
+      assertThat(inputs.api(1).send("POST", path, "", "Idempotency-Key", path).ok())
           .isEqualTo(first);
       assertThat(operator.get(list).ok().get("items")).hasSize(before + 1);
       CheckedApi holder = inputs.api(2).as(first.get("token").asString());
       holder.get("/v1/tenants").ok();
       operator.send("DELETE", list + "/" + first.get("id").asString(), "").ok();
       holder.get("/v1/tenants").expect(401);
-      operator.send("POST", path, "", "Idempotency-Key", "k").ok();
+      assertThat(operator.send("POST", path, "", "Idempotency-Key", path).ok()).isEqualTo(first);
+      assertThat(operator.get(list).ok().get("items")).hasSize(before);
       holder.get("/v1/tenants").expect(401);
     }
   }

@@ -1,0 +1,82 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.model.Resource;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OperatorsCallsTest {
+  private final Driver driver = Driver.withTenants();
+  private int tries;
+
+  /** Each try draws another token, as the API's do. */
+  private Command grant(String name) {
+    return new Command.GrantToken(
+        Access.Role.OPERATOR, name, Caller.Token.of("try " + ++tries), name.hashCode(), tries);
+  }
+
+  private Result call(Caller caller, String key, Command command) {
+    return driver.apply(driver.machine.levels().fit(new Command.OnBehalf(caller, key, command)));
+  }
+
+  private Caller.Token issue(String key, String name) {
+    return ((Result.Granted) call(Caller.OPERATOR, key, grant(name))).grant().token();
+  }
+
+  @Test
+  void aRetryAfterTheRevocationGetsTheRevokedTokenAndMakesNoOther() {
+    Caller.Token first = issue("issue", "alice");
+    call(Caller.OPERATOR, null, new Command.RevokeToken("", first.id()));
+    driver.reload();
+    assertThat(issue("issue", "alice")).isEqualTo(first);
+    assertThat(driver.machine.grants(Resource.SYSTEM_TENANT)).isEmpty();
+    assertThat(driver.machine.accessOf(first)).isNull();
+  }
+
+  @Test
+  void aKeyIssuesOneTokenAndHoldsUpNoRevocation() {
+    Caller.Token alice = issue("key", "alice");
+    assertThat(Driver.refused(call(Caller.OPERATOR, "key", grant("bob")))).startsWith("409");
+    Driver.accepted(driver.send(Caller.OPERATOR, "key", "put tenant new"));
+    for (Caller.Token token : List.of(alice, issue(null, "bob"))) {
+      call(Caller.OPERATOR, "key", new Command.RevokeToken("", token.id()));
+    }
+    assertThat(driver.machine.grants(Resource.SYSTEM_TENANT)).isEmpty();
+  }
+
+  @Test
+  void aRetriedRevocationOrForgettingGetsTheFirstAnswer() {
+    var revoke = new Command.RevokeToken("", issue(null, "alice").id());
+    driver.accept("delete switch hv-2");
+    for (int i = 0; i < 2; i++) {
+      assertThat(call(Caller.OPERATOR, "revoke", revoke)).isEqualTo(new Result.Done());
+      assertThat(call(Caller.OPERATOR, "forget", new Command.Forget("hv-2")))
+          .isEqualTo(new Result.Done());
+    }
+  }
+
+  @Test
+  void aRefusedCallStaysRefused() {
+    var forget = new Command.Forget("hv-2");
+    Result first = call(Caller.OPERATOR, "forget", forget);
+    driver.accept("delete switch hv-2");
+    assertThat(Driver.refused(call(Caller.OPERATOR, "forget", forget)))
+        .isEqualTo(Driver.refused(first));
+  }
+
+  @Test
+  void aCallThatReachesTheLogAfterItsCallersRevocationDoesNothing() {
+    Caller.Token alice = issue(null, "alice");
+    Caller.Token bob = issue(null, "bob");
+    driver.accept("delete switch hv-2");
+    call(bob, null, new Command.RevokeToken("", alice.id()));
+    for (Command late :
+        List.of(grant("eve"), new Command.RevokeToken("", bob.id()), new Command.Forget("hv-2"))) {
+      assertThat(Driver.refused(call(alice, null, late))).startsWith("401");
+    }
+    assertThat(driver.machine.grants(Resource.SYSTEM_TENANT))
+        .extracting(Grant::token)
+        .containsExactly(bob);
+  }
+}
