@@ -18,7 +18,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,8 +41,7 @@ final class Segment implements Closeable {
 
   static final String SUFFIX = ".log";
   private static final int HEADER_BYTES = Seal.OVERHEAD_BYTES + Long.BYTES;
-  private static final int RECORD_HEADER_BYTES = 8;
-  private static final int SECTOR_BYTES = 512;
+  static final int RECORD_HEADER_BYTES = 8;
 
   final Path path;
   final long firstIndex;
@@ -86,7 +84,7 @@ final class Segment implements Closeable {
       offsets.add(bytes() + RECORD_HEADER_BYTES + file.getInt(bytes()));
       each.accept(entry);
     }
-    if (zeros(file, bytes(), file.capacity())) {
+    if (BadRecord.zeros(file, bytes(), file.capacity())) {
       return Tail.CLEAN;
     }
     for (int at = bytes(); at < file.capacity(); at++) {
@@ -94,44 +92,7 @@ final class Segment implements Closeable {
         return Tail.CORRUPT;
       }
     }
-    return unfinished(file, bytes()) && !onlyLengthIsWrong(file, bytes())
-        ? Tail.TORN
-        : Tail.CORRUPT;
-  }
-
-  private static boolean zeros(ByteBuf file, int from, int to) {
-    return Arrays.equals(file.array(), from, to, new byte[to - from], 0, to - from);
-  }
-
-  /**
-   * An interrupted write leaves out whole sectors, or the end of the file. A last record that is
-   * bad in any other way may have been acknowledged.
-   */
-  private static boolean unfinished(ByteBuf file, int at) {
-    int start = at + RECORD_HEADER_BYTES;
-    if (start > file.capacity()
-        || zeros(file, at, start)
-        || start + file.getUnsignedInt(at) > file.capacity()) {
-      return true;
-    }
-    int end = start + file.getInt(at);
-    for (int sector = at - at % SECTOR_BYTES; sector < end; sector += SECTOR_BYTES) {
-      if (zeros(file, Math.max(at, sector), Math.min(file.capacity(), sector + SECTOR_BYTES))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static boolean onlyLengthIsWrong(ByteBuf file, int at) {
-    var crc = new CRC32C();
-    for (int next = at + RECORD_HEADER_BYTES; next < file.capacity(); next++) {
-      crc.update(file.getByte(next));
-      if ((int) crc.getValue() == file.getInt(at + Integer.BYTES)) {
-        return true;
-      }
-    }
-    return false;
+    return new BadRecord(file, bytes()).unfinished() ? Tail.TORN : Tail.CORRUPT;
   }
 
   private static @Nullable LogEntry decode(ByteBuf file, int at) {
