@@ -170,5 +170,6 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
     if (rule.get(REMOTE_CIDR) != null && rule.get(REMOTE_GROUP) != null) {
       throw invalid("a rule has remote_cidr or remote_group, not both").in(REMOTE_GROUP);
     }
+    NullsInRules.refuseWidening(rule);
   }
 }

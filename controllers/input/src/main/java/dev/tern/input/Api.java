@@ -89,9 +89,7 @@ final class Api implements RequestHandler {
     // The token may have been issued a moment ago, through another input controller.
     return configuration
         .caughtUp()
-        .thenApplyAsync(
-            _ -> identified(request, caller, authenticate(configuration, caller)),
-            request.thread());
+        .thenApplyAsync(_ -> identified(request, caller, authenticate(caller)), request.thread());
   }
 
   /** The token that the request shows, or the empty string. */
@@ -108,7 +106,7 @@ final class Api implements RequestHandler {
   }
 
   /** Who the caller is now; throws a 401 if its token is unknown or was revoked. */
-  static Access authenticate(Configuration configuration, Caller caller) {
+  private Access authenticate(Caller caller) {
     Access access = configuration.accessOf(caller);
     if (access == null) {
       throw unauthenticated("the token is not valid, or was revoked");
@@ -131,23 +129,76 @@ final class Api implements RequestHandler {
   private CompletableFuture<Response> dispatch(Request request, Identity who) {
     Routes.Match match = routes.match(request);
     Routes.Route route = match.route();
-    Call call = new Call(request, who.caller, who.access, match.variables());
     if (!route.forCompute()) {
       refuseCompute(who.access);
     }
     if (who.access.isOperator()) {
-      return route.handler().answer(call);
+      return answer(match, request, who);
     }
     if (!route.forTenants()) {
       throw new Refusal(Problem.Code.FORBIDDEN, "this call is for operators only");
     }
-    if (request.reads() && !call.variable("tenant").isEmpty()) {
-      who.access.checkRead(ResourceName.ofTenant(call.variable("tenant")));
+    String tenant = match.variables().getOrDefault("tenant", "");
+    if (request.reads() && !tenant.isEmpty()) {
+      who.access.checkRead(ResourceName.ofTenant(tenant));
     }
     if (request.lease().crowded()) {
       return completedFuture(Room.FULL);
     }
     CompletableFuture<Response> refusal = open.enter(who.access.key(), request);
-    return refusal != null ? refusal : route.handler().answer(call);
+    return refusal != null ? refusal : answer(match, request, who);
+  }
+
+  private CompletableFuture<Response> answer(Routes.Match match, Request request, Identity who) {
+    Routes.Route route = match.route();
+    boolean revocable = !who.caller.equals(Caller.OPERATOR);
+    if (route.check() == Routes.Check.CLUSTER_TOKEN) {
+      if (revocable) {
+        throw new Refusal(
+            Problem.Code.FORBIDDEN,
+            "this call takes only the token whose hash is in the cluster file, since a member"
+                + " that waits cannot know whether another was revoked");
+      }
+      refuseIfGivenUp(request);
+    }
+    CompletableFuture<Void> barrier =
+        route.check() == Routes.Check.BARRIER && (revocable || !request.reads())
+            ? configuration.caughtUp()
+            : null;
+    var call = new Call(request, who.caller, who.access, match.variables(), barrier);
+    if (request.reads()) {
+      // Checked last, since it may wait for minutes, and must tell nothing that came after.
+      return route
+          .handler()
+          .answer(call)
+          .exceptionally(Responses::failure)
+          .thenCompose(
+              found -> barrier == null ? completedFuture(found) : barrier.thenApply(_ -> found))
+          .thenApply(
+              found -> {
+                var _ = authenticate(who.caller);
+                return found;
+              });
+    }
+    return barrier == null
+        ? route.handler().answer(call)
+        : barrier.thenComposeAsync(
+            _ -> {
+              var _ = authenticate(who.caller);
+              refuseIfGivenUp(request);
+              return route.handler().answer(call);
+            },
+            request.thread());
+  }
+
+  /**
+   * A write that lay at a paused member has likely been sent to another since, and must not undo
+   * what its sender did next.
+   */
+  private static void refuseIfGivenUp(Request request) {
+    long age = request.unreadNanos() + System.nanoTime() - request.arrivedNanos();
+    if (request.over().isDone() || age > Deadlines.WAIT) {
+      throw new ApiException(503, "the request waited too long at this member; send it again");
+    }
   }
 }

@@ -44,7 +44,7 @@ record AuditRoutes(Configuration configuration, AuditTrail trail, Workers worker
             call.parameter("after", AuditRoutes::place, new Place(0, 0)),
             (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE)));
     return configuration
-        .caughtUp()
+        .caughtUp(call)
         .thenCompose(
             _ ->
                 Workers.ifWanted(

@@ -9,6 +9,7 @@ import dev.tern.node.http.Response;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,8 +20,14 @@ import org.jspecify.annotations.Nullable;
  * a 400 that names it.
  *
  * @param variables the path's values for the route's {@code {placeholders}}
+ * @param barrier the read barrier that checking its token takes, if any
  */
-record Call(Request request, Caller caller, Access access, Map<String, String> variables) {
+record Call(
+    Request request,
+    Caller caller,
+    Access access,
+    Map<String, String> variables,
+    @Nullable CompletableFuture<Void> barrier) {
   static final Duration LONGEST_WAIT = Duration.ofMinutes(10);
 
   private static final int LONGEST_KEY = 255;

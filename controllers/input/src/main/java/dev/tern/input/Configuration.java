@@ -20,6 +20,7 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.model.Resource;
 import dev.tern.node.http.Conditions;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -83,6 +84,11 @@ final class Configuration {
     return log.readBarrier();
   }
 
+  /** The same for a call, which may have asked for that already. */
+  CompletableFuture<Void> caughtUp(Call call) {
+    return Objects.requireNonNullElseGet(call.barrier(), this::caughtUp);
+  }
+
   /** Runs a query on a worker. It sees every change that was acknowledged before the call. */
   <T> CompletableFuture<T> read(Call call, Executor worker, Function<Catalog, T> query) {
     return read(call, worker, this::current, query);
@@ -98,17 +104,8 @@ final class Configuration {
 
   private <S, T> CompletableFuture<T> read(
       Call call, Executor worker, Supplier<S> state, Function<S, T> query) {
-    return caughtUp()
-        .thenCompose(
-            _ ->
-                Workers.ifWanted(
-                    call,
-                    worker,
-                    () -> {
-                      S taken = state.get();
-                      var _ = Api.authenticate(this, call.caller());
-                      return query.apply(taken);
-                    }));
+    return caughtUp(call)
+        .thenCompose(_ -> Workers.ifWanted(call, worker, () -> query.apply(state.get())));
   }
 
   /** All that this node has applied. It may wait for a large change, so call it on a worker. */

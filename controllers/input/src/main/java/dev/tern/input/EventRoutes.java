@@ -82,7 +82,7 @@ record EventRoutes(
     var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
     var watch = new AtomicReference<>(followers.watch(reader, poll::over));
     return configuration
-        .caughtUp()
+        .caughtUp(call)
         .thenComposeAsync(
             _ ->
                 poll.until(
@@ -113,7 +113,7 @@ record EventRoutes(
                           resources && !news.changes().events().isEmpty()
                               ? configuration.current()
                               : null;
-                      return print(news, Api.authenticate(configuration, call.caller()), now);
+                      return print(news, reader, now);
                     }));
   }
 

@@ -26,7 +26,7 @@ record GroupRoutes(
     long group = Call.parseNumber("group", call.variable("n"), 0, Long.MAX_VALUE);
     long deadline = call.waitsForInstall() ? call.installDeadline() : System.nanoTime();
     CompletableFuture<?> known =
-        group <= history.newest() ? completedFuture(group) : configuration.caughtUp();
+        group <= history.newest() ? completedFuture(group) : configuration.caughtUp(call);
     return known.thenComposeAsync(
         _ -> {
           List<SavedChange> changes = find(group).changes();
@@ -65,7 +65,7 @@ record GroupRoutes(
     var poll =
         new LongPoll(call, configuration, call.duration("wait", Duration.ZERO), workers.bulk());
     return configuration
-        .caughtUp()
+        .caughtUp(call)
         .thenCompose(
             _ ->
                 poll.until(

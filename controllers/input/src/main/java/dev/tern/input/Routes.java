@@ -31,6 +31,19 @@ final class Routes {
     CompletableFuture<Response> answer(Call call);
   }
 
+  /** How a member makes sure that a token was not revoked while it lagged. */
+  enum Check {
+    /** It catches up first. This is the rule. */
+    BARRIER,
+    /**
+     * It goes by what it has applied. The status must work with no majority, and a change is
+     * checked again in the log.
+     */
+    OWN_STATE,
+    /** It cannot catch up, and so takes only the token that nobody can revoke. */
+    CLUSTER_TOKEN
+  }
+
   /** One call of the API. */
   record Route(
       String method,
@@ -45,6 +58,19 @@ final class Routes {
     /** Whether a compute service may call it. The state machine judges what it writes. */
     boolean forCompute() {
       return FOR_COMPUTE.contains(method + " " + path());
+    }
+
+    /** What a call must pass before its handler is called. */
+    Check check() {
+      if (path().endsWith("/trust-disk")) {
+        return Check.CLUSTER_TOKEN;
+      }
+      if (method.equals("GET")) {
+        return path().startsWith("/v1/status") || path().equals("/v1/members")
+            ? Check.OWN_STATE
+            : Check.BARRIER;
+      }
+      return parameters.contains("dry_run") ? Check.OWN_STATE : Check.BARRIER;
     }
 
     private boolean matches(List<String> path) {

@@ -224,4 +224,25 @@ class TenantAccessTest {
     operator.addTenant("reborn");
     old.get("/v1/tenants/reborn").expect(401);
   }
+
+  @Test
+  void aReadThatWaitsTellsNothingOnceItsTokenIsRevoked() throws InterruptedException {
+    JsonNode issued = operator.send("POST", "/v1/tokens?name=leaver&role=operator", "").ok();
+    long next = inputs.controller(0).configuration().group() + 1;
+    var poll =
+        operator
+            .as(issued.get("token").asString())
+            .start("GET", "/v1/groups?wait=60s&from=" + next, "");
+    Thread.sleep(500);
+    operator.send("DELETE", "/v1/tokens/" + issued.get("id").asString(), "").ok();
+    operator.addTenant("hidden-later");
+    poll.join().expect(401);
+  }
+
+  @Test
+  void onlyTheClusterFilesTokenVouchesForADisk() {
+    JsonNode issued = operator.send("POST", "/v1/tokens?name=trusting&role=operator", "").ok();
+    String path = "/v1/members/" + inputs.cluster().inputs().getFirst().name() + "/trust-disk";
+    operator.as(issued.get("token").asString()).send("POST", path, "").expect(403);
+  }
 }

@@ -12,7 +12,6 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
@@ -21,7 +20,6 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -64,11 +62,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
           .withHeader("Accept-Encoding", "identity");
 
   private final EpollSocketChannel channel;
+  private final RequestDecoder decoder;
   private final HttpLimits limits;
   private final ConnectionSlots connections;
   private final Room room;
   private final RequestHandler handler;
   private final ArrayDeque<HttpObject> held = new ArrayDeque<>(2);
+
+  /** Counts all but bodies and answers: heads, and whatever is held or half decoded. */
+  private final Room.Lease heads;
+
+  /** The memory of the current request's head. */
+  private long headBytes;
+
+  /** Who made the last request. */
+  private int lastCaller = Room.UNKNOWN;
 
   /** Null if the server has no room for it. It then gets one answer. */
   private ConnectionSlots.@Nullable Slot slot;
@@ -109,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   HttpConnection(
       EpollSocketChannel channel,
+      RequestDecoder decoder,
       HttpLimits limits,
       ConnectionSlots connections,
       Room room,
@@ -118,6 +127,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.connections = connections;
     this.room = room;
     this.handler = handler;
+    this.decoder = decoder;
+    heads = room.lease(_ -> onOwnThread(channel::close));
+    heads.idle(true);
   }
 
   @Override
@@ -148,12 +160,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (idleTimer != null) {
       idleTimer.cancel(false);
     }
-    held.forEach(ReferenceCountUtil::release);
-    held.clear();
+    dropHeld();
+    heads.end();
     if (current != null && !dispatched) {
       current.lease().end();
     }
     forgetRequest(false);
+  }
+
+  private void dropHeld() {
+    held.forEach(ReferenceCountUtil::release);
+    held.clear();
   }
 
   @Override
@@ -177,8 +194,44 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    countHeads();
+  }
+
+  /** Ends the connection if its caller has no room for them, with an answer if it can take one. */
+  private void countHeads() {
+    if (closing || headsFit()) {
+      return;
+    }
+    if (!dispatched && sending == null && lastAnswer == null) {
+      refuseAndClose(Room.FULL);
+      drain();
+    }
+    if (!headsFit()) {
+      closing = true;
+      dropHeld();
+      channel.close();
+    }
+  }
+
+  private boolean headsFit() {
+    long bytes = headBytes + decoder.holds();
+    for (HttpObject message : held) {
+      bytes += RequestDecoder.weigh(message);
+    }
+    return heads.tryHoldFor(current == null ? lastCaller : current.lease().caller(), bytes);
+  }
+
+  @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     drain();
+  }
+
+  private void resume() {
+    drain();
+    if (held.isEmpty()) {
+      countHeads();
+    }
   }
 
   private void drain() {
@@ -212,7 +265,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       refuseAndClose(
           switch (message.decoderResult().cause()) {
             case TooLongHttpLineException _ -> tooLong(414, "request line", limits.headBytes());
-            case TooLongHttpHeaderException _ -> tooLong(431, "header block", limits.headBytes());
+            case TooLongHttpHeaderException _ ->
+                Response.problem(
+                    431,
+                    "the header block is over the limit of %d bytes or %d headers"
+                        .formatted(limits.headBytes(), RequestDecoder.MOST_HEADERS));
             default -> Response.problem(400, "this is not a well-formed HTTP request");
           });
       return;
@@ -244,6 +301,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     long length = HttpUtil.getContentLength(request, 0L);
     boolean awaitsContinue = HttpUtil.is100ContinueExpected(request);
     current = parsed;
+    headBytes = RequestDecoder.weigh(request);
     screened = false;
     if (isEncoded(request)) {
       admit(ENCODED, length, awaitsContinue);
@@ -256,23 +314,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Throws {@link IllegalArgumentException} with a message for the client. */
   private Request parse(HttpRequest request) {
-    var uri = new QueryStringDecoder(request.uri());
-    if (uri.rawPath().contains("%2F") || uri.rawPath().contains("%2f")) {
-      // Once decoded, a name with a slash would address another resource.
-      throw new IllegalArgumentException("a name in the URL contains a slash");
-    }
-    String path;
-    Map<String, List<String>> query;
-    try {
-      path = uri.path();
-      query = uri.parameters();
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("the URL has a bad percent escape", e);
-    }
+    Target target = Target.of(request.uri());
     return new Request(
         request.method().name(),
-        path,
-        query,
+        target.path(),
+        target.query(),
         request.headers(),
         Conditions.of(request.headers()),
         new AtomicReference<>(EMPTY),
@@ -300,7 +346,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
               if (!closing && isCurrent(request.lease())) {
                 paused = false;
                 admit(refusal.orElse(null), length, awaitsContinue);
-                drain();
+                resume();
               }
             },
             channel.eventLoop());
@@ -321,6 +367,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void append(Request request, HttpContent piece) {
     int length = piece.content().readableBytes();
+    if (!screened && bodyLength + length > SHORT_BODY_BYTES) {
+      // Only the screening tells whose room a chunked body takes.
+      held.addFirst(piece.retain());
+      screen(request, bodyLength, false);
+      return;
+    }
     if (!admit(null, (long) bodyLength + length, false)) {
       return;
     }
@@ -328,8 +380,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     bodyLength += length;
     if (piece instanceof LastHttpContent) {
       dispatch(request);
-    } else if (bodyLength > SHORT_BODY_BYTES && !screened) {
-      screen(request, bodyLength, false);
     }
   }
 
@@ -341,7 +391,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (bytes > limits.bodyBytes()) {
       return tooLong(413, "body", limits.bodyBytes());
     }
-    int capacity = Math.clamp(2L * body.length, (int) bytes, limits.bodyBytes());
+    int capacity =
+        Math.clamp(2L * body.length, (int) bytes, screened ? limits.bodyBytes() : SHORT_BODY_BYTES);
     if (capacity > SHORT_BODY_BYTES && current != null) {
       if (!current.lease().tryHold(capacity)) {
         return Room.FULL;
@@ -354,8 +405,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void forgetRequest(boolean withAnswer) {
     if (current != null) {
+      lastCaller = current.lease().caller();
       current.over().complete(withAnswer);
     }
+    headBytes = 0;
     dispatched = false;
     bodyLength = 0;
     body = EMPTY;
@@ -399,7 +452,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void deliver(Request request, Response response) {
     if (isCurrent(request.lease())) {
       finish(response);
-      drain();
+      resume();
     } else if (!isSending(request.lease())) {
       request.lease().end();
     }

@@ -12,8 +12,6 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
@@ -49,12 +47,6 @@ public final class HttpServer implements AutoCloseable {
     var threads = List.of(accepting, serving);
     var connections = new ConnectionSlots(limits.connections());
     var room = new Room(limits.roomBytes());
-    var decoding =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(limits.headBytes())
-            .setMaxHeaderSize(limits.headBytes())
-            .setUseRfc9112TransferEncoding(true)
-            .setMaxChunkSize(64 << 10);
     var bound =
         new ServerBootstrap()
             .group(accepting, serving)
@@ -75,11 +67,13 @@ public final class HttpServer implements AutoCloseable {
                     if (tls != null) {
                       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
                     }
+                    var decoder = new RequestDecoder(limits.headBytes());
                     channel
                         .pipeline()
                         .addLast(
-                            new HttpRequestDecoder(decoding),
-                            new HttpConnection(channel, limits, connections, room, handler));
+                            decoder,
+                            new HttpConnection(
+                                channel, decoder, limits, connections, room, handler));
                   }
                 })
             .bind(local.host(), local.port())

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The memory that a server's requests hold, from the first byte of a body until the last byte of
+ * The memory that a server's requests hold, from the first byte of a head until the last byte of
  * the answer has left. A caller may fill a quarter of it. When it is full, the caller that holds
  * the most loses its oldest idle request, so stalled clients cannot keep others out. Trusted
  * callers have a whole room of the same size to themselves. Thread-safe.
@@ -30,7 +30,7 @@ public final class Room {
   private static final Gauge HELD =
       Gauge.builder()
           .name("tern_http_held_bytes")
-          .help("Long bodies and unsent answers in memory.")
+          .help("Long heads, long bodies and unsent answers in memory.")
           .register();
   private static final Counter EVICTED =
       Counter.builder()
@@ -117,6 +117,15 @@ public final class Room {
         set(wanted);
         return true;
       }
+    }
+
+    /** The same, and it passes to this caller. What is not counted always has room. */
+    boolean tryHoldFor(int who, long wanted) {
+      if (who != caller || wanted <= FREE_BYTES) {
+        hold(0);
+        caller = who;
+      }
+      return wanted <= FREE_BYTES || tryHold(wanted);
     }
 
     /** Says whether it only waits, for its client or for the switches. Only then is it evicted. */

@@ -311,4 +311,66 @@ class HttpServerTest {
     assertThatThrownBy(() -> start(server.port(), 1, Duration.ofMinutes(1)))
         .hasMessageContaining("cannot listen on 127.0.0.1:" + server.port());
   }
+
+  @ParameterizedTest
+  @CsvSource({"99, 200", "100, 431"})
+  void takesAHundredHeaders(int further, int status) throws Exception {
+    String request = LAST.replace("close\r\n", "close\r\n" + "a:\r\n".repeat(further));
+    assertThat(answers(send(request))).startsWith("HTTP/1.1 " + status);
+  }
+
+  /** Each of these is short, and takes ten thousands of bytes once it is parsed. */
+  @Test
+  void strangersHeadsFillOnlyTheirOwnShare() throws Exception {
+    String headers = "a:\r\n".repeat(98);
+    String awaitsBody = "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n";
+    List<Socket> sockets = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      sockets.add(send("POST /a HTTP/1.1\r\n" + headers + awaitsBody));
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo('H');
+    }
+    for (String heavy :
+        List.of(
+            "POST /a HTTP/1.1\r\n" + headers,
+            "POST /a?" + "a&".repeat(400) + " HTTP/1.1\r\n" + awaitsBody,
+            "POST /a HTTP/1.1\r\nIf-Match: " + "\"a\",".repeat(200) + "\r\n" + awaitsBody)) {
+      Socket refused = send(heavy);
+      refused.shutdownOutput();
+      assertThat(answers(refused)).contains("1.1 429");
+    }
+    assertThat(answers(send(post("/park", 0) + chunked(0).repeat(20)))).isEmpty();
+    assertThat(answers(send(LAST.replace("/last", "/last?caller=a&" + "a&".repeat(400)))))
+        .contains("/last=0");
+    for (Socket socket : sockets) {
+      socket.getOutputStream().write(("x" + LAST).getBytes(UTF_8));
+      assertThat(answers(socket)).contains("/a=1");
+    }
+  }
+
+  @Test
+  void aChunkedBodyTakesItsOwnCallersRoom() throws Exception {
+    server.close();
+    var limits = new HttpLimits(1, 100, 1000, 100_000, 1_000_000, Duration.ofMinutes(1));
+    server = HttpServer.start(new Endpoint("127.0.0.1", 0, false), null, limits, handler);
+    String request = chunked(90).replace("/c", "/park");
+    try (Socket _ = send(request);
+        Socket _ = send(request)) {
+      parked.take();
+      parked.take();
+      assertThat(answers(send(chunked(90) + LAST))).contains("/c=90000");
+      assertThat(answers(send(request + LAST))).contains("1.1 429");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"zürich, zürich", "z%C3%BCrich, zürich", "àÅ東京𐐀, àÅ東京𐐀", "a;b, a;b"})
+  void readsAUrlAsUtf8WhetherOrNotItIsEscaped(String sent, String meant) throws Exception {
+    assertThat(answers(send(LAST.replace("last", sent + "?q=" + sent)))).contains(meant + "=0");
+    assertThat(latest.parameter("q")).isEqualTo(meant);
+  }
+
+  @Test
+  void refusesAUrlThatIsNotUtf8() throws Exception {
+    assertThat(answers(send(LAST.replace("last", "?q=z%FCrich")))).contains("1.1 400", "UTF-8");
+  }
 }

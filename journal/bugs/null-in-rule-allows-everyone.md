@@ -1,0 +1,15 @@
+# `remote_cidr: null` in the API opened a port to everyone
+
+Status: fixed
+
+**Found by** the tester of the known bugs.
+
+**How it showed** A template with an unset variable wrote `null`. `tern apply` refused it, but the API saved a rule for anyone.
+
+**Cause** The parser took `null` in a rule as a field that was left out.
+
+**Fix** `NullsInRules` refuses a `null` that would widen the rule. One that widens nothing, as in `remote_group: null` beside a `remote_cidr`, is still taken, since generated clients send those. Entries of lists are printed without their nulls, so groups that were saved earlier can still be parsed and replayed.
+
+**Test** `NullsInRulesTest`, which failed without the fix.
+
+**Cost** A program that wrote `null` for "anyone" must leave the field out.

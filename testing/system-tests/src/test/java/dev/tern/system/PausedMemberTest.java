@@ -1,0 +1,116 @@
+package dev.tern.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Node;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Requests that reach an input controller while it is paused, and that it reads when it wakes. */
+@Timeout(120)
+class PausedMemberTest {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() {
+    cluster = TestCluster.start(dir, 1);
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  private static Socket send(Node node, String token, String call, String body) throws IOException {
+    var socket = new Socket(node.host(), node.port());
+    String request =
+        "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(call, token, body.length(), body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static int status(Socket socket) throws IOException {
+    try (var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8))) {
+      return Integer.parseInt(in.readLine().split(" ", -1)[1]);
+    }
+  }
+
+  private static JsonNode issue(String name) {
+    String path = "/v1/tokens?role=operator&name=" + name;
+    return cluster.client().send("POST", path, null, name).orThrow().json();
+  }
+
+  private static int tokenAt(Node node, String token) throws IOException {
+    int status;
+    do {
+      status = status(send(node, token, "GET /v1/tenants", ""));
+    } while (status == 503);
+    return status;
+  }
+
+  @Test
+  void aRevokedTokenDoesNothing() throws IOException {
+    String operator = cluster.local().access().token();
+    String members = "{\"members\": " + cluster.client().get("/v1/members").get("members") + "}";
+    for (int turn = 0; turn < 5; turn++) {
+      JsonNode issued = issue("alice-" + turn);
+      String token = issued.get("token").asString();
+      Node follower = cluster.select("follower").getFirst();
+      Node leader = cluster.select("leader").getFirst();
+      assertThat(tokenAt(follower, token)).isEqualTo(200);
+
+      cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
+      String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
+      assertThat(status(send(leader, operator, revoke, ""))).isEqualTo(200);
+      List<Socket> late = new ArrayList<>();
+      for (String call :
+          List.of(
+              "POST /v1/tokens?role=operator&name=again",
+              "POST /v1/switches/gone/forget",
+              "POST /v1/members/" + follower.name() + "/trust-disk",
+              "GET /v1/backup",
+              "GET /v1/audit",
+              "GET /v1/groups/1",
+              "GET /v1/groups")) {
+        late.add(send(follower, token, call, ""));
+      }
+      late.add(send(follower, token, "PUT /v1/members", members));
+      cluster.chaos().mend(List.of(follower));
+      for (Socket socket : late) {
+        assertThat(status(socket)).isIn(401, 403, 503);
+      }
+    }
+  }
+
+  @Test
+  void aWriteWhoseSenderHasLeftIsNotCarriedOut() throws Exception {
+    JsonNode issued = issue("bob");
+    String token = issued.get("token").asString();
+    Node follower = cluster.select("follower").getFirst();
+    assertThat(tokenAt(follower, token)).isEqualTo(200);
+
+    cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
+    String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
+    send(follower, cluster.local().access().token(), revoke, "").close();
+    cluster.chaos().mend(List.of(follower));
+    for (int look = 0; look < 20; look++) {
+      assertThat(tokenAt(follower, token)).isEqualTo(200);
+      Thread.sleep(50);
+    }
+  }
+}
