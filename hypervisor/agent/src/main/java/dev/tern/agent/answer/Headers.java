@@ -26,6 +26,12 @@ final class Headers {
     return (long) frame.getUnsignedShort(at) << Integer.SIZE | frame.getUnsignedInt(at + 2);
   }
 
+  /** Whether IPv4 or ARP follows the addresses, with no tag in between, as the offsets assume. */
+  static boolean plain(byte[] frame) {
+    int type = Unpooled.wrappedBuffer(frame).getUnsignedShort(IP - Short.BYTES);
+    return type == 0x0800 || type == 0x0806;
+  }
+
   /** Where an IP packet's payload starts. */
   static int payload(ByteBuf frame) {
     return IP + 4 * (frame.getByte(IP) & 15);

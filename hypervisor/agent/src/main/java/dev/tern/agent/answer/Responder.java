@@ -41,7 +41,7 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link).serve();
+        new Session(link.out()).serve(link);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
@@ -49,22 +49,20 @@ public final class Responder implements Runnable {
   }
 
   /** All that is known ends with the connection, since the switch may have restarted. */
-  private static final class Session {
-    private final SwitchLink link;
+  static final class Session {
     private final Outbox out;
     private final Allowances allowances;
     private final OutsideAddresses addresses;
     private final NextHops neighbours;
 
-    Session(SwitchLink link) {
-      this.link = link;
-      out = new Outbox(link.out());
+    Session(ByteBuf unsent) {
+      out = new Outbox(unsent);
       allowances = new Allowances(out);
-      addresses = new OutsideAddresses(link.out(), out);
+      addresses = new OutsideAddresses(unsent, out);
       neighbours = new NextHops(out, addresses);
     }
 
-    void serve() throws IOException {
+    void serve(SwitchLink link) throws IOException {
       PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
       // What an earlier agent learned may have changed unheard since.
       Messages.dumpFlows(link.out(), Outbox.XID, Question.NEIGHBOURS);
@@ -90,12 +88,16 @@ public final class Responder implements Runnable {
       }
     }
 
-    private void answer(PacketIn packet, long now) {
+    void answer(PacketIn packet, long now) {
       Question question = Question.in(packet);
       if (question == null || out.full() || !allowances.admits(packet, question, now)) {
         return;
       }
+      int unsent = out.bytes().writerIndex();
       try {
+        if (!Headers.plain(packet.frame())) {
+          return;
+        }
         switch (question) {
           case DHCP -> answerDhcp(packet);
           case ANNOUNCED -> noteAnnouncement(packet);
@@ -104,8 +106,10 @@ public final class Responder implements Runnable {
           case TOO_LARGE -> PathMtu.answer(packet, out);
           case ERROR -> {}
         }
-      } catch (IndexOutOfBoundsException _) {
-        // The frame is cut short, and gets no answer.
+      } catch (RuntimeException malformed) {
+        // A guest made the frame, so whatever is wrong with it costs only its own answer.
+        out.bytes().writerIndex(unsent);
+        LOG.debug("a frame gets no answer", malformed);
       }
     }
 

@@ -1,0 +1,57 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Lease;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Guests choose the frames that the agent is asked about. */
+class ResponderTest {
+  private static final byte[] LEASE = new Lease(2, 24, 1, true, List.of(), List.of()).encode();
+
+  private final ByteBuf out = Unpooled.buffer();
+  private final Responder.Session session = new Responder.Session(out);
+  private long now;
+
+  @Test
+  void noFrameEndsItAndAPacketIsStillAnsweredAfterwards() {
+    var random = new Random(1);
+    List<Question> questions = List.of(Question.values());
+    for (int i = 0; i < 50_000; i++) {
+      byte[] frame = new byte[random.nextInt(120)];
+      random.nextBytes(frame);
+      if (frame.length > Headers.IP) {
+        Unpooled.wrappedBuffer(frame).setShort(12, i % 2 == 0 ? 0x0800 : 0x0806);
+      }
+      ask(questions.get(random.nextInt(questions.size())), frame);
+    }
+    ask(Question.TOO_LARGE, large(0x0800));
+    assertThat(out.isReadable()).isTrue();
+  }
+
+  @Test
+  void aTaggedFrameGetsNoAnswer() {
+    ask(Question.TOO_LARGE, large(0x8100));
+    assertThat(out.isReadable()).isFalse();
+  }
+
+  private static byte[] large(int type) {
+    byte[] frame = Headers.ip(1, 2, 3, 4, 17, Unpooled.buffer().writeZero(1480));
+    Unpooled.wrappedBuffer(frame).setShort(12, type);
+    return frame;
+  }
+
+  private void ask(Question question, byte[] frame) {
+    out.clear();
+    now += 100;
+    Match fields = Match.ANY.with(Question.CODE, question.code()).with(Question.MTU, 1400);
+    session.answer(new PacketIn(0, frame, fields, LEASE), now);
+  }
+}
