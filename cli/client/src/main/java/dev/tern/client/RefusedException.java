@@ -1,5 +1,6 @@
 package dev.tern.client;
 
+import dev.tern.node.Json;
 import dev.tern.node.Suggestions;
 import tools.jackson.databind.JsonNode;
 
@@ -10,6 +11,11 @@ public final class RefusedException extends RuntimeException {
   RefusedException(Answer answer) {
     super(Suggestions.printable(answer.detail()));
     this.answer = answer;
+  }
+
+  /** A refusal that the client foresees. */
+  public RefusedException(JsonNode problem) {
+    this(new Answer(problem.path("status").asInt(), Json.MAPPER.writeValueAsBytes(problem)));
   }
 
   public int status() {

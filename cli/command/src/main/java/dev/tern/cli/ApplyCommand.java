@@ -5,7 +5,6 @@ import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -15,7 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -68,6 +69,7 @@ final class ApplyCommand implements Callable<Integer> {
       description = "Ignore each 'revision', and so undo what was changed since an export.")
   boolean overwrite;
 
+  @Spec CommandSpec command;
   @Mixin TenantOption tenant = new TenantOption();
   @Mixin ChangeOptions change = new ChangeOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -79,6 +81,9 @@ final class ApplyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--idempotency-key is empty, or is not ASCII");
     }
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
+    if (prune != null) {
+      OperationFiles.requireNoneSkipped(files);
+    }
     change.dryRun |= diff;
     change.asksByName(manifest.ops());
     inParts |= manifest.isExport();
@@ -92,15 +97,19 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   private int apply(OperationFiles manifest, FileChange sender, ResourceFinder finder) {
-    List<ObjectNode> ops = new ArrayList<>(manifest.ops());
-    if (prune != null) {
-      ops.addAll(unlisted(manifest.ops(), finder.where("label", prune)));
-    }
+    List<ObjectNode> pruned =
+        prune == null ? List.of() : unlisted(manifest, finder.where("label", prune));
+    List<ObjectNode> ops = Stream.concat(manifest.ops().stream(), pruned.stream()).toList();
     if (ops.isEmpty()) {
       return sender.reportNothing("apply");
     }
     List<JsonNode> answers =
-        inParts ? sender.sendInParts(ops, key) : List.of(sender.send(ops, key));
+        inParts
+            ? sender.sendInParts(manifest.ops(), pruned, key == null ? FileChange.newKey() : key)
+            : List.of(sender.send(ops, key));
+    if (answers.isEmpty()) {
+      return sender.reportNothing("apply");
+    }
     if (!diff) {
       return change.report(output, ops, answers);
     }
@@ -115,10 +124,16 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   /** A delete for each selected resource that the operations do not name. */
-  private List<ObjectNode> unlisted(List<ObjectNode> ops, ResourceFinder selected) {
-    Set<ResourceName> listed = ops.stream().map(ResourceFinder::nameOf).collect(Collectors.toSet());
+  private List<ObjectNode> unlisted(OperationFiles manifest, ResourceFinder selected) {
+    Set<ResourceName> listed =
+        manifest.ops().stream().map(ResourceFinder::nameOf).collect(Collectors.toSet());
+    boolean typed = command.commandLine().getParseResult().hasMatchedOption("--tenant");
     List<String> tenants =
-        Stream.concat(listed.stream().map(ResourceName::owner), Stream.ofNullable(tenant.name))
+        Stream.of(
+                listed.stream().map(ResourceName::owner),
+                manifest.tenants().stream(),
+                Stream.ofNullable(typed ? tenant.name : null))
+            .flatMap(names -> names)
             .filter(name -> !name.isEmpty())
             .distinct()
             .sorted()

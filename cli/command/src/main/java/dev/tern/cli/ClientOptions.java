@@ -16,8 +16,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /**
- * How a command finds the API: options, then the environment, then the folder's cluster.json. The
- * folder's token is sent only to the folder's own addresses.
+ * How a command finds the API: options, then the environment, then the folder's cluster.json. A
+ * typed folder outranks variables that name another cluster. The folder's token is sent only to the
+ * folder's own addresses.
  */
 final class ClientOptions {
   private static final Duration NOTICE_AFTER = Duration.ofSeconds(2);
@@ -64,11 +65,18 @@ final class ClientOptions {
     if (api != null && api.stream().anyMatch(address -> address.toString().isEmpty())) {
       throw new IllegalArgumentException("--api or TERN_API has an empty address");
     }
-    if (api != null && token != null) {
+    boolean folderFirst = typed("--dir") && !typed("--api");
+    if (api != null && token != null && !folderFirst) {
       return new ApiAccess(api, token, ca);
     }
     Path file = dir.path().resolve("cluster.json");
     ApiAccess saved = Files.exists(file) ? ApiAccess.read(file) : null;
+    if (folderFirst && api != null && (saved == null || !saved.api().containsAll(api))) {
+      // The variables are another cluster's.
+      api = null;
+      token = typed("--token") ? token : null;
+      ca = typed("--ca") ? ca : null;
+    }
     if (api != null && (saved == null || !saved.api().containsAll(api))) {
       throw new IllegalArgumentException("--api needs a token: set TERN_TOKEN or give --token");
     }
@@ -80,6 +88,10 @@ final class ClientOptions {
         api == null ? saved.api() : api,
         token == null ? saved.token() : token,
         ca == null ? saved.ca() : ca);
+  }
+
+  private boolean typed(String option) {
+    return command.commandLine().getParseResult().hasMatchedOption(option);
   }
 
   TernClient connect() {

@@ -2,17 +2,18 @@ package dev.tern.cli;
 
 import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
+import dev.tern.client.UnavailableException;
 import dev.tern.config.Limits;
-import dev.tern.config.ResourceName;
+import dev.tern.config.OperationParser;
+import dev.tern.config.Refusal;
 import dev.tern.daemon.ExitCode;
-import dev.tern.model.Kind;
 import dev.tern.node.Json;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,6 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Sends operations that come from files, and says where in them a refusal has its cause. */
 final class FileChange {
-  private static final int PART_BYTES = 4 << 20;
-
   private final OperationFiles manifest;
   private final ChangeOptions change;
   private final OutputOptions output;
@@ -83,104 +82,118 @@ final class FileChange {
   /**
    * Sends one change if the cluster takes that, and else as many as it needs. If one fails, those
    * before it stay saved.
+   *
+   * @param pruned deletes that come last, and that a repeated command works out afresh
+   * @return the answers, and none for what an earlier command has saved
    */
-  @SuppressWarnings("ReferenceEquality")
-  List<JsonNode> sendInParts(List<ObjectNode> given, @Nullable String key) {
-    List<JsonNode> answers = new ArrayList<>();
-    List<ObjectNode> ops = given;
-    int most = fitting(ops, 0, Limits.OPERATIONS_PER_CHANGE);
-    int from = 0;
-    try {
-      while (from < ops.size()) {
-        ops = ops == given && most < ops.size() ? inOrderOfReference(given) : ops;
-        int to = end(ops, from, fitting(ops, from, most));
-        boolean whole = to - from == ops.size();
-        try {
-          answers.add(
-              send(
-                  withGroupsToCome(ops, from, to),
-                  key == null || whole ? key : key + "/" + from + "-" + to));
-          from = to;
-        } catch (RefusedException refused) {
-          if (refused.status() != 413
-              || to - from == 1
-              || refused.problem().path("type").asString("").endsWith("quota")) {
-            throw refused;
-          }
-          most = (to - from) / 2;
+  List<JsonNode> sendInParts(List<ObjectNode> ops, List<ObjectNode> pruned, String key) {
+    Optional<PartKey> resumed = PartKey.parse(key);
+    List<ObjectNode> all = Stream.concat(ops.stream(), pruned.stream()).toList();
+    if (resumed.isEmpty() && Parts.fitOneChange(all)) {
+      try {
+        return List.of(send(all, key));
+      } catch (RefusedException refused) {
+        if (!advisesSplitting(refused)) {
+          throw refused;
         }
       }
-    } finally {
-      if (from > 0 && from < ops.size()) {
-        output.warn(
-            change.dryRun
-                ? "this takes several changes, and a dry run checks each without those before it"
-                : "saved "
-                    + from
-                    + " of "
-                    + ops.size()
-                    + " resources; run the command again to do the rest");
-      }
     }
+    ops.forEach(this::check);
+    var parts = new Parts(ops);
+    parts.requirePossible();
+    PartKey first =
+        resumed.orElseGet(
+            () -> PartKey.of(key, parts.ops(), 0, parts.end(0, Limits.OPERATIONS_PER_CHANGE)));
+    if (!first.fits(parts.ops())) {
+      throw new IllegalArgumentException(
+          "the files differ from those whose first parts were saved under this key; apply them without it");
+    }
+    if (first.from() > 0) {
+      output.warn(
+          "the first " + first.from() + " of " + ops.size() + " operations are saved already");
+    }
+    List<JsonNode> answers = new ArrayList<>();
+    sendEach(
+        parts,
+        first.from(),
+        first.to(),
+        (from, to) -> PartKey.of(first.command(), parts.ops(), from, to),
+        (from, to) -> PartKey.of(newKey(), parts.ops(), from, to),
+        answers);
+    BiFunction<Integer, Integer, PartKey> afterAll =
+        (_, _) -> PartKey.of(newKey(), parts.ops(), ops.size(), ops.size());
+    sendEach(new Parts(pruned), 0, 0, afterAll, afterAll, answers);
     return answers;
   }
 
-  private static int fitting(List<ObjectNode> ops, int from, int most) {
-    int count = 0;
-    for (long bytes = 0; count < most && from + count < ops.size() && bytes < PART_BYTES; count++) {
-      bytes += Json.MAPPER.writeValueAsBytes(ops.get(from + count)).length;
-    }
-    return count;
+  static String newKey() {
+    return UUID.randomUUID().toString();
   }
 
-  /** A part ends between two tenants if it can. */
-  private static int end(List<ObjectNode> ops, int from, int count) {
-    for (int to = from + count; to > from; to--) {
-      if (to == ops.size() || !owner(ops.get(to)).equals(owner(ops.get(to - 1)))) {
-        return to;
+  /**
+   * @param to where the first part ends, if it is past {@code from}
+   * @param unused gives a key with which a refused part is judged again
+   */
+  private void sendEach(
+      Parts parts,
+      int from,
+      int to,
+      BiFunction<Integer, Integer, PartKey> keys,
+      BiFunction<Integer, Integer, PartKey> unused,
+      List<JsonNode> answers) {
+    int most = Limits.OPERATIONS_PER_CHANGE;
+    while (from < parts.ops().size()) {
+      to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
+      PartKey key = keys.apply(from, to);
+      try {
+        answers.add(send(parts.ops().subList(from, to), key.toString()));
+        from = to;
+      } catch (RefusedException refused) {
+        if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
+          sayStopped(unused.apply(from, from), answers);
+          throw refused;
+        }
+        most = (to - from) / 2;
+        to = from;
+      } catch (UnavailableException | IllegalStateException stop) {
+        sayStopped(key, answers);
+        throw stop;
       }
     }
-    return from + count;
   }
 
-  private static String owner(JsonNode op) {
-    return ResourceFinder.nameOf(op).owner();
-  }
-
-  /** A kind refers only to itself and to earlier ones. Deletions come last, and the other way. */
-  private static List<ObjectNode> inOrderOfReference(List<ObjectNode> ops) {
-    Comparator<JsonNode> order =
-        Comparator.comparing(FileChange::owner)
-            .thenComparing(op -> ResourceFinder.nameOf(op).kind());
-    return Stream.concat(
-            ops.stream().filter(op -> !ResourceFinder.is("delete", op)).sorted(order),
-            ops.stream().filter(op -> ResourceFinder.is("delete", op)).sorted(order.reversed()))
-        .toList();
-  }
-
-  /** Security groups may name each other. One that a later part fills is made here, empty. */
-  private List<ObjectNode> withGroupsToCome(List<ObjectNode> ops, int from, int to) {
-    List<ObjectNode> part = new ArrayList<>(ops.subList(from, to));
-    Set<ResourceName> named = new HashSet<>();
-    for (ObjectNode op : part) {
-      op.findValuesAsString("remote_group")
-          .forEach(
-              name ->
-                  named.add(
-                      new ResourceName(Kind.SECURITY_GROUP, op.path("tenant").asString(""), name)));
+  private void sayStopped(PartKey next, List<JsonNode> answers) {
+    if (change.dryRun && !answers.isEmpty()) {
+      output.warn("this takes several changes, and a dry run checks each without those before it");
+    } else if (!change.dryRun && next.from() > 0) {
+      answers.forEach(answer -> output.warn(change.outcome(answer)));
+      output.warn(
+          "saved "
+              + next.from()
+              + " of "
+              + manifest.ops().size()
+              + " operations; to do the rest, run the command again with --idempotency-key "
+              + next);
     }
-    List<ObjectNode> later =
-        ops.subList(to, ops.size()).stream()
-            .filter(op -> ResourceFinder.is("put", op) && named.contains(ResourceFinder.nameOf(op)))
-            .toList();
-    Set<ResourceName> saved = new ResourceFinder(client).saved(later).keySet();
-    for (ObjectNode op : later) {
-      if (!saved.contains(ResourceFinder.nameOf(op))) {
-        part.add(ResourceFinder.op("put", ResourceFinder.nameOf(op)).put("if_revision", 0));
-        op.remove("revision");
-      }
+  }
+
+  /**
+   * Other refusals for size are of one list, or of what a tenant would have, and parts would not
+   * help.
+   */
+  private static boolean advisesSplitting(RefusedException refused) {
+    return refused.status() == 413
+        && refused.problem().path("detail").asString("").contains("; split it");
+  }
+
+  /** Finds, as the cluster would, the mistakes that need no state. */
+  private void check(ObjectNode op) {
+    try {
+      OperationParser.operations(Json.MAPPER.createArrayNode().add(op));
+    } catch (Refusal refusal) {
+      sent = List.of(op);
+      throw new RefusedException(refusal.problem().toJson());
     }
-    return part;
   }
 
   private static String part(JsonNode problem, String name) {

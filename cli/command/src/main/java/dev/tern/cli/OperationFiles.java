@@ -4,13 +4,16 @@ import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -28,10 +31,13 @@ final class OperationFiles {
   private final List<YamlValue> sources = new ArrayList<>();
 
   /** The last operation on each kind, tenant and name, as an index into {@link #ops}. */
-  private final Map<List<JsonNode>, Integer> latest = new HashMap<>();
+  private final Map<List<String>, Integer> latest = new HashMap<>();
 
   /** Whether a document said that its list is empty, as an export of nothing does. */
   private boolean listsNothing;
+
+  /** The tenants that a document names, or for which it lists nothing. */
+  private final Set<String> tenants = new HashSet<>();
 
   private OperationFiles() {}
 
@@ -59,6 +65,38 @@ final class OperationFiles {
 
   List<ObjectNode> ops() {
     return ops;
+  }
+
+  Set<String> tenants() {
+    return tenants;
+  }
+
+  /** A folder's subfolders are not read, so pruning would delete what their files describe. */
+  static void requireNoneSkipped(List<Path> paths) throws IOException {
+    List<Path> folders = paths.stream().filter(Files::isDirectory).toList();
+    Set<Path> read = new HashSet<>();
+    for (Path path : paths) {
+      for (Path file :
+          Files.isRegularFile(path) || Files.isDirectory(path) ? filesAt(path) : List.<Path>of()) {
+        read.add(file.toRealPath());
+      }
+    }
+    for (Path folder : folders) {
+      try (Stream<Path> below = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+        for (Path file : below.filter(OperationFiles::isManifest).toList()) {
+          boolean hidden = ("/" + folder.relativize(file)).contains("/.");
+          if (!hidden && !read.contains(file.toRealPath())) {
+            throw new IllegalArgumentException(
+                file
+                    + " is in a subfolder, which is not read, so --prune would delete what it describes; give its folder to -f too");
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isManifest(Path file) {
+    return String.valueOf(file.getFileName()).matches("(?i)[^.].*\\.(ya?ml|json)");
   }
 
   /** A delete for each resource that the files put. Other operations cannot be taken back. */
@@ -91,9 +129,9 @@ final class OperationFiles {
     return index == null ? null : sources.get(index);
   }
 
-  /** Kind, tenant and name as they were written, which need not be valid. */
-  static List<JsonNode> identity(JsonNode op) {
-    return List.of(op.path("kind"), op.path("tenant"), op.path("name"));
+  /** Kind, tenant and name as the cluster reads them, which need not be valid. */
+  static List<String> identity(JsonNode op) {
+    return Stream.of("kind", "tenant", "name").map(op::path).map(ResourceFinder::composed).toList();
   }
 
   private static List<Path> filesAt(Path path) throws IOException {
@@ -104,10 +142,7 @@ final class OperationFiles {
       return List.of(path);
     }
     try (Stream<Path> files = Files.list(path)) {
-      return files
-          .filter(file -> file.getFileName().toString().matches("(?i)[^.].*\\.(ya?ml|json)"))
-          .sorted()
-          .toList();
+      return files.filter(OperationFiles::isManifest).sorted().toList();
     }
   }
 
@@ -120,6 +155,9 @@ final class OperationFiles {
   private void add(YamlValue value, @Nullable String tenant) {
     if (value.isList()) {
       listsNothing |= value.items().isEmpty();
+      if (value.items().isEmpty() && tenant != null) {
+        tenants.add(tenant);
+      }
       value.items().forEach(item -> add(item, tenant));
     } else if (value.members().keySet().stream().anyMatch(LISTS::contains)
         && !value.members().containsKey("name")) {
@@ -139,6 +177,9 @@ final class OperationFiles {
               + ", but "
               + Suggestions.quote(fallback)
               + " was given");
+    }
+    if (named != null && !named.isNull()) {
+      tenants.add(named.text());
     }
     wrapper
         .members()

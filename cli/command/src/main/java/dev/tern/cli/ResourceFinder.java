@@ -46,7 +46,7 @@ record ResourceFinder(TernClient client, String filter) {
   }
 
   /** As the cluster reads a name. */
-  private static String composed(JsonNode name) {
+  static String composed(JsonNode name) {
     return Normalizer.normalize(name.asString("").strip(), Normalizer.Form.NFC);
   }
 

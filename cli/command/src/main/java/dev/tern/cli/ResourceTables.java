@@ -89,6 +89,8 @@ final class ResourceTables {
         + " "
         + rule.path("protocol").asString("all")
         + ports
+        + (rule.has("icmp_type") ? " type " + rule.get("icmp_type") : "")
+        + (rule.has("icmp_code") ? " code " + rule.get("icmp_code") : "")
         + (remote.isEmpty() ? "" : (direction.equals("ingress") ? " from " : " to ") + remote);
   }
 }

@@ -7,6 +7,9 @@ import dev.tern.daemon.Daemon;
 import dev.tern.daemon.ExitCode;
 import dev.tern.daemon.Failures;
 import dev.tern.launcher.Cleanup;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -100,7 +103,21 @@ public final class Tern {
   }
 
   private static CommandLine commandLine(List<Class<?>> commands) {
-    return Daemon.commandLine(new Tern(), commands).setExecutionExceptionHandler(Tern::report);
+    return Daemon.commandLine(new Tern(), commands)
+        .setExecutionStrategy(Tern::run)
+        .setExecutionExceptionHandler(Tern::report);
+  }
+
+  private static int run(ParseResult parsed) {
+    int code = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.asCommandLineList().getLast();
+    if (!command.getOut().checkError()) {
+      return code;
+    }
+    command
+        .getErr()
+        .println("tern: the output could not be written; whatever was saved stays saved");
+    return code == 0 ? ExitCode.FAILED : code;
   }
 
   private static int report(Exception failure, CommandLine command, ParseResult parsed) {
@@ -122,6 +139,8 @@ public final class Tern {
   }
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    // System.out would hide a failed write from a writer around it.
+    var out = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, System.out.charset());
+    System.exit(commandLine(args).setOut(out).execute(args));
   }
 }

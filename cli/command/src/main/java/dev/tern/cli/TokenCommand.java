@@ -165,6 +165,9 @@ final class TokenCommand {
         throw new IllegalStateException(role() + " " + name + " has no token to replace");
       }
       issue(api);
+      if (output.out().checkError()) {
+        throw new IllegalStateException("the new token could not be written, so the old ones stay");
+      }
       // The caller's own token goes last, since nothing works after that.
       String own = Caller.Token.of(api.access().token()).id();
       old.stream()

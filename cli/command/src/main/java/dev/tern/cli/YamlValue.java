@@ -45,26 +45,20 @@ record YamlValue(String file, int line, Node node, int depth) {
   private static final Map<Kind, JsonNode> OPERATIONS =
       Arrays.stream(Kind.values()).collect(Collectors.toMap(kind -> kind, YamlValue::operation));
   private static final Pattern COMMENT = Pattern.compile("(^|[\\s,\\[{])/[/*]");
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\x7F-\\x9F\\uFFFE\\uFFFF]");
   private static final Set<String> FREE_TEXT = Set.of("description", "labels");
   private static final Set<String> YES = Set.of("true", "yes", "on");
   private static final Set<String> NO = Set.of("false", "no", "off");
 
   static List<YamlValue> documents(String file, InputStream in) throws IOException {
-    LoadSettings settings =
-        LoadSettings.builder()
-            .setSchema(new CoreSchema())
-            .setCodePointLimit(Integer.MAX_VALUE)
-            .setMaxAliasesForCollections(Limits.RESOURCES_PER_CHANGE)
-            .setBufferSize(1 << 16)
-            .build();
     List<YamlValue> documents = new ArrayList<>();
     String text = "";
     try {
       text = new YamlUnicodeReader(in).readAllAsString();
-      // JSON is YAML, except that it may be indented with tabs.
       boolean json = text.stripLeading().startsWith("{") || text.stripLeading().startsWith("[");
-      new Compose(settings)
-          .composeAllFromString(json ? text.replace('\t', ' ') : text)
+      String yaml = json ? asYaml(text) : text;
+      new Compose(settings(yaml))
+          .composeAllFromString(yaml)
           .forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));
     } catch (MarkedYamlEngineException e) {
       List<String> lines = text.lines().toList();
@@ -90,6 +84,23 @@ record YamlValue(String file, int line, Node node, int depth) {
       throw new IllegalArgumentException(file + ": it is not UTF-8 text; save it as UTF-8", e);
     }
     return documents;
+  }
+
+  /** The library overruns a buffer that ends within a surrogate pair, so one holds all the text. */
+  private static LoadSettings settings(String text) {
+    return LoadSettings.builder()
+        .setSchema(new CoreSchema())
+        .setCodePointLimit(Integer.MAX_VALUE)
+        .setMaxAliasesForCollections(Limits.RESOURCES_PER_CHANGE)
+        .setBufferSize(text.length() + 1)
+        .build();
+  }
+
+  /** JSON is YAML, except that it may be indented with tabs, and need not escape as much. */
+  private static String asYaml(String json) {
+    return UNPRINTABLE
+        .matcher(json.replace('\t', ' '))
+        .replaceAll(found -> "\\\\u%04X".formatted((int) found.group().charAt(0)));
   }
 
   /** What is wrong with unquoted text that looks right to its writer, if anything is. */

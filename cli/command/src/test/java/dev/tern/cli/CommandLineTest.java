@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.tern.client.ApiAccess;
 import dev.tern.daemon.ExitCode;
+import dev.tern.node.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -12,11 +14,17 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+import picocli.CommandLine.Model.OptionSpec;
 
 /** What commands make of their arguments, and of a stand-in's answers. */
 class CommandLineTest {
@@ -108,6 +116,68 @@ class CommandLineTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void outputThatCannotBeWrittenIsAFailureAndRotateThenRevokesNothing() throws IOException {
+    List<String> methods = new CopyOnWriteArrayList<>();
+    byte[] body =
+        "{\"token\": \"new\", \"id\": \"2\", \"items\": [{\"id\": \"1\"}]}".getBytes(UTF_8);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          methods.add(exchange.getRequestMethod());
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      for (String verb : List.of("list", "rotate")) {
+        var full = new PrintWriter(new StringWriter());
+        full.close();
+        String api = "--api=http://127.0.0.1:" + server.getAddress().getPort();
+        assertThat(
+                Tern.commandLine()
+                    .setOut(full)
+                    .setErr(new PrintWriter(new StringWriter()))
+                    .execute("token", verb, "shop", api, "--token=t"))
+            .isEqualTo(ExitCode.FAILED);
+      }
+      assertThat(methods).containsExactly("GET", "GET", "POST");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void aTypedFolderOutranksVariablesThatNameAnotherCluster(@TempDir Path dir) throws IOException {
+    Files.writeString(
+        dir.resolve("cluster.json"), "{\"api\": [\"http://127.0.0.1:1\"], \"token\": \"folder\"}");
+    Function<String, ApiAccess> withVariables =
+        api -> {
+          var status = new StatusCommand();
+          new CommandLine(status)
+              .setDefaultValueProvider(
+                  option ->
+                      option instanceof OptionSpec it
+                          ? Map.of("--api", api, "--token", "variable").get(it.longestName())
+                          : null)
+              .parseArgs("--dir=" + dir);
+          return status.client.access();
+        };
+    assertThat(withVariables.apply("http://127.0.0.1:2"))
+        .isEqualTo(ApiAccess.read(dir.resolve("cluster.json")));
+    assertThat(withVariables.apply("http://127.0.0.1:1").token()).isEqualTo("variable");
+  }
+
+  @Test
+  void aRuleShowsItsIcmpTypeAndCode() {
+    String rule =
+        "{\"direction\": \"ingress\", \"protocol\": \"icmp\", \"icmp_type\": 3, \"icmp_code\": 4}";
+    assertThat(ResourceTables.cell("rules", Json.MAPPER.readTree(rule)))
+        .isEqualTo("ingress icmp type 3 code 4");
   }
 
   private static Result run(String... args) {

@@ -145,6 +145,23 @@ class OperationFilesTest {
         .hasMessageContaining("in.yaml:2: only what a file puts");
   }
 
+  @Test
+  void anyCharacterThatJsonMayHoldIsReadAnywhereInALongFile() throws IOException {
+    for (String pad : List.of("", " ")) {
+      String text = pad + "\uD83D\uDE00".repeat(40_000) + "\u007f\u0085\u009f\uFFFE";
+      String file = "{\"kind\": \"tenant\", \"name\": \"a\", \"description\": \"" + text + "\"}";
+      assertThat(json(read(file.getBytes(UTF_8))).at("/0/description").asString()).isEqualTo(text);
+    }
+  }
+
+  @Test
+  void twoSpellingsOfANameAreOneResource() {
+    String file =
+        "- {kind: tenant, name: caf\u00e9}\n- {kind: tenant, name: cafe\u0301, locked: true}";
+    assertThatThrownBy(() -> read(file.getBytes(UTF_8)))
+        .hasMessageContaining("is described differently");
+  }
+
   private OperationFiles read(byte[] bytes) throws IOException {
     return OperationFiles.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
   }

@@ -1,0 +1,177 @@
+package dev.tern.cli;
+
+import dev.tern.config.Limits;
+import dev.tern.config.ResourceName;
+import dev.tern.model.Kind;
+import dev.tern.node.Json;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * Operations that are too many for one change, in an order in which they can be saved a part at a
+ * time, and the places where a part may end. It depends on the operations alone, so a repeated
+ * command finds the same parts.
+ *
+ * <p>Nothing moves across a delete with cascade. Between two of those, the operations on one name
+ * stay together and in order; what is written comes after what it refers to, and what ends up
+ * deleted comes last.
+ */
+final class Parts {
+  private static final int CHANGE_BYTES = (8 << 20) - "{\"ops\":[]}".length();
+  private static final int PART_BYTES = 4 << 20;
+
+  private final List<ObjectNode> ops = new ArrayList<>();
+
+  /** The places that no part may end at, since an operation before needs one after. */
+  private final BitSet tied = new BitSet();
+
+  /** The size of the operations before each place. */
+  private final long[] bytes;
+
+  Parts(List<ObjectNode> given) {
+    Map<ResourceName, List<ObjectNode>> stretch = new LinkedHashMap<>();
+    for (ObjectNode op : given) {
+      if (op.path("cascade").asBoolean(false)) {
+        arrange(stretch);
+        stretch.clear();
+        ops.add(op);
+      } else {
+        stretch.computeIfAbsent(ResourceFinder.nameOf(op), _ -> new ArrayList<>()).add(op);
+      }
+    }
+    arrange(stretch);
+    bytes = new long[ops.size() + 1];
+    for (int i = 0; i < ops.size(); i++) {
+      bytes[i + 1] = bytes[i] + size(ops.get(i));
+    }
+  }
+
+  static boolean fitOneChange(List<ObjectNode> ops) {
+    return ops.size() <= Limits.OPERATIONS_PER_CHANGE
+        && ops.stream().mapToLong(Parts::size).sum() <= CHANGE_BYTES + 1;
+  }
+
+  /** With its comma. */
+  private static int size(JsonNode op) {
+    return Json.MAPPER.writeValueAsBytes(op).length + 1;
+  }
+
+  List<ObjectNode> ops() {
+    return ops;
+  }
+
+  /** Throws if some operations must go together, and no change can hold them. */
+  void requirePossible() {
+    for (int from = 0; from < ops.size(); from = soonestEnd(from)) {
+      if (!fitOneChange(ops.subList(from, soonestEnd(from)))) {
+        throw new IllegalArgumentException(
+            ResourceFinder.nameOf(ops.get(from))
+                + " and the "
+                + (soonestEnd(from) - from - 1)
+                + " operations that it depends on are too large for one change; save such security"
+                + " groups without their rules first, and then the rules, a file for each part");
+      }
+    }
+  }
+
+  int soonestEnd(int from) {
+    return tied.nextClearBit(from + 1);
+  }
+
+  /** Where a part of about so many operations ends: between two tenants, if it can. */
+  int end(int from, int most) {
+    int latest = soonestEnd(from);
+    int betweenTenants = 0;
+    for (int to = latest;
+        to <= ops.size() && to - from <= most && bytes[to] - bytes[from] <= PART_BYTES;
+        to = soonestEnd(to)) {
+      latest = to;
+      if (to == ops.size() || !owner(ops.get(to)).equals(owner(ops.get(to - 1)))) {
+        betweenTenants = to;
+      }
+    }
+    return betweenTenants == 0 ? latest : betweenTenants;
+  }
+
+  private static String owner(JsonNode op) {
+    return ResourceFinder.nameOf(op).owner();
+  }
+
+  /** A kind refers only to earlier kinds, except that security groups name each other. */
+  private void arrange(Map<ResourceName, List<ObjectNode>> stretch) {
+    Comparator<ResourceName> order =
+        Comparator.comparing(ResourceName::owner).thenComparing(ResourceName::kind);
+    Map<ResourceName, List<ObjectNode>> written = new LinkedHashMap<>(stretch);
+    written.values().removeIf(some -> ResourceFinder.is("delete", some.getLast()));
+    Map<ResourceName, Integer> starts = new HashMap<>();
+    Set<ResourceName> seen = new HashSet<>();
+    for (ResourceName name : written.keySet().stream().sorted(order).toList()) {
+      for (ResourceName next : afterItsGroups(name, written, seen)) {
+        starts.put(next, ops.size());
+        addTogether(stretch.getOrDefault(next, List.of()));
+      }
+    }
+    starts.forEach(
+        (name, start) ->
+            groupsNamed(name, written).stream()
+                .map(group -> starts.getOrDefault(group, start))
+                .filter(later -> later > start)
+                .forEach(later -> tied.set(start + 1, later + 1)));
+    stretch.keySet().stream()
+        .filter(name -> !written.containsKey(name))
+        .sorted(order.reversed())
+        .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
+  }
+
+  private void addTogether(List<ObjectNode> some) {
+    tied.set(ops.size() + 1, ops.size() + some.size());
+    ops.addAll(some);
+  }
+
+  /** The names not yet seen that this one leads to, each after its own, and then itself. */
+  private static List<ResourceName> afterItsGroups(
+      ResourceName first, Map<ResourceName, List<ObjectNode>> written, Set<ResourceName> seen) {
+    record Visit(ResourceName name, Iterator<ResourceName> left) {}
+    List<ResourceName> done = new ArrayList<>();
+    var path = new ArrayDeque<Visit>();
+    if (seen.add(first)) {
+      path.push(new Visit(first, groupsNamed(first, written).iterator()));
+    }
+    while (!path.isEmpty()) {
+      Iterator<ResourceName> left = path.getFirst().left;
+      if (!left.hasNext()) {
+        done.add(path.pop().name);
+        continue;
+      }
+      ResourceName next = left.next();
+      if (seen.add(next)) {
+        path.push(new Visit(next, groupsNamed(next, written).iterator()));
+      }
+    }
+    return done;
+  }
+
+  private static List<ResourceName> groupsNamed(
+      ResourceName name, Map<ResourceName, List<ObjectNode>> written) {
+    return written.getOrDefault(name, List.of()).stream()
+        .filter(_ -> name.kind() == Kind.SECURITY_GROUP)
+        .flatMap(op -> op.findValues("remote_group").stream())
+        .map(
+            group ->
+                new ResourceName(
+                    Kind.SECURITY_GROUP, name.tenant(), ResourceFinder.composed(group)))
+        .filter(written::containsKey)
+        .toList();
+  }
+}
