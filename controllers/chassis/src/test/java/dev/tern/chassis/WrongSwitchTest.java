@@ -101,6 +101,14 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
+  @Test
+  void aRuleThatNoDumpCanSpellGoesWithItsTable() {
+    machine.afterCommit(_ -> {}); // The first repair leaves it.
+    machine.addMisspelledByHand(STRAY);
+    assertThat(bed.world.runUntil(this::right, ofMillis(30))).isTrue();
+    bed.converge();
+  }
+
   /** The other replica is behind, and puts back a rule that a newer change removes. */
   @Test
   void aRepairThatCrossesAnotherReplicasIsCheckedAgain() {

@@ -115,7 +115,7 @@ public final class EncodedRule {
         switch (command) {
           case ADD, ADD_CHECKING_OVERLAP, ASSERT_ABSENT -> view.getLong(0);
           case ADD_KEEPING_COOKIE -> FlowCommand.NO_COOKIE;
-          case DELETE_STRICT, DELETE_IF_COOKIE_EVEN -> 0;
+          case DELETE, DELETE_STRICT, DELETE_IF_COOKIE_EVEN -> 0;
         };
     long timeouts = command.adds() ? Integer.toUnsignedLong(view.getInt(8)) : 0;
     long cookieMask = command.adds() || cookie == 0 ? 0 : -1;

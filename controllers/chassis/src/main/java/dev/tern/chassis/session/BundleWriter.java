@@ -1,6 +1,7 @@
 package dev.tern.chassis.session;
 
 import static dev.tern.openflow.FlowCommand.ADD;
+import static dev.tern.openflow.FlowCommand.DELETE;
 import static dev.tern.openflow.FlowCommand.DELETE_STRICT;
 
 import dev.tern.chassis.table.Delta;
@@ -8,11 +9,14 @@ import dev.tern.node.Link;
 import dev.tern.openflow.BundleControl;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowCommand;
+import dev.tern.openflow.Match;
 import dev.tern.openflow.Messages;
+import dev.tern.openflow.Rule;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -96,6 +100,16 @@ final class BundleWriter {
   static BundleWriter plain(EncodedRule from, Version to, Delta delta) {
     return new BundleWriter(
         out -> Swap.begin(from, into(out)), delta, out -> Swap.end(to.rule(), into(out)), false);
+  }
+
+  /** A swap that keeps the version, and empties these tables before the delta's rules go in. */
+  static BundleWriter rewriting(Version version, Set<Integer> tables, Delta delta) {
+    End head =
+        out -> {
+          Swap.begin(version.rule(), into(out));
+          tables.forEach(table -> add(out, DELETE, Rule.of(table, 0, Match.ANY).encode()));
+        };
+    return new BundleWriter(head, delta, out -> Swap.end(version.rule(), into(out)), false);
   }
 
   /** A sealed swap, and then a barrier, or the commit in the same trip. */

@@ -148,6 +148,7 @@ final class ModelConnection implements LinkHandler {
           case 0 ->
               cookie == FlowCommand.NO_COOKIE ? FlowCommand.ADD_KEEPING_COOKIE : FlowCommand.ADD;
           case 1 -> FlowCommand.ASSERT_ABSENT;
+          case 3 -> FlowCommand.DELETE;
           default ->
               cookieMask == 1 ? FlowCommand.DELETE_IF_COOKIE_EVEN : FlowCommand.DELETE_STRICT;
         };

@@ -53,6 +53,7 @@ public final class ModelSwitch {
   private Map<EncodedRule.Key, EncodedRule> versionTable = new LinkedHashMap<>();
   private Consumer<Commit> afterCommit = _ -> {};
   final Set<ModelConnection> monitors = new LinkedHashSet<>();
+  private final Set<EncodedRule> misspelled = new HashSet<>();
   private SimHost host;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
@@ -171,6 +172,12 @@ public final class ModelSwitch {
     announce(null, List.of(new FlowEvent(Kind.ADDED, rule.table())));
   }
 
+  /** Adds a rule whose match a dump cannot spell, so that a strict deletion misses it. */
+  public void addMisspelledByHand(EncodedRule rule) {
+    misspelled.add(rule);
+    addByHand(rule);
+  }
+
   public void deleteByHand(EncodedRule rule) {
     (rule.table() == Version.TABLE ? versionTable : rules).remove(rule.key());
     announce(null, List.of(new FlowEvent(Kind.REMOVED, rule.table())));
@@ -265,9 +272,11 @@ public final class ModelSwitch {
     return true;
   }
 
-  private static void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
-    if (mod.command == FlowCommand.DELETE_STRICT) {
-      table.remove(mod.rule.key());
+  private void apply(FlowMod mod, Map<EncodedRule.Key, EncodedRule> table) {
+    if (mod.command == FlowCommand.DELETE) {
+      table.values().removeIf(held -> held.table() == mod.rule.table() && within(held, mod.rule));
+    } else if (mod.command == FlowCommand.DELETE_STRICT) {
+      table.computeIfPresent(mod.rule.key(), (_, held) -> misspelled.contains(held) ? held : null);
     } else if (mod.command == FlowCommand.DELETE_IF_COOKIE_EVEN) {
       table.computeIfPresent(mod.rule.key(), (_, held) -> cookie(held) % 2 == 0 ? null : held);
     } else if (cookie(mod.rule) == FlowCommand.NO_COOKIE) {
