@@ -16,6 +16,7 @@ final class SenderLink implements LinkHandler {
   private @Nullable Link link;
   private @Nullable Answer answer;
   private long sentThrough;
+  private long head;
   private boolean takesRelax;
   private boolean relaxed;
   private boolean awaitsFirstFrame;
@@ -45,8 +46,10 @@ final class SenderLink implements LinkHandler {
     Message message = Message.read(frame);
     if (message instanceof Answer latest) {
       answer = latest;
+      head = latest.head();
     } else if (message instanceof Message.Marker marker) {
       sentThrough = marker.position().group();
+      head = Math.max(head, sentThrough);
     } else if (message instanceof Message.Activity) {
       takesRelax = true;
     }
@@ -64,6 +67,11 @@ final class SenderLink implements LinkHandler {
   /** The newest group that it has sent, or need not send. */
   long sentThrough() {
     return sentThrough;
+  }
+
+  /** The newest group that it is known to have. */
+  long head() {
+    return head;
   }
 
   /** Tells the sender, if that is news and it can take it. */

@@ -111,6 +111,7 @@ public final class StreamReceiver {
   private void tick() {
     if (!streams.stream().allMatch(Subscription::tick)
         || !bulkLanes.stream().allMatch(Subscription::tick)) {
+      streams.forEach(Subscription::preferFurthest);
       reload("no sender can continue from here");
     }
     status =

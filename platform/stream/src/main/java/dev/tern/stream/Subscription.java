@@ -13,6 +13,7 @@ import dev.tern.stream.Message.Receiver;
 import dev.tern.stream.Message.Records;
 import dev.tern.stream.Message.Verdict;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ final class Subscription {
   private @Nullable WholeGroup snapshot;
   private @Nullable Assembler assembler;
   private int nextSnapshotSender;
+
+  /** The sender to ask for the next snapshot, out of turn. */
+  private @Nullable SenderLink furthest;
+
   private int quietTicks;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
@@ -146,7 +151,24 @@ final class Subscription {
     return taken;
   }
 
+  /**
+   * Has the next snapshot come from the sender that has come furthest. One that is cut off from its
+   * own source stays loaded, and nobody can continue from where it stands. Taking turns would not
+   * do: all streams load again together, so it might be that sender's turn in one of them each
+   * time.
+   */
+  void preferFurthest() {
+    if (count(Verdict.OTHER_CLUSTER) + count(Verdict.FORKED) == 0) {
+      furthest =
+          senders.stream()
+              .filter(SenderLink::connected)
+              .max(Comparator.comparingLong(SenderLink::head))
+              .orElse(null);
+    }
+  }
+
   void reset() {
+    quietTicks = 0;
     fetch = null;
     snapshot = null;
     assembler = null;
@@ -170,6 +192,13 @@ final class Subscription {
 
   private void fetchSnapshot() {
     fetch = null;
+    if (furthest != null) {
+      if (!furthest.connected() && quietTicks < PATIENCE_TICKS) {
+        return;
+      }
+      nextSnapshotSender = senders.indexOf(furthest) - 1;
+      furthest = null;
+    }
     quietTicks = 0;
     for (int tried = 0; tried < senders.size() && fetch == null; tried++) {
       nextSnapshotSender = (nextSnapshotSender + 1) % senders.size();

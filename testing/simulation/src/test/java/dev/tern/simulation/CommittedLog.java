@@ -1,5 +1,7 @@
 package dev.tern.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.model.Resource;
@@ -23,6 +25,8 @@ import java.util.stream.Collectors;
 final class CommittedLog {
   static final long CLUSTER = 0xc1;
 
+  private static final long RECOVERED_AT_MILLIS = 1_800_000_000_000L;
+
   /** What one datapath holds after one group. Tenant 0 has the base rules. */
   record Table(int switchKey, Map<Integer, Set<EncodedRule>> byTenant) {
     Set<EncodedRule> rules() {
@@ -36,8 +40,26 @@ final class CommittedLog {
   private final ConfigMachine reference = new ConfigMachine();
   private final List<Map<Long, Table>> tablesByGroup = new ArrayList<>(List.of(Map.of()));
 
-  CommittedLog() {
-    reference.found(CLUSTER);
+  private final boolean recovered;
+
+  /** The group before the first change. */
+  final long start;
+
+  /**
+   * @param recovered whether it begins with a new history, whose groups have 16 digits
+   */
+  CommittedLog(boolean recovered) {
+    this.recovered = recovered;
+    found(reference);
+    start = reference.position().group();
+  }
+
+  void found(ConfigMachine machine) {
+    machine.found(CLUSTER);
+    if (recovered) {
+      assertThat(machine.startHistory(RECOVERED_AT_MILLIS, false)).isTrue();
+      assertThat(Long.toString(machine.position().group())).hasSize(16);
+    }
   }
 
   ConfigMachine.Applied commit(List<Command> commands) {
@@ -81,11 +103,11 @@ final class CommittedLog {
   }
 
   long group() {
-    return tablesByGroup.size() - 1L;
+    return start + tablesByGroup.size() - 1;
   }
 
   /** The tables of the datapaths that a switch, or its tombstone, owns after the group. */
   Map<Long, Table> tables(long group) {
-    return tablesByGroup.get(Math.toIntExact(group));
+    return tablesByGroup.get(Math.toIntExact(Math.max(0, group - start)));
   }
 }

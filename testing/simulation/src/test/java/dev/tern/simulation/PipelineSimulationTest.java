@@ -24,4 +24,13 @@ class PipelineSimulationTest {
   void changesAreInstalledWithOneControllerDownInEachLayer() {
     Seeds.play(SEEDS, seed -> new Story(seed).withOneFaultInEachLayer());
   }
+
+  @Test
+  void theSameHoldsInANewHistoryWhoseGroupsHaveSixteenDigits() {
+    Seeds.play(SEEDS / 5, seed -> new Story(seed, new CommittedLog(true)).withAnyFaults());
+    Seeds.play(
+        SEEDS / 5, seed -> new Story(seed, new CommittedLog(true)).withSwitchesRegisteredAgain());
+    Seeds.play(
+        SEEDS / 5, seed -> new Story(seed, new CommittedLog(true)).withOneFaultInEachLayer());
+  }
 }

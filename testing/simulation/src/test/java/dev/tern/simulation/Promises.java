@@ -100,6 +100,6 @@ final class Promises {
   }
 
   private long reached(long datapath) {
-    return reached.getOrDefault(datapath, 0L);
+    return reached.getOrDefault(datapath, log.start);
   }
 }

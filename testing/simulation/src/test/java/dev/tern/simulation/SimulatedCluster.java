@@ -23,8 +23,8 @@ final class SimulatedCluster {
   static final int CONTROLLER_PORT = 1000;
 
   final SimWorld world;
-  final CommittedLog log = new CommittedLog();
-  final Promises promises = new Promises(log);
+  final CommittedLog log;
+  final Promises promises;
   final Map<String, SimHost> hosts = new LinkedHashMap<>();
 
   /**
@@ -38,14 +38,32 @@ final class SimulatedCluster {
 
   private final int promptRules;
 
-  /** Most such clusters send many of their small changes through the bulk lane. */
   SimulatedCluster(SimWorld world, int logical, int chassis, int switchCount, Tuning tuning) {
+    this(world, new CommittedLog(false), logical, chassis, switchCount, tuning);
+  }
+
+  /** Most such clusters send many of their small changes through the bulk lane. */
+  SimulatedCluster(
+      SimWorld world, CommittedLog log, int logical, int chassis, int switchCount, Tuning tuning) {
     int promptRules = List.of(0, 12, 24, 48, 2048).get(world.random().nextInt(5));
-    this(world, logical, chassis, switchCount, tuning, promptRules);
+    this(world, log, logical, chassis, switchCount, tuning, promptRules);
   }
 
   SimulatedCluster(
       SimWorld world, int logical, int chassis, int switchCount, Tuning tuning, int promptRules) {
+    this(world, new CommittedLog(false), logical, chassis, switchCount, tuning, promptRules);
+  }
+
+  private SimulatedCluster(
+      SimWorld world,
+      CommittedLog log,
+      int logical,
+      int chassis,
+      int switchCount,
+      Tuning tuning,
+      int promptRules) {
+    this.log = log;
+    this.promises = new Promises(log);
     this.world = world;
     this.promptRules = promptRules;
     this.file =

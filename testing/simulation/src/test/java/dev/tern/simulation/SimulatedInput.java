@@ -34,7 +34,7 @@ final class SimulatedInput {
     this.log = log;
     this.leading = self.equals(cluster.inputs().getFirst());
     this.applier = host.newLoop("apply");
-    machine.found(CommittedLog.CLUSTER);
+    log.found(machine);
     for (; applied < onDisk; applied++) {
       machine.apply(applied, log.entry(applied));
     }

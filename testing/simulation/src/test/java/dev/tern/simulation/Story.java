@@ -38,6 +38,10 @@ final class Story {
   private final List<String> away = new ArrayList<>();
 
   Story(long seed) {
+    this(seed, new CommittedLog(false));
+  }
+
+  Story(long seed, CommittedLog log) {
     world = new SimWorld(seed);
     random = world.random();
     changes = new RandomChanges(seed, SHAPE);
@@ -54,7 +58,7 @@ final class Story {
                 0L));
     cluster =
         new SimulatedCluster(
-            world, 2 + random.nextInt(2), 2 + random.nextInt(3), SHAPE.switches(), tuning);
+            world, log, 2 + random.nextInt(2), 2 + random.nextInt(3), SHAPE.switches(), tuning);
     commit(1);
   }
 
