@@ -70,7 +70,7 @@ final class ChassisReplica implements InputLinks.Reporter {
     this.replica = replica;
     this.afterNews = afterNews;
     this.rulesVersion = rulesVersion;
-    twin = new Twin(replica.shard(), replica.first(), lagging, this::heardTwin);
+    twin = new Twin(replica.shard(), replica.first(), this::heardTwin);
     this.reports = reports;
     inputs.add(replica.shard().index(), this);
     context = new Fleet.Context(replica, twin, inputs, lagging, this::laggingChanged);
@@ -141,7 +141,7 @@ final class ChassisReplica implements InputLinks.Reporter {
 
   private void laggingChanged(int switchKey) {
     reports.laggingChanged(switchKey);
-    twin.laggingChanged(switchKey);
+    twin.laggingChanged(switchKey, lagging.get(switchKey));
   }
 
   @Override

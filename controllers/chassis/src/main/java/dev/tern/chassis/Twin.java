@@ -13,6 +13,7 @@ import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -69,7 +70,9 @@ final class Twin {
   }
 
   private final Shard shard;
-  private final Int2ObjectMap<LaggingSwitch> lagging;
+
+  /** This replica's entries, as the twin hears them. */
+  private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
 
   /** Run when the drivers should hear of the twin without waiting for a tick. */
   private final Runnable afterNews;
@@ -98,9 +101,8 @@ final class Twin {
   private IntSet changedSwitches = new IntOpenHashSet();
   private boolean allChanged;
 
-  Twin(Shard shard, boolean first, Int2ObjectMap<LaggingSwitch> lagging, Runnable afterNews) {
+  Twin(Shard shard, boolean first, Runnable afterNews) {
     this.shard = shard;
-    this.lagging = lagging;
     this.afterNews = afterNews;
     this.lead = new Lead(first);
   }
@@ -168,8 +170,11 @@ final class Twin {
     }
   }
 
-  void laggingChanged(int switchKey) {
-    if (connection != null) {
+  /** Spares a busy twin the echo of its own findings, which this replica repeats as a standby. */
+  void laggingChanged(int switchKey, @Nullable LaggingSwitch entry) {
+    boolean told = entry != null && (entry.driven() || !entry.lacks().isEmpty() || !entry.busy());
+    LaggingSwitch before = told ? lagging.put(switchKey, entry) : lagging.remove(switchKey);
+    if (connection != null && (told || before != null)) {
       connection.writer.changed(switchKey);
     }
   }

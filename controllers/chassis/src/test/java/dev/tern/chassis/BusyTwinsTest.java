@@ -37,7 +37,7 @@ class BusyTwinsTest {
   @Test
   void aBusySurvivorReadsFewTablesAndStarvesNoSwitch() {
     Seeds.play(
-        3,
+        6,
         seed -> {
           var story = new Story(seed, 400, 40);
           story.other.cost(ofNanos(500_000));
@@ -47,7 +47,10 @@ class BusyTwinsTest {
           assertThat(worst).isLessThan(ofSeconds(3));
           assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
+          // The survivor's status is as old as its queue, so it is read once that has drained.
+          story.bed.world.runUntil(() -> story.bed.served("chassis-1", false) == 0, ofSeconds(1));
           assertThat(story.bed.served("chassis-1", false)).isZero();
+          assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
         });
   }
 

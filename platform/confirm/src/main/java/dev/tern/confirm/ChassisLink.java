@@ -182,9 +182,24 @@ final class ChassisLink implements LinkHandler {
               rulesVersion,
               voice.view()::cluster,
               voice.view()::sight,
+              standingOf(voice),
               () -> askForEcho(shard));
       replicas.put(shard.index(), new Heard(voice, seats));
     }
+  }
+
+  private SeatReports.Standing standingOf(Voice voice) {
+    return new SeatReports.Standing() {
+      @Override
+      public boolean current() {
+        return tiers.current(voice.view());
+      }
+
+      @Override
+      public boolean outranked(int switchKey) {
+        return tiers.outranked(voice, switchKey);
+      }
+    };
   }
 
   private void askForEcho(Shard shard) {

@@ -97,11 +97,9 @@ public record LaggingSwitch(
         || lacks.stream().anyMatch(lack -> lack.tenant() == tenant);
   }
 
-  /** Whether the switch's table is wrong, and should hold a part of the change. */
-  boolean spoils(AwaitedChange change) {
-    return writtenBy(change)
-        || Arrays.stream(change.tenants())
-            .anyMatch(tenant -> tenant != AwaitedChange.SYSTEM_TENANT && spoiled.contains(tenant));
+  /** Whether the reporter knows that nothing is wrong with the table, or that none is left. */
+  boolean clearsTable() {
+    return gone() || (driven && spoiled.isEmpty() && condition == Condition.SOUND);
   }
 
   private boolean writtenBy(AwaitedChange change) {

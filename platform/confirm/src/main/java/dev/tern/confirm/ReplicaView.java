@@ -40,7 +40,7 @@ public final class ReplicaView {
   private final Int2LongMap inFlight = new Int2LongOpenHashMap();
   private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectLinkedOpenHashMap<>();
 
-  /** The lagging switches that lack a tenant's changes, or hold its rules wrongly. */
+  /** The lagging switches that lack a tenant's changes. */
   private final Int2ObjectMap<IntSet> laggingByTenant = new Int2ObjectOpenHashMap<>(1);
 
   // How many lagging switches first lack each group.
@@ -52,7 +52,6 @@ public final class ReplicaView {
 
   private long promptFrontier;
   private long anyThrough;
-  private int spoiled;
   private int silentTicks;
 
   public ReplicaView() {
@@ -144,15 +143,13 @@ public final class ReplicaView {
     if (entry == null) {
       return new IntOpenHashSet(0);
     }
-    var tenants = new IntOpenHashSet(entry.lacks().size() + entry.spoiled().size());
-    tenants.addAll(entry.spoiled());
+    var tenants = new IntOpenHashSet(entry.lacks().size());
     for (Lack lack : entry.lacks()) {
       tenants.add(lack.tenant());
       if (lack.tenant() == Lack.ANY_TENANT) {
         anyThrough = Math.max(anyThrough, lack.through());
       }
     }
-    spoiled += entry.spoiled().isEmpty() ? 0 : change;
     (entry.deleted() ? deletedLacking : liveLacking)
         .merge(entry.firstLacking(), change, (was, by) -> was + by == 0 ? null : was + by);
     return tenants;
@@ -265,23 +262,16 @@ public final class ReplicaView {
     return new Arrears(shard, tenants, switches);
   }
 
-  /** Whether the replica knows some switch's table to be wrong. */
-  boolean anySpoiled() {
-    return spoiled > 0;
+  /** Whether the replica calls the switch's table wrong. */
+  boolean accuses(int switchKey) {
+    LaggingSwitch entry = lagging.get(switchKey);
+    return entry != null && !entry.spoiled().isEmpty();
   }
 
-  /** Adds those of them that should hold a part of the change. */
-  void addSpoiling(AwaitedChange change, List<LaggingSwitch> found) {
-    var _ =
-        firstNamed(
-            change,
-            key -> {
-              LaggingSwitch entry = lagging.get(key);
-              if (!entry.spoiled().isEmpty() && entry.spoils(change)) {
-                found.add(entry);
-              }
-              return false;
-            });
+  /** Whether the replica drives the switch, or sees nothing amiss with it. */
+  boolean attends(int switchKey) {
+    LaggingSwitch entry = lagging.get(switchKey);
+    return entry == null || entry.driven();
   }
 
   /** Whether one switch of the shard has the change. */

@@ -42,7 +42,16 @@ final class SeatReports {
 
   private record Word(Replica from, long cluster, boolean driven, IntSet taken, long order) {}
 
-  /** Of two replicas that say they drive a switch, the one that spoke last has taken over. */
+  /** How a replica stands among the others. */
+  interface Standing {
+    /** See {@link Tiers#current}. */
+    boolean current();
+
+    /** See {@link Tiers#outranked}. */
+    boolean outranked(int switchKey);
+  }
+
+  /** Of two replicas with a say that drive a switch, the one that spoke last has taken over. */
   private static final Comparator<Word> WEIGHT =
       Comparator.<Word>comparingInt(word -> word.from.rulesVersion)
           .thenComparing(Word::driven)
@@ -102,11 +111,13 @@ final class SeatReports {
     cluster = log.cluster();
     for (Replica replica : replicas) {
       long speaksOf = replica.loaded.getAsLong() == cluster ? cluster : 0;
+      boolean wasCurrent = replica.current;
+      replica.current = replica.standing.current();
       if (replica.speaksOf != speaksOf) {
         replica.speaksOf = speaksOf;
         replica.startedAt = ticks + START_TICKS;
         replica.reconsider();
-      } else if (replica.startedAt == ticks) {
+      } else if (replica.startedAt == ticks || replica.current != wasCurrent) {
         replica.reconsider();
       }
     }
@@ -145,7 +156,7 @@ final class SeatReports {
     Word lost = null;
     int newest = 0;
     for (Replica replica : owners(switchKey)) {
-      if (replica.speaksOf != 0) {
+      if (replica.speaksOf != 0 && !replica.standing.outranked(switchKey)) {
         newest = Math.max(newest, replica.rulesVersion);
         Word word = replica.words.get(switchKey);
         if (replica.sight.apply(switchKey) == Sight.WRONG) {
@@ -249,9 +260,11 @@ final class SeatReports {
     private final int rulesVersion;
     private final LongSupplier loaded;
     private final IntFunction<Sight> sight;
+    private final Standing standing;
     private final Runnable askForEcho;
     private final Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>();
     private long speaksOf;
+    private boolean current;
     private long startedAt;
     private long asked;
     private long echoed;
@@ -265,7 +278,9 @@ final class SeatReports {
         int rulesVersion,
         LongSupplier loaded,
         IntFunction<Sight> sight,
+        Standing standing,
         Runnable askForEcho) {
+      this.standing = standing;
       this.sight = sight;
       this.shard = shard;
       this.rulesVersion = rulesVersion;

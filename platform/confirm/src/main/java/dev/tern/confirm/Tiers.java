@@ -44,9 +44,14 @@ final class Tiers {
     void ofSwitch(int switchKey);
   }
 
+  /** Who has the say changes with no report, so suspect tables are also reviewed this often. */
+  private static final int TICKS_PER_REVIEW = 10;
+
   private final Map<Integer, Tier> byShardCount = new TreeMap<>();
   private final Collection<Tier> tiers = byShardCount.values();
   private final News news;
+  private final SpoiledTables spoiled;
+  private final IntArrayList toReview = new IntArrayList();
   private AppliedLog log = AppliedLog.NOTHING;
   private Departures departures = Departures.UNKNOWN;
 
@@ -60,6 +65,7 @@ final class Tiers {
 
   Tiers(News news) {
     this.news = news;
+    this.spoiled = new SpoiledTables(this::witnesses, news::ofSwitch);
   }
 
   /** Takes the log's state. An old one makes answers late, but never wrong. */
@@ -69,6 +75,7 @@ final class Tiers {
     if (other || log.group() >= nextValid) {
       nextValid = Long.MAX_VALUE;
       tiers.forEach(tier -> tier.shards.forEach(replicas -> refresh(tier, replicas)));
+      reviewTables();
     }
   }
 
@@ -84,7 +91,7 @@ final class Tiers {
     Tier tier = byShardCount.computeIfAbsent(shard.count(), Tier::new);
     Replicas replicas = tier.shards.get(shard.index());
     var view =
-        new ReplicaView(tenant -> tier.index(replicas, tenant), news::ofSwitch, sightChanged);
+        new ReplicaView(tenant -> tier.index(replicas, tenant), this::switchChanged, sightChanged);
     replicas.voices.add(new Voice(link, shard, view));
     return replicas.voices.getLast();
   }
@@ -95,6 +102,7 @@ final class Tiers {
     Tier tier = requireNonNull(byShardCount.get(voice.shard().count()));
     Replicas replicas = tier.shards.get(voice.shard().index());
     refresh(tier, replicas);
+    reviewTables();
     if (type != Frames.LAGGING) {
       news.ofShard(tier, replicas);
     }
@@ -116,7 +124,7 @@ final class Tiers {
     tier.refresh(replicas, log);
     for (Voice voice : replicas.voices) {
       if (replicas.valid.size() > valid) {
-        voice.view().lagging().forEach(entry -> news.ofSwitch(entry.key()));
+        voice.view().lagging().forEach(entry -> switchChanged(entry.key()));
       }
       if (voice.view().forgotAt() > log.group()) {
         nextValid = Math.min(nextValid, voice.view().forgotAt());
@@ -132,6 +140,10 @@ final class Tiers {
     recentGroups[oldestRecent] = log.group();
     oldestRecent = (oldestRecent + 1) % recentGroups.length;
     forEachShard(replicas -> replicas.voices.forEach(voice -> voice.view().tick()));
+    if (oldestRecent % TICKS_PER_REVIEW == 0) {
+      toReview.addAll(spoiled.suspects());
+    }
+    reviewTables();
   }
 
   /** While one release takes over from another, each tier knows of some switches only. */
@@ -145,30 +157,59 @@ final class Tiers {
   }
 
   boolean anySpoiled() {
-    for (Tier tier : tiers) {
-      for (Replicas each : tier.shards) {
-        if (each.any(view -> view.fresh() && view.anySpoiled())) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return !spoiled.isEmpty();
   }
 
-  /** The switches that should hold a part of the change, and are known to be wrong just now. */
+  /** The switches that should hold a part of the change, and are known to be wrong. */
   List<LaggingSwitch> spoiling(AwaitedChange change) {
-    List<LaggingSwitch> found = new ArrayList<>(0);
-    for (Tier tier : tiers) {
-      BitSet concerned = tier.concerned(change);
-      for (int i = -1; (i = concerned.nextSetBit(i + 1)) >= 0; ) {
-        for (Voice voice : tier.shards.get(i).valid) {
-          if (voice.view().anySpoiled() && voice.view().fresh()) {
-            voice.view().addSpoiling(change, found);
-          }
-        }
+    return spoiled.spoiling(change);
+  }
+
+  /** Whether the replica is heard, and has what was saved a second ago. */
+  boolean current(ReplicaView view) {
+    return view.fresh() && view.head() >= recentGroups[oldestRecent];
+  }
+
+  /**
+   * The one rule for whose word on a switch's present state counts: a replica that is not current
+   * has no say while a current one, of no older release, attends to the switch.
+   */
+  boolean outranked(Voice voice, int switchKey) {
+    return !current(voice.view())
+        && owners(switchKey)
+            .anyMatch(
+                other ->
+                    current(other.view())
+                        && rulesVersion(other) >= rulesVersion(voice)
+                        && other.view().attends(switchKey));
+  }
+
+  /** The replicas of every tier that are heard for the switch. */
+  private Stream<Voice> owners(int switchKey) {
+    return tiers.stream().flatMap(tier -> heard(tier.owner(switchKey)));
+  }
+
+  private List<ReplicaView> witnesses(int switchKey) {
+    return owners(switchKey)
+        .filter(voice -> !outranked(voice, switchKey))
+        .map(Voice::view)
+        .toList();
+  }
+
+  private void switchChanged(int switchKey) {
+    toReview.add(switchKey);
+    news.ofSwitch(switchKey);
+  }
+
+  private void reviewTables() {
+    while (!toReview.isEmpty()) {
+      int key = toReview.popInt();
+      boolean accused = false;
+      for (Tier tier : tiers) {
+        accused |= tier.owner(key).any(view -> view.accuses(key));
       }
+      spoiled.review(key, accused);
     }
-    return found;
   }
 
   /** The successions whose heir has not confirmed its registration. */
@@ -176,13 +217,12 @@ final class Tiers {
     if (log.successions().isEmpty()) {
       return List.of();
     }
-    return log.successions().stream()
-        .filter(which)
-        .filter(
-            each ->
-                !tier.owner(each.heir())
-                    .any(view -> view.confirmedThrough(each.heir()) >= each.group()))
-        .toList();
+    return log.successions().stream().filter(which).filter(each -> !confirmed(tier, each)).toList();
+  }
+
+  private static boolean confirmed(Tier tier, Succession succession) {
+    int heir = succession.heir();
+    return tier.owner(heir).any(view -> view.confirmedThrough(heir) >= succession.group());
   }
 
   /**
@@ -278,18 +318,18 @@ final class Tiers {
 
   /** A group through which every switch has confirmed everything, or 0. */
   long installedThrough() {
-    // Nobody knows from which group on an heir's datapath lacks rules.
-    boolean heirsConfirmed =
-        log.successions().isEmpty()
-            || tiers.stream().allMatch(t -> unconfirmed(t, _ -> true).isEmpty());
-    return heirsConfirmed ? frontier(ReplicaView::frontier) : 0;
+    return heirsConfirmed() ? frontier(ReplicaView::frontier) : 0;
   }
 
-  /**
-   * The same, leaving out what deleted switches lack, or lacked when they were registered again.
-   */
+  /** The same, leaving out what deleted switches lack. */
   long installedOnLive() {
-    return frontier(ReplicaView::liveFrontier);
+    return heirsConfirmed() ? frontier(ReplicaView::liveFrontier) : 0;
+  }
+
+  /** Until then, nobody knows from which group on an heir's datapath lacks rules. */
+  private boolean heirsConfirmed() {
+    return log.successions().stream()
+        .allMatch(each -> tiers.stream().anyMatch(tier -> confirmed(tier, each)));
   }
 
   /** Whether every switch has confirmed the group, but for those that cannot be reached. */
@@ -320,7 +360,7 @@ final class Tiers {
 
   private Settled settled(Tier tier) {
     long group = tier.frontier(ReplicaView::promptFrontier);
-    var lagging = new IntOpenHashSet();
+    var lagging = new IntOpenHashSet(spoiled.keys());
     // An heir's datapath may lack groups from before the heir, which no report lists.
     unconfirmed(tier, _ -> true).forEach(each -> lagging.add(each.heir()));
     for (Replicas replicas : tier.shards) {
@@ -328,8 +368,7 @@ final class Tiers {
         for (LaggingSwitch entry : voice.view().lagging()) {
           int key = entry.key();
           if (!lagging.contains(key)
-              && (!entry.spoiled().isEmpty()
-                  || !replicas.any(view -> view.confirmedThrough(key) >= group))) {
+              && !replicas.any(view -> view.confirmedThrough(key) >= group)) {
             lagging.add(key);
           }
         }
@@ -351,7 +390,7 @@ final class Tiers {
           for (Voice voice : heard) {
             for (LaggingSwitch entry : voice.view().lagging()) {
               int key = entry.key();
-              if (mixed && superseded(voice, key)) {
+              if ((mixed && superseded(voice, key)) || outranked(voice, key)) {
                 continue;
               }
               if (entry.driven()) {
@@ -381,19 +420,16 @@ final class Tiers {
   }
 
   private boolean superseded(Voice voice, int switchKey) {
-    return tiers.stream()
-        .flatMap(tier -> heard(tier.owner(switchKey)))
-        .anyMatch(other -> rulesVersion(other) > rulesVersion(voice));
+    return owners(switchKey).anyMatch(other -> rulesVersion(other) > rulesVersion(voice));
   }
 
   /** The shards with a replica that is heard, and has what was saved a second ago. */
   List<Shards> covered() {
-    long due = recentGroups[oldestRecent];
     List<Shards> covered = new ArrayList<>();
     for (Tier tier : tiers) {
       var indexes = new BitSet();
       for (Replicas each : tier.shards) {
-        indexes.set(each.shard.index(), each.any(view -> view.fresh() && view.head() >= due));
+        indexes.set(each.shard.index(), each.any(this::current));
       }
       covered.add(new Shards(tier.count(), indexes));
     }
@@ -409,7 +445,7 @@ final class Tiers {
       for (Replicas each : tier.shards) {
         List<Arrears> ofShard =
             heard(each)
-                .filter(voice -> voice.view().head() >= due)
+                .filter(voice -> current(voice.view()))
                 .map(voice -> voice.view().arrears(each.shard, due, listed))
                 .toList();
         clear &= ofShard.stream().anyMatch(Arrears::isEmpty);

@@ -116,6 +116,13 @@ class InstallsTest {
     return answer.resultNow();
   }
 
+  private InstallStatus status() {
+    var answer = new CompletableFuture<InstallStatus>();
+    installs.status(answer::complete);
+    world.runUntil(answer::isDone, ofSeconds(1));
+    return answer.resultNow();
+  }
+
   private Settled settled() {
     var answer = new CompletableFuture<Settled>();
     installs.settled(answer::complete);
@@ -233,6 +240,16 @@ class InstallsTest {
     new Replica(1, 2).at(9, Map.of());
     assertThat(pending(5, 7).installed()).isTrue();
     assertThat(installs.installedThrough()).isEqualTo(9);
+  }
+
+  @Test
+  void theStatusDoesNotPassGroupsThatAnHeirMayLack() {
+    log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
+    new Replica(0, 1).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(status().installed()).isLessThan(5);
+    new Replica(0, 1).at(9, Map.of());
+    assertThat(status().installed()).isEqualTo(9);
   }
 
   @Test

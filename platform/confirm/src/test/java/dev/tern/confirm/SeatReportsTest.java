@@ -53,6 +53,19 @@ class SeatReportsTest {
   }
 
   @Test
+  void aDriverThatFallsBehindLosesItsSayThoughItSpokeLast() {
+    new Link(leader).say(true, A);
+    settle();
+    var stale = new Link(leader).say(true, B);
+    settle();
+    stale.current = false;
+    settle();
+    stale.say(true, C);
+    settle();
+    assertThat(recorded).containsExactly(A, B, A);
+  }
+
+  @Test
   void aWordCountsOnlyIfItIsAboutThisCluster() {
     var link = new Link(leader).say(true, A);
     link.loaded = 0;
@@ -222,10 +235,11 @@ class SeatReportsTest {
     }
   }
 
-  private final class Link {
+  private final class Link implements SeatReports.Standing {
     final SeatReports.Replica replica;
     long loaded = CLUSTER;
     boolean answers = true;
+    boolean current = true;
     private Sight sight = Sight.CLEAR;
     private boolean asked;
 
@@ -236,8 +250,19 @@ class SeatReportsTest {
     Link(Input to, int rulesVersion) {
       replica =
           to.reports
-          .new Replica(new Shard(0, 1), rulesVersion, () -> loaded, _ -> sight, () -> asked = true);
+          .new Replica(
+              new Shard(0, 1), rulesVersion, () -> loaded, _ -> sight, this, () -> asked = true);
       links.add(this);
+    }
+
+    @Override
+    public boolean current() {
+      return current;
+    }
+
+    @Override
+    public boolean outranked(int switchKey) {
+      return !current;
     }
 
     Link say(boolean driven, IntSet taken) {

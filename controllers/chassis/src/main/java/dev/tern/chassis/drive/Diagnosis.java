@@ -2,6 +2,7 @@ package dev.tern.chassis.drive;
 
 import dev.tern.confirm.Lack;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.universal.ChassisRecord.SwitchPut;
 import java.util.List;
 import java.util.Objects;
@@ -9,8 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Says what {@link Trouble} one switch has, and remembers what was last reported. */
 final class Diagnosis {
-  /** All of a report but its lacks. */
-  private record Finding(Trouble trouble, String detail, boolean speaks, boolean spoiled) {}
+  /**
+   * All of a report but its lacks.
+   *
+   * @param twins what the twin has found, if this replica only passes that on
+   */
+  private record Finding(
+      Trouble trouble, String detail, boolean speaks, boolean spoiled, @Nullable Hearsay twins) {}
+
+  private record Hearsay(String reason, long foreignCluster, Condition condition) {}
 
   private final SwitchControl control;
   private @Nullable Finding reported;
@@ -63,7 +71,11 @@ final class Diagnosis {
 
   private @Nullable Finding finding() {
     Trouble trouble = trouble();
-    if (trouble == Trouble.NONE && !control.backlog.lagging()) {
+    LaggingSwitch twins = trouble == Trouble.NONE ? twinsTrouble() : null;
+    if (twins != null) {
+      var hearsay = new Hearsay(twins.reason(), twins.foreignCluster(), twins.condition());
+      return new Finding(trouble, "", false, !twins.spoiled().isEmpty(), hearsay);
+    } else if (trouble == Trouble.NONE && !control.backlog.lagging()) {
       return null;
     }
     String detail =
@@ -74,8 +86,25 @@ final class Diagnosis {
           case FOREIGN -> "%016x".formatted(foreignCluster());
           default -> "";
         };
-    boolean speaks = control.speaks();
-    return new Finding(trouble, detail, speaks, speaks && control.trust.wrong());
+    boolean spoiled = control.trust.wrong() && trouble != Trouble.GONE;
+    return new Finding(trouble, detail, control.speaks(), spoiled, null);
+  }
+
+  /**
+   * Only the driver sees the table and the bridge. A standby repeats what that has found, for an
+   * input controller that does not hear the driver, and would take silence for health.
+   */
+  private @Nullable LaggingSwitch twinsTrouble() {
+    LaggingSwitch twins = control.duty.twinsEntry();
+    if (twins == null || control.duty.driving() || control.settled()) {
+      return null;
+    }
+    boolean troubled = twins.driven() && !twins.reason().equals(reason(Trouble.NONE, ""));
+    return troubled || !twins.spoiled().isEmpty() ? twins : null;
+  }
+
+  private String reason(Trouble trouble, String detail) {
+    return (control.record.deleted() ? "deleted, but " : "") + trouble.describe(detail);
   }
 
   private long foreignCluster() {
@@ -88,20 +117,21 @@ final class Diagnosis {
   @Nullable LaggingSwitch report() {
     List<Lack> lacks = control.backlog.takeLacks();
     reported = finding();
-    if (reported == null || (reported.trouble == Trouble.NONE && lacks.isEmpty())) {
+    if (reported == null
+        || (reported.trouble == Trouble.NONE && reported.twins == null && lacks.isEmpty())) {
       return null;
     }
     SwitchPut record = control.record;
-    String reason = reported.trouble.describe(reported.detail);
+    Hearsay twins = reported.twins;
     return new LaggingSwitch(
         record.key(),
         record.name(),
-        record.deleted() ? "deleted, but " + reason : reason,
+        twins != null ? twins.reason : reason(reported.trouble, reported.detail),
         lacks,
-        foreignCluster(),
+        twins != null ? twins.foreignCluster : foreignCluster(),
         record.deleted(),
         reported.speaks,
         reported.spoiled ? List.copyOf(control.table.tenants) : List.of(),
-        reported.trouble.condition());
+        twins != null ? twins.condition : reported.trouble.condition());
   }
 }
