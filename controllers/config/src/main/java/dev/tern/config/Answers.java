@@ -152,8 +152,7 @@ final class Answers {
       }
     }
     Result result = apply.apply(isFull(caller));
-    if (!(result instanceof Result.Refused(Problem problem)
-        && (problem.temporary() || problem.missing() != null))) {
+    if (!(result instanceof Result.Refused(Problem problem) && !problem.lasts())) {
       AnswerCodec.write(scratch.clear(), ops, result);
       append(high, low, body, caller.key(), scratch);
     }

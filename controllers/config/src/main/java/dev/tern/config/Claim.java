@@ -9,8 +9,7 @@ record Claim(Unique unique, int tenant, int scope, long value) {
   @Override
   public int hashCode() {
     return (int)
-        (((value + ((long) scope << 32) + unique.field.bit()) * SharedTable.SCATTER)
-            >>> Integer.SIZE);
+        Directory.HASHER.hashLongLongToLong(value, (long) scope << Integer.SIZE | unique.index);
   }
 
   @Override

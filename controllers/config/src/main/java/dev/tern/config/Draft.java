@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.model.Resource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What one name stands for as a change goes on, and what is saved for it in the end. */
@@ -38,6 +39,9 @@ final class Draft {
 
   /** The revision that an operation says it was read at, if it has another by now; or else 0. */
   long staleRead;
+
+  /** The drafts of what refers to {@link #before}, once they were asked for. */
+  @Nullable List<Draft> savedDependants;
 
   int key = Resource.NO_KEY;
   @Nullable Resource after;

@@ -8,8 +8,11 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
+import dev.tern.model.Tenant;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Suggestions;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -51,6 +54,9 @@ final class Drafts {
    * one operation keeps none, since it takes another operation to ask.
    */
   private Map<ResourceName, List<Draft>> mentions = Map.of();
+
+  /** The drafts that a parent has led to, by {@link Store#id}. Null until one has. */
+  private @Nullable Long2ObjectMap<Draft> reachedById;
 
   private final Function<Draft, @Nullable SubnetMove> planner;
   private @Nullable SubnetMove move;
@@ -452,7 +458,7 @@ final class Drafts {
   /** Everything that refers, or did refer during the change, to the parent. */
   private Set<Draft> dependants(Draft parent) {
     beforeReaching(parent);
-    List<Resource> saved = parent.before == null ? List.of() : store.referrers(parent.before);
+    List<Draft> saved = savedDependants(parent);
     List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
     reached += saved.size() + drafted.size();
     if (reached > Limits.RESOURCES_PER_CHANGE) {
@@ -464,16 +470,35 @@ final class Drafts {
                   + " resources; split it"));
     }
     Set<Draft> dependants = new LinkedHashSet<>(drafted);
-    for (Resource resource : saved) {
-      ResourceName name = store.nameOf(resource);
-      Draft draft = find(name);
-      if (draft == null) {
-        draft = add(name, resource);
-        draft.blame = parent.blame;
-      }
-      dependants.add(draft);
-    }
+    dependants.addAll(saved);
     return dependants;
+  }
+
+  /** It decodes each resource once, however many parents lead to it, and however often. */
+  private List<Draft> savedDependants(Draft parent) {
+    if (parent.savedDependants == null && parent.before != null) {
+      List<Draft> found = new ArrayList<>();
+      if (parent.before instanceof Tenant) {
+        store.referrers(parent.before).forEach(resource -> found.add(reach(resource, parent)));
+      } else {
+        reachedById = reachedById == null ? new Long2ObjectOpenHashMap<>() : reachedById;
+        for (long id : store.referrerIdsInOrder(parent.before).toArray()) {
+          found.add(reachedById.computeIfAbsent(id, (long _) -> reach(store.get(id), parent)));
+        }
+      }
+      parent.savedDependants = found;
+    }
+    return parent.savedDependants == null ? List.of() : parent.savedDependants;
+  }
+
+  private Draft reach(Resource resource, Draft parent) {
+    ResourceName name = store.nameOf(resource);
+    Draft draft = find(name);
+    if (draft == null) {
+      draft = add(name, resource);
+      draft.blame = parent.blame;
+    }
+    return draft;
   }
 
   private void beforeReaching(Draft parent) {

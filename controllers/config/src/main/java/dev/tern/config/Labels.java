@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,10 +53,16 @@ public record Labels(SortedMap<String, @Nullable String> values) {
     return all;
   }
 
+  /** The result shares what stays, so a run of patches takes time for their own labels only. */
   Labels patched(Labels patch) {
-    SortedMap<String, @Nullable String> merged = new TreeMap<>(values);
-    merged.putAll(patch.values);
-    merged.values().removeIf(Objects::isNull);
+    TreePMap<String, String> merged =
+        values instanceof TreePMap<String, String> shared ? shared : TreePMap.fromSortedMap(values);
+    for (var label : patch.values.entrySet()) {
+      merged =
+          label.getValue() == null
+              ? merged.minus(label.getKey())
+              : merged.plus(label.getKey(), label.getValue());
+    }
     return new Labels(merged);
   }
 

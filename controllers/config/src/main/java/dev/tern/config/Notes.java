@@ -31,11 +31,15 @@ record Notes(Kind kind, int key, Fields fields) {
     return notes.getOr(PortSchema.LOCKED, true) ? notes : notes.with(PortSchema.LOCKED, null);
   }
 
-  /** Saves those of a change that nothing else can refuse. If this does, it has saved none. */
-  static void save(List<Draft> drafts, Store store) {
+  /** Throws the {@link Refusal} for the first that are too large. */
+  static void check(List<Draft> drafts) {
     for (int i = 0; i < drafts.size(); i++) {
       var _ = drafts.get(i).live ? of(drafts.get(i)) : null;
     }
+  }
+
+  /** Saves those of a change that nothing can refuse any more. */
+  static void save(List<Draft> drafts, Store store) {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (draft.replaced && draft.before != null) {

@@ -13,12 +13,17 @@ import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The group that one log entry's changes are joining. */
 final class OpenGroup implements Transaction.Effects {
+  /** A switch that has taken a tombstone's datapath. */
+  private record Heir(Switch tombstone, Switch node) {}
+
   private final State state;
   private final List<Change> changes = new ArrayList<>();
   private final List<byte[]> encodedChanges = new ArrayList<>();
@@ -26,6 +31,9 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Access> callers = new ArrayList<>();
   private final List<Altered> altered = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
+
+  /** Those of the change that is being committed. */
+  private final List<Heir> heirs = new ArrayList<>(0);
 
   /** Whether this becomes a group even with no change. */
   private boolean kept;
@@ -68,6 +76,7 @@ final class OpenGroup implements Transaction.Effects {
     state.revision++;
     try {
       transaction.commit(this);
+      succeed();
       answers.add(transaction.answer());
       altered.add(transaction.altered(change.ops()));
     } catch (Refusal refusal) {
@@ -153,15 +162,30 @@ final class OpenGroup implements Transaction.Effects {
       Switch tombstone = state.tombstones.remove(node.datapathId());
       if (tombstone != null) {
         effect.deleted(tombstone);
-        IntStream left =
-            state.numbers.ofports.registeredAgain(node.datapathId(), node.createdGroup());
-        var _ =
-            state.numbers.seats.released.registeredAgain(node.datapathId(), node.createdGroup());
-        IntStream carried = state.store.referrers(node).stream().mapToInt(Resource::tenant);
-        state.successions.add(tombstone, node, IntStream.concat(left, carried));
+        heirs.add(new Heir(tombstone, node));
       }
     }
     effect.saved(resource, encoded, created);
+  }
+
+  /** It goes through the unsettled releases once, however many datapaths were registered again. */
+  private void succeed() {
+    if (heirs.isEmpty()) {
+      return;
+    }
+    for (ReleasedOfports released : List.of(state.numbers.ofports, state.numbers.seats.released)) {
+      released.registeredAgain(
+          heirs.stream().mapToLong(heir -> heir.node.datapathId()), state.position.group() + 1);
+    }
+    Map<Long, Set<Integer>> left = state.numbers.ofports.departures();
+    for (Heir heir : heirs) {
+      Set<Integer> gone =
+          left.getOrDefault(ReleasedOfports.slot(heir.tombstone.datapathId(), 0), Set.of());
+      IntStream carried = state.store.referrers(heir.node).stream().mapToInt(Resource::tenant);
+      state.successions.add(
+          heir.tombstone, heir.node, IntStream.concat(gone.stream().mapToInt(key -> key), carried));
+    }
+    heirs.clear();
   }
 
   @Override

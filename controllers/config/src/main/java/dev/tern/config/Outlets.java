@@ -15,7 +15,9 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,9 @@ final class Outlets {
 
   /** What the change's drafts have or ask for, since some of them are not yet in the store. */
   private @Nullable IntSet spokenFor;
+
+  /** By external network, the offsets in its pool. Null until an address is allocated. */
+  private @Nullable Map<Integer, FillingRing> rings;
 
   Outlets(Store store, Drafts drafts, @Nullable Seating seating) {
     this.store = store;
@@ -131,17 +136,23 @@ final class Outlets {
   private int allocate(Written it, ExternalNetwork network, Field<?> field) {
     Cidr pool = network.pool();
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key());
-    for (long tried = 0; tried < pool.size(); tried++) {
-      int ip = pool.base() | ((int) (start + tried) & ~pool.mask());
-      if (serves(network, ip)
-          && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
-          && !spokenFor().contains(ip)) {
-        return ip;
-      }
+    rings = rings == null ? new HashMap<>() : rings;
+    long offset =
+        rings
+            .computeIfAbsent(network.key(), _ -> new FillingRing(pool.size()))
+            .firstFree(start & (pool.size() - 1), at -> isFree(network, pool.base() | (int) at));
+    if (offset != FillingRing.FULL) {
+      return pool.base() | (int) offset;
     }
     throw new Refusal(
             Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
         .in(field);
+  }
+
+  private boolean isFree(ExternalNetwork network, int ip) {
+    return serves(network, ip)
+        && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
+        && !spokenFor().contains(ip);
   }
 
   private IntSet spokenFor() {

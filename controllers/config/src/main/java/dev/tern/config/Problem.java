@@ -45,6 +45,8 @@ public record Problem(
     TOO_LARGE(413, "Past a size limit"),
     QUOTA(413, "Past a quota"),
     OVERLOADED(429, "Overloaded"),
+    /** A fault in Tern. Nothing was applied, and the input controllers have logged the cause. */
+    INTERNAL(500, "Internal error"),
     /** A number cannot be reused until a {@link Command.Settle} covers its release. */
     UNSETTLED(503, "Waiting for a switch to catch up");
 
@@ -69,6 +71,11 @@ public record Problem(
   /** Whether the same request may succeed later, so that its idempotency key must stay unused. */
   public boolean temporary() {
     return code == Code.OVERLOADED || code == Code.UNSETTLED;
+  }
+
+  /** Whether a retry must get the same. A mended release may accept what failed in this one. */
+  boolean lasts() {
+    return !temporary() && code != Code.INTERNAL && missing == null;
   }
 
   Problem explained(String hint) {

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -165,22 +164,17 @@ final class ReleasedOfports {
   }
 
   /**
-   * The datapath has a new key from this group on. Reports leave out the old key's lag from then,
+   * The datapaths have new keys from this group on. Reports leave out an old key's lag from then,
    * so only the new key's confirmation of this group shows that the old rules are gone.
-   *
-   * @return the tenants that have left the datapath, as far as it has not confirmed that
    */
-  IntStream registeredAgain(long datapathId, long group) {
-    IntStream.Builder tenants = IntStream.builder();
-    long datapath = slot(datapathId, 0);
+  void registeredAgain(LongStream datapathIds, long group) {
+    LongSet datapaths = LongOpenHashSet.toSet(datapathIds.map(id -> slot(id, 0)));
     for (Held each : unsettled()) {
       Release release = each.release;
-      if ((release.slot & ~OFPORT_BITS) == datapath) {
+      if (datapaths.contains(release.slot & ~OFPORT_BITS)) {
         hold(new Release(release.slot, release.tenant, group, release.revision), each.place);
-        tenants.add(release.tenant);
       }
     }
-    return tenants.build();
   }
 
   /** The tenants that have left each datapath unconfirmed, by the datapath's slot 0. */

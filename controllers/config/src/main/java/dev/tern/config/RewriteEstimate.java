@@ -11,10 +11,14 @@ import dev.tern.model.Subnet;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +85,9 @@ final class RewriteEstimate {
 
   /** By the key of each drafted subnet, the network that it was on. */
   private final SmallMap networksBefore = new SmallMap();
+
+  /** By tenant and group, the switches. Finding them takes time for all of a tenant's groups. */
+  private @Nullable Map<Integer, Int2ObjectMap<IntList>> spans;
 
   private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
   private long work;
@@ -218,8 +225,8 @@ final class RewriteEstimate {
     work += 2L * (1 + DISTINCT_WEIGHT) * ports;
     if (2 * ports > FEW) {
       RuleEstimate tenant = store.holdings(subnet.tenant()).estimate();
-      tenant.forEachSwitch(
-          RuleEstimate.ANY_GROUP, at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
+      switchesOf(subnet.tenant(), RuleEstimate.ANY_GROUP)
+          .forEach(at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
     }
   }
 
@@ -240,7 +247,7 @@ final class RewriteEstimate {
       }
     }
     work += tenant.work(after.shared(), after.switches() - joined, joined, left, 1);
-    loadAll(tenant, after, RuleEstimate.ANY_GROUP);
+    loadAll(tenant);
   }
 
   /**
@@ -263,13 +270,20 @@ final class RewriteEstimate {
     int others = group.rewritten > 0 ? 0 : joined;
     work += group.work(rules, switches, others, left, FILTER_WEIGHT);
     spared += FILTER_WEIGHT * group.unchanged * switches;
-    loadAll(group, after, key);
+    loadAll(group);
   }
 
-  private void loadAll(Spread spread, RuleEstimate after, int group) {
+  private IntList switchesOf(int tenant, int group) {
+    spans = spans == null ? new HashMap<>() : spans;
+    return spans
+        .computeIfAbsent(tenant, _ -> store.holdings(tenant).estimate().switchesByGroup())
+        .get(group);
+  }
+
+  private void loadAll(Spread spread) {
     long rules = spread.rewritten - spread.unchanged;
     if (rules > FEW) {
-      after.forEachSwitch(group, switchKey -> load(switchKey, rules));
+      switchesOf(spread.tenant, spread.group).forEach(switchKey -> load(switchKey, rules));
     }
   }
 

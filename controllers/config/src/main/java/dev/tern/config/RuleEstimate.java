@@ -10,6 +10,10 @@ import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -125,6 +129,20 @@ public final class RuleEstimate {
             action.accept((int) place);
           }
         });
+  }
+
+  /** The same for every group, in one pass. */
+  Int2ObjectMap<IntList> switchesByGroup() {
+    Int2ObjectMap<IntList> all = new Int2ObjectOpenHashMap<>();
+    all.defaultReturnValue(IntList.of());
+    counts.forEachNumber(
+        (place, _) -> {
+          if ((int) place > 0) {
+            all.computeIfAbsent((int) (place >> Integer.SIZE), (int _) -> new IntArrayList())
+                .add((int) place);
+          }
+        });
+    return all;
   }
 
   int filtersOf(int group) {

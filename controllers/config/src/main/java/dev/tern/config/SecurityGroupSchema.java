@@ -12,9 +12,7 @@ import dev.tern.model.SecurityGroup.Protocol;
 import dev.tern.model.SecurityGroup.Rule;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 
 /** A security group in the API. */
 final class SecurityGroupSchema extends Schema<SecurityGroup> {
@@ -111,26 +109,17 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
     if (group.get(ADD_RULES) == null && group.get(REMOVE_RULES) == null) {
       return group;
     }
-    List<Fields> rules =
-        new ArrayList<>(
-            group.getOr(RULES, List.of()).stream().map(SecurityGroupSchema::spelledOut).toList());
-    Set<Fields> had = new HashSet<>(rules);
-    Set<Fields> has = new HashSet<>(had);
+    EditedRules rules = EditedRules.of(group.getOr(RULES, List.of()));
     List<Fields> unwanted = group.getOr(REMOVE_RULES, List.of());
     for (int i = 0; i < unwanted.size(); i++) {
-      Fields rule = spelledOut(unwanted.get(i));
-      if (!had.contains(rule)) {
+      if (!rules.has(unwanted.get(i))) {
         throw new Refusal(Problem.Code.NOT_FOUND, "the group has no such rule")
             .in("[" + i + "]")
             .in(REMOVE_RULES);
       }
-      has.remove(rule);
     }
-    rules.retainAll(has);
-    group.getOr(ADD_RULES, List.of()).stream()
-        .map(SecurityGroupSchema::spelledOut)
-        .filter(has::add)
-        .forEach(rules::add);
+    unwanted.forEach(rules::drop);
+    group.getOr(ADD_RULES, List.of()).forEach(rules::appendIfNew);
     if (rules.size() > Limits.RULES_PER_GROUP) {
       throw new Refusal(
               Problem.Code.TOO_LARGE,
@@ -144,7 +133,7 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
   }
 
   /** One spelling for all the ways to write a rule's ports. */
-  private static Fields spelledOut(Fields rule) {
+  static Fields spelledOut(Fields rule) {
     int min = rule.getOr(PORT_MIN, rule.getOr(PORT_MAX, 0));
     int max = rule.getOr(PORT_MAX, rule.getOr(PORT_MIN, Rule.LAST_PORT));
     return rule.only(-1).with(PORT_MIN, min).with(PORT_MAX, max);

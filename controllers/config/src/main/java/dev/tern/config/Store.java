@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -326,7 +327,12 @@ final class Store implements Resources {
     if (resource instanceof Tenant) {
       return holdings(resource.key()).all();
     }
-    return referrerIds(resource).longStream().sorted().distinct().mapToObj(this::get).toList();
+    return referrerIdsInOrder(resource).mapToObj(this::get).toList();
+  }
+
+  /** Not for a tenant. */
+  LongStream referrerIdsInOrder(Resource resource) {
+    return referrerIds(resource).longStream().sorted().distinct();
   }
 
   /** How many {@link #referrers} there are, without fetching them. */

@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One change. It takes every drafted resource out of the store and puts the new ones in, so that
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #rollBack} restores that exactly.
  */
 final class Transaction {
+  private static final Logger LOG = LoggerFactory.getLogger(Transaction.class);
+
   private final Store store;
   private final Numbers numbers;
   private final Access access;
@@ -49,6 +53,9 @@ final class Transaction {
   private @Nullable SubnetMove carried;
   private @Nullable RewriteEstimate rewrites;
   private long filtersPlaced;
+
+  /** Whether the store is halfway through a write, which {@link #rollBack} cannot undo. */
+  private boolean writing;
 
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
@@ -74,7 +81,8 @@ final class Transaction {
    * Puts the change's end state in the store.
    *
    * @return the operations as an operator would have to write them
-   * @throws Refusal with the store as it was; so too a {@link Spending.Deferral}
+   * @throws Refusal with the store as it was; so too a {@link Spending.Deferral}. Any other
+   *     exception comes from halfway through a write to the store, and must stop the process
    */
   List<Operation> run(List<Operation> ops) {
     try {
@@ -93,7 +101,9 @@ final class Transaction {
       }
       carried = drafts.subnetMove();
       if (carried != null) {
+        writing = true;
         carried.apply();
+        writing = false;
       }
       Resolver resolver =
           new Resolver(
@@ -119,11 +129,23 @@ final class Transaction {
         throw Answers.full();
       }
       tab.write(rewrites.bySwitch());
+      Notes.check(drafts.all());
+      writing = true;
       Notes.save(drafts.all(), store);
       return taken;
     } catch (Refusal | Spending.Deferral stop) {
       rollBack();
       throw stop;
+    } catch (RuntimeException unforeseen) {
+      if (writing) {
+        throw unforeseen;
+      }
+      LOG.error("a change could not be applied, and is refused", unforeseen);
+      rollBack();
+      // The exception's text differs between JVMs, and every member must answer alike.
+      throw new Refusal(
+          Code.INTERNAL,
+          "Tern failed to work out this change, and applied none of it; the input controllers' logs have the cause");
     }
   }
 
@@ -288,7 +310,9 @@ final class Transaction {
     for (int i = 0; i < ofKind.size(); i++) {
       Draft draft = ofKind.get(i);
       if (draft.before != null) {
+        writing = true;
         store.remove(draft.before);
+        writing = false;
         removed.add(draft.before);
       }
     }
@@ -346,7 +370,9 @@ final class Transaction {
         checkOverlap(subnet, Kind.ROUTER, subnet.router());
       }
       long filtersBefore = store.placedFilters(resource.tenant());
+      writing = true;
       draft.encoded = store.add(resource, claims);
+      writing = false;
       added.add(resource);
       filtersPlaced += store.placedFilters(resource.tenant()) - filtersBefore;
       SizeCheck.checkFiltersPlaced(filtersPlaced);

@@ -49,6 +49,14 @@ final class Driver {
     return new Driver(machine -> machine.takeId(1));
   }
 
+  static Driver atLevel(int level) {
+    return new Driver(
+        machine -> {
+          machine.takeId(1);
+          machine.begin(level);
+        });
+  }
+
   static Driver withTenants() {
     return new Driver().addTenants();
   }

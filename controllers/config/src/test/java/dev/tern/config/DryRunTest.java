@@ -70,7 +70,8 @@ class DryRunTest {
             false,
             Fields.EMPTY.with(SecurityGroupSchema.RULES, notARule)));
     assertThatThrownBy(() -> driver.dryRun(Caller.OPERATOR, ops))
-        .isInstanceOf(ClassCastException.class);
+        .isInstanceOfSatisfying(
+            Refusal.class, refusal -> assertThat(refusal.problem().status()).isEqualTo(500));
     assertThat(driver.image()).isEqualTo(before);
     assertThat(driver.dryRun(Caller.OPERATOR, ops.subList(0, 1)).records()).hasSize(1);
   }

@@ -44,7 +44,7 @@ class ReleasedOfportsTest {
                         && (it.slot() & ~0xffff) != zero
                         && (it.slot() & ~0xffff) != ReleasedOfports.slot(0, 0));
       } else if (random.nextInt(2_000) == 0) {
-        var _ = released.registeredAgain(datapath, group);
+        released.registeredAgain(LongStream.of(datapath), group);
         unsettled.replaceAll(
             (at, it) -> (at & ~0xffff) == zero ? new Release(at, 1, group, it.revision()) : it);
       } else if (random.nextInt(9_000) == 0) {

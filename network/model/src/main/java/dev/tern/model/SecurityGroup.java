@@ -3,6 +3,7 @@ package dev.tern.model;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -72,9 +73,23 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
       @Nullable Cidr remoteCidr,
       int remoteGroup,
       int icmpType,
-      int icmpCode) {
+      int icmpCode)
+      implements Comparable<Rule> {
     public static final int LAST_PORT = 65_535;
     public static final int ALL = -1;
+
+    private static final Comparator<Rule> ORDER =
+        Comparator.comparingInt(Rule::portMin)
+            .thenComparingInt(Rule::portMax)
+            .thenComparingInt(Rule::remoteGroup)
+            .thenComparing(
+                Rule::remoteCidr,
+                Comparator.nullsFirst(
+                    Comparator.comparingInt(Cidr::base).thenComparingInt(Cidr::prefix)))
+            .thenComparingInt(rule -> rule.protocol.number)
+            .thenComparingInt(Rule::icmpType)
+            .thenComparingInt(Rule::icmpCode)
+            .thenComparing(Rule::direction);
 
     /** By stored id. The next id stands for any other, whose numbers then follow the rule. */
     private static final List<Protocol> COMMON =
@@ -88,6 +103,14 @@ public record SecurityGroup(int tenant, int key, String name, long revision, Lis
         @Nullable Cidr remoteCidr,
         int remoteGroup) {
       this(direction, protocol, portMin, portMax, remoteCidr, remoteGroup, ALL, ALL);
+    }
+
+    /**
+     * Anyone can choose rules with one hash. A hash map keeps those in a tree, if it has an order.
+     */
+    @Override
+    public int compareTo(Rule other) {
+      return ORDER.compare(this, other);
     }
 
     public boolean allPorts() {

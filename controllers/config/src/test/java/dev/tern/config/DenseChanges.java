@@ -1,0 +1,240 @@
+package dev.tern.config;
+
+import dev.tern.model.Kind;
+import dev.tern.node.Json;
+import java.util.List;
+import java.util.SplittableRandom;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A seeded source of changes with every kind, verb and field, over two or three names of each kind.
+ * So the operations of one change often meet in one resource, or in neighbours. It knows nothing of
+ * the state, and now and then sets a scene in which everything refers to something.
+ */
+public final class DenseChanges {
+  private final SplittableRandom random;
+  private ArrayNode ops = Json.MAPPER.createArrayNode();
+  private long count;
+
+  public DenseChanges(long seed) {
+    random = new SplittableRandom(seed);
+  }
+
+  /** The operations of the next change, which the parser has accepted. */
+  public List<Operation> next() {
+    while (true) {
+      ops = Json.MAPPER.createArrayNode();
+      if (count++ % 60 < 3) {
+        setScene((int) ((count - 1) % 60));
+      } else {
+        String tenant = name(Kind.TENANT);
+        do {
+          step(chance(85) ? tenant : name(Kind.TENANT));
+        } while (chance(55));
+      }
+      try {
+        return OperationParser.operations(ops);
+      } catch (Refusal _) {
+        count++;
+      }
+    }
+  }
+
+  private void setScene(int part) {
+    if (part == 0) {
+      for (int i = 0; i < 3; i++) {
+        describe(op("put", Kind.SWITCH, "", "switch" + i), i, 0);
+      }
+      op("put", Kind.EXTERNAL_NETWORK, "", "external_network0")
+          .put("cidr", "203.0.113.0/28")
+          .putArray("switches")
+          .add("switch0")
+          .add("switch1");
+      return;
+    }
+    String tenant = "tenant" + (part - 1);
+    op("put", Kind.TENANT, "", tenant);
+    op("delete", Kind.TENANT, "", tenant).put("cascade", true);
+    op("put", Kind.TENANT, "", tenant).putNull("quota");
+    for (int i = 0; i < 2; i++) {
+      op("put", Kind.NETWORK, tenant, "network" + i);
+      op("put", Kind.ROUTER, tenant, "router" + i).put("external_network", "external_network0");
+      op("put", Kind.SUBNET, tenant, "subnet" + i)
+          .put("network", "network" + i)
+          .put("router", "router" + i)
+          .put("cidr", "10.0." + i + ".0/28");
+      fill(op("put", Kind.SECURITY_GROUP, tenant, "security_group" + i), Kind.SECURITY_GROUP, true);
+      op("put", Kind.PORT, tenant, "port" + i)
+          .put("subnet", "subnet0")
+          .put("switch", name(Kind.SWITCH))
+          .putArray("allowed_address_pairs")
+          .addObject()
+          .put("ip", "10.0.0.9");
+    }
+    op("put", Kind.FLOATING_IP, tenant, "floating_ip0")
+        .put("external_network", "external_network0")
+        .put("port", "port0");
+  }
+
+  private void step(String tenant) {
+    Kind kind = chance(20) ? Kind.PORT : pick(Kind.values());
+    String name = name(kind);
+    int roll = random.nextInt(100);
+    if (roll < 25) {
+      ObjectNode delete = op("delete", kind, tenant, name);
+      if (kind.cascades()) {
+        delete.put("cascade", chance(kind == Kind.TENANT ? 10 : 40));
+      }
+    }
+    if (roll >= 12) {
+      boolean put = roll < 55;
+      ObjectNode write = op(put ? "put" : "patch", kind, tenant, name);
+      fill(write, kind, put);
+      maybe(10, () -> write.putObject("labels").put(pick("a", "b"), pick("x", "y", null)));
+      maybe(5, () -> write.put("description", pick("", "text", null)));
+      maybe(2, () -> write.put(pick("revision", "if_revision"), random.nextLong(1 + count / 3)));
+    }
+  }
+
+  /** A put has the fields that it needs. */
+  private void fill(ObjectNode op, Kind kind, boolean put) {
+    int needed = put ? 100 : 30;
+    switch (kind) {
+      case SWITCH -> {
+        int index = op.get("name").asString().charAt("switch".length()) - '0';
+        describe(op, index, chance(30) ? 3 : 0);
+        maybe(10, () -> op.put("ovsdb", "tcp:127.0.0.1:6640"));
+        maybe(5, () -> op.put("adopt_from", "00000000000000aa"));
+      }
+      case TENANT -> maybe(10, () -> op.putObject("quota").put("ports", pick(1, 3, null)));
+      case EXTERNAL_NETWORK -> {
+        maybe(
+            needed,
+            () -> op.put("cidr", pick("203.0.113.0/28", "203.0.113.0/28", "198.51.100.0/28")));
+        maybe(needed, () -> names(op, "switches", Kind.SWITCH));
+        maybe(40, () -> names(op, "down_switches", Kind.SWITCH));
+        maybe(10, () -> op.put("pool", pick("203.0.113.8/29", null)));
+        maybe(10, () -> op.put("mtu", 1400));
+      }
+      case NETWORK -> maybe(30, () -> op.put("mtu", pick(1300, 8950, null)));
+      case ROUTER -> {
+        maybe(70, () -> op.put("external_network", nameOrNull(Kind.EXTERNAL_NETWORK)));
+        maybe(10, () -> op.put("external_ip", outside()));
+        maybe(
+            20,
+            () ->
+                op.putArray("routes")
+                    .addObject()
+                    .put("destination", "0.0.0.0/0")
+                    .put("nexthop", inside()));
+      }
+      case SUBNET -> {
+        maybe(needed, () -> op.put("network", name(Kind.NETWORK)));
+        maybe(
+            needed,
+            () -> op.put("cidr", "10.0." + random.nextInt(4) + pick(".0/28", ".0/29", ".8/29")));
+        maybe(60, () -> op.put("router", nameOrNull(Kind.ROUTER)));
+        maybe(5, () -> op.put("gateway_ip", inside()));
+        maybe(10, () -> op.put("dhcp", chance(50)).putArray("dns_servers").add(inside()));
+      }
+      case SECURITY_GROUP -> {
+        maybe(needed, () -> rules(op.putArray("rules"), 6));
+        maybe(put ? 0 : 60, () -> rules(op.putArray("add_rules"), 3));
+        maybe(put ? 0 : 50, () -> rules(op.putArray("remove_rules"), 3));
+      }
+      case PORT -> fillPort(op, needed);
+      case FLOATING_IP -> {
+        maybe(needed, () -> op.put("external_network", name(Kind.EXTERNAL_NETWORK)));
+        maybe(70, () -> op.put("port", nameOrNull(Kind.PORT)));
+        maybe(20, () -> op.put("ip", outside()));
+      }
+    }
+  }
+
+  private void fillPort(ObjectNode op, int needed) {
+    maybe(needed, () -> op.put("subnet", name(Kind.SUBNET)));
+    maybe(45, () -> op.put("switch", nameOrNull(Kind.SWITCH)));
+    maybe(25, () -> op.put("migrating_to", nameOrNull(Kind.SWITCH)));
+    maybe(3, () -> op.put("migrated_from", nameOrNull(Kind.SWITCH)));
+    maybe(10, () -> op.put("ip", inside()));
+    maybe(5, () -> op.put("mac", "fa:16:3e:00:00:0" + random.nextInt(2)));
+    maybe(5, () -> op.put("ofport", 1 + random.nextInt(3)));
+    maybe(5, () -> op.put("iface_id", "id" + random.nextInt(3)));
+    maybe(25, () -> names(op, "security_groups", Kind.SECURITY_GROUP));
+    maybe(15, () -> op.put(pick("enabled", "filtered", "locked"), chance(50)));
+    maybe(
+        needed / 2,
+        () ->
+            op.putArray("allowed_address_pairs")
+                .addObject()
+                .put("ip", pick("10.0.0.9", "10.0.0.9", "0.0.0.0/0")));
+  }
+
+  private void describe(ObjectNode op, int index, int other) {
+    op.put("address", "tcp:127.0.0.1:" + (6_000 + index))
+        .put("datapath_id", "%016x".formatted(1 + index + pick(0, other)))
+        .put("tunnel_ip", "172.16.0." + (1 + index + pick(0, other)));
+  }
+
+  /** From so few that they repeat, also in other spellings. */
+  private void rules(ArrayNode rules, int bound) {
+    for (int left = random.nextInt(bound); left > 0; left--) {
+      ObjectNode rule = rules.addObject().put("direction", "ingress");
+      switch (random.nextInt(6)) {
+        case 0 -> rule.put("remote_group", name(Kind.SECURITY_GROUP));
+        case 1 -> rule.put("protocol", "tcp").put("port_min", 22);
+        case 2 -> rule.put("protocol", "tcp").put("port_min", 22).put("port_max", 22);
+        case 3 -> rule.put("protocol", "icmp").put("icmp_type", 8);
+        default -> {}
+      }
+    }
+  }
+
+  private void names(ObjectNode op, String field, Kind kind) {
+    ArrayNode names = op.putArray(field);
+    do {
+      names.add(name(kind));
+    } while (chance(50));
+  }
+
+  private ObjectNode op(String verb, Kind kind, String tenant, String name) {
+    ObjectNode op = ops.addObject().put("op", verb).put("kind", kind.toString()).put("name", name);
+    return kind.inTenant() ? op.put("tenant", tenant) : op;
+  }
+
+  private String name(Kind kind) {
+    int number =
+        kind == Kind.EXTERNAL_NETWORK
+            ? pick(0, 0, 0, 1)
+            : random.nextInt(kind == Kind.SWITCH || kind == Kind.PORT ? 3 : 2);
+    return kind.toString() + number;
+  }
+
+  private String nameOrNull(Kind kind) {
+    return chance(85) ? name(kind) : null;
+  }
+
+  private String inside() {
+    return "10.0." + pick(0, 0, 1) + "." + (1 + random.nextInt(6));
+  }
+
+  private String outside() {
+    return "203.0.113." + (1 + random.nextInt(14));
+  }
+
+  private void maybe(int percent, Runnable write) {
+    if (chance(percent)) {
+      write.run();
+    }
+  }
+
+  @SafeVarargs
+  private <T> T pick(T... options) {
+    return options[random.nextInt(options.length)];
+  }
+
+  private boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+}
