@@ -9,7 +9,6 @@ import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
@@ -29,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One request's tries at the input controllers, run on the caller's thread. A silent controller's
  * try stays open while the next is asked, because a paused controller and a long wait look alike.
- * At most one try is open at each controller, and the first final answer wins.
+ * At most one try is open at each controller, and the first final answer wins. A controller whose
+ * answer is arriving is not silent.
  */
 final class Failover {
   private static final long ASK_ANOTHER_NANOS = SECONDS.toNanos(1);
@@ -47,6 +47,8 @@ final class Failover {
   private final Map<Integer, Future<?>> open = new HashMap<>();
   private final Map<Integer, String> reasons = new TreeMap<>();
   private final Patience patience;
+  private final long silenceNanos;
+  private final Arrivals arrivals = new Arrivals();
   private final long startNanos = System.nanoTime();
   private long servedNanos = startNanos;
   private long deadline;
@@ -55,13 +57,18 @@ final class Failover {
   private long nextTryNanos = System.nanoTime();
   private boolean mayHaveArrived;
 
-  /** {@code copies} has the request as addressed to each controller. */
+  /**
+   * {@code copies} has the request as addressed to each controller. The next is asked after so long
+   * a {@code silence}.
+   */
   Failover(
       HttpClient http,
       List<HttpRequest> copies,
       AtomicInteger lastAnswered,
       @Nullable String writeKey,
-      Patience patience) {
+      Patience patience,
+      Duration silence) {
+    this.silenceNanos = silence.toNanos();
     this.http = http;
     this.copies = copies;
     this.lastAnswered = lastAnswered;
@@ -82,6 +89,7 @@ final class Failover {
         long nanos = Math.min(nextTryNanos - now, deadline - now);
         Ended next = ended.poll(Math.min(nanos, ASK_ANOTHER_NANOS), NANOSECONDS);
         if (next == null) {
+          arrivals.lastNanos().ifPresent(this::heard);
           tell(0);
         }
         Answer answer = next == null ? null : finalAnswer(next);
@@ -97,17 +105,27 @@ final class Failover {
     throw unavailable(savedEarlier.get());
   }
 
+  private void heard(long nanos) {
+    if (!open.isEmpty() && nanos + silenceNanos - nextTryNanos > 0) {
+      nextTryNanos = nanos + silenceNanos;
+      lastReason = "the answer is arriving";
+      if (patience.obedient()) {
+        deadline = Math.max(deadline, nanos + patience.time().toNanos());
+      }
+    }
+  }
+
   private void ask(int controller) {
     if (open.containsKey(controller)) {
       nextTryNanos = System.nanoTime() + BETWEEN_ROUNDS_NANOS;
       return;
     }
-    var attempt = http.sendAsync(copies.get(controller), BodyHandlers.ofByteArray());
+    var attempt = http.sendAsync(copies.get(controller), arrivals);
     open.put(controller, attempt);
     reasons.putIfAbsent(controller, "no answer");
     attempt.whenComplete(
         (response, failure) -> ended.add(new Ended(controller, response, failure)));
-    nextTryNanos = System.nanoTime() + ASK_ANOTHER_NANOS;
+    nextTryNanos = System.nanoTime() + silenceNanos;
   }
 
   /** The answer, or null after noting why the request must be sent again, and when. */

@@ -28,6 +28,7 @@ import tools.jackson.databind.JsonNode;
  */
 public final class TernClient implements AutoCloseable {
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(15);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
 
   private final ApiAccess access;
   private final Patience patience;
@@ -85,6 +86,16 @@ public final class TernClient implements AutoCloseable {
 
   /** Sends a request under the caller's own idempotency key, and returns any final answer. */
   public Answer send(String method, String path, @Nullable Object body, String idempotencyKey) {
+    return send(method, path, body, idempotencyKey, SILENCE);
+  }
+
+  /** A GET that is much work, so a controller gets longer to begin before another is asked. */
+  public byte[] download(String path) {
+    return send("GET", path, null, "", DEFAULT_PATIENCE).orThrow().body();
+  }
+
+  private Answer send(
+      String method, String path, @Nullable Object body, String idempotencyKey, Duration silence) {
     byte[] bytes =
         switch (body) {
           case null -> new byte[0];
@@ -100,7 +111,7 @@ public final class TernClient implements AutoCloseable {
     List<HttpRequest> copies =
         access.api().stream().map((URI base) -> request.uri(base.resolve(path)).build()).toList();
     Answer answer =
-        new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null, patience)
+        new Failover(http, copies, lastAnswered, writes ? idempotencyKey : null, patience, silence)
             .run(saved);
     if (writes && answer.ok() && !path.contains("dry_run=true")) {
       saved.incrementAndGet();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -137,6 +138,25 @@ class TernClientTest {
         .hasMessageContaining("earlier changes that were saved: 2")
         .isInstanceOfSatisfying(
             UnavailableException.class, e -> assertThat(e.savedEarlier()).isTrue());
+  }
+
+  @Test
+  void anAnswerThatIsArrivingIsNeitherAskedForAgainNorGivenUp() throws IOException {
+    HttpHandler slowly =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 40);
+          for (int i = 0; i < 40; i++) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            Pause.sleep(Duration.ofMillis(100));
+          }
+          exchange.close();
+        };
+    var access = new ApiAccess(List.of(serve(slowly), serve(slowly)), "token", null);
+    try (var client = new TernClient(access, new Patience(Duration.ofSeconds(3), true, _ -> {}))) {
+      assertThat(client.send("GET", "/v1/backup", null, "").body()).hasSize(40);
+    }
+    assertThat(keys).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.tern.cli;
 import dev.tern.client.TernClient;
 import dev.tern.config.ResourceName;
 import dev.tern.daemon.Converters;
+import dev.tern.daemon.ExitCode;
+import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +47,19 @@ final class AdoptCommand implements Callable<Integer> {
   @Mixin ChangeOptions change = new ChangeOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
+  /** The wanted switches that the status last listed. */
+  private List<JsonNode> lagging = List.of();
+
   @Override
   public Integer call() {
     if (all != names.isEmpty()) {
       throw new IllegalArgumentException("give either switches or --all");
     }
     try (TernClient client = change.connect()) {
+      if (from == null) {
+        client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
+        var _ = Waiting.until(change.timeout, () -> unjudged(look(client)).isEmpty());
+      }
       List<ObjectNode> ops =
           owners(new ResourceFinder(client)).entrySet().stream()
               .map(
@@ -62,10 +71,33 @@ final class AdoptCommand implements Callable<Integer> {
         output.print(
             Map.of("resources", List.of()),
             out -> out.println("No switch reports another cluster's rules."));
-        return 0;
       }
-      return change.report(output, ops, change.submit(client, ops));
+      int code = ops.isEmpty() ? 0 : change.report(output, ops, change.submit(client, ops));
+      List<String> left = unjudged(lagging);
+      if (!left.isEmpty()) {
+        output.warn(
+            "it is not known whose rules these hold: "
+                + String.join(" ", left)
+                + "; run the command again when they answer, or give --from");
+      }
+      return left.isEmpty() ? code : ExitCode.NOT_INSTALLED;
     }
+  }
+
+  private List<JsonNode> look(TernClient client) {
+    lagging =
+        LaggingSwitches.of(client).stream()
+            .filter(each -> all || names.contains(each.path("name").asString()))
+            .toList();
+    return lagging;
+  }
+
+  /** Those that may hold another cluster's rules, and are not known to. */
+  private static List<String> unjudged(List<JsonNode> lagging) {
+    return lagging.stream()
+        .filter(each -> !each.hasNonNull("foreign_cluster") && each.path("lag").asLong(1) > 0)
+        .map(each -> each.path("name").asString())
+        .toList();
   }
 
   /** For each switch to adopt, the cluster to take it from. */
@@ -77,10 +109,9 @@ final class AdoptCommand implements Callable<Integer> {
       }
       return owners;
     }
-    for (JsonNode lagging : LaggingSwitches.of(catalog.client())) {
-      String name = lagging.path("name").asString();
-      if (lagging.hasNonNull("foreign_cluster") && (all || names.contains(name))) {
-        owners.put(name, lagging.get("foreign_cluster").asString());
+    for (JsonNode each : lagging) {
+      if (each.hasNonNull("foreign_cluster")) {
+        owners.put(each.path("name").asString(), each.get("foreign_cluster").asString());
       }
     }
     for (String name : names) {

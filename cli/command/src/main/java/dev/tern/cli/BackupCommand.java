@@ -45,7 +45,7 @@ final class BackupCommand implements Callable<Integer> {
       throw new NoSuchFileException(String.valueOf(file.getParent()));
     }
     try (TernClient api = client.connect(Duration.ofSeconds(45))) {
-      byte[] download = api.send("GET", "/v1/backup", null, "").orThrow().body();
+      byte[] download = api.download("/v1/backup");
       SnapshotFile.Header header = Backups.save(download, file).header();
       var saved =
           new Saved(file.toString(), HexFormat.of().toHexDigits(header.cluster()), download.length);

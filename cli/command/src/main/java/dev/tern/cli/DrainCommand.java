@@ -184,17 +184,21 @@ final class DrainCommand implements Callable<Integer> {
   private void drain(ResourceFinder catalog, Drained drained, List<String> targets) {
     String name = drained.name;
     for (int round = 0; round < ROUNDS; round++) {
+      List<JsonNode> ports = catalog.portsOn(name);
       List<ObjectNode> ops =
-          catalog.portsOn(name).stream()
+          ports.stream()
+              .filter(port -> change.force || !port.has("migrating_to"))
               .limit(Limits.OPERATIONS_PER_CHANGE)
               .map(port -> move(port, targets))
               .toList();
       if (ops.isEmpty()) {
+        requireNoMigration(name, ports);
         return;
       }
       try {
         drained.changes.add(change.submit(catalog.client(), ops));
         if (change.dryRun) {
+          requireNoMigration(name, ports);
           return;
         }
       } catch (RefusedException refused) {
@@ -206,6 +210,22 @@ final class DrainCommand implements Callable<Integer> {
       }
     }
     throw new IllegalStateException(name + " still has ports, because others keep changing them");
+  }
+
+  /** Only the compute service knows at which end of a migration the guest runs. */
+  private void requireNoMigration(String name, List<JsonNode> ports) {
+    List<String> migrating =
+        ports.stream()
+            .filter(port -> !change.force && port.has("migrating_to"))
+            .map(port -> port.path("tenant").asString() + "/" + port.path("name").asString())
+            .toList();
+    if (!migrating.isEmpty()) {
+      throw new IllegalStateException(
+          name
+              + " keeps ports that are migrating: "
+              + String.join(" ", migrating)
+              + "; let that end, or add --force");
+    }
   }
 
   /** The revision keeps this from undoing a migration that someone else made meanwhile. */

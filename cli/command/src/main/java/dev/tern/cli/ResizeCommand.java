@@ -27,7 +27,12 @@ final class ResizeCommand implements Runnable {
   @Override
   public void run() {
     var cluster = LocalCluster.open(dir.path());
-    Resize.run(cluster, new Chaos(cluster, output.err()::println), logical, chassis);
+    Resize.run(
+        cluster,
+        new Chaos(cluster, output.err()::println),
+        logical,
+        chassis,
+        output.err()::println);
     List<String> names = cluster.controllers().stream().map(Node::name).toList();
     output.print(
         Map.of("controllers", names), out -> out.println("Running: " + String.join(", ", names)));

@@ -47,7 +47,8 @@ public record Disturbance(
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
-        Resize.run(cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1);
+        Resize.run(
+            cluster, chaos, cluster.spec().logical() + 1, cluster.spec().chassis() + 1, _ -> {});
       }
       default -> {
         Pause.sleep(

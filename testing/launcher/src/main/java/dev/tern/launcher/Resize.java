@@ -1,10 +1,13 @@
 package dev.tern.launcher;
 
+import dev.tern.client.TernClient;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Member;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -15,8 +18,13 @@ import java.util.stream.Stream;
 public final class Resize {
   private Resize() {}
 
-  public static void run(LocalCluster cluster, Chaos chaos, int logical, int chassis) {
+  public static void run(
+      LocalCluster cluster, Chaos chaos, int logical, int chassis, Consumer<String> progress) {
     List<Node> listed = withoutOldTiers(cluster);
+    if (Startup.runsAnother(listed)) {
+      throw new IllegalStateException(
+          "the cluster runs another installation of Tern; run 'tern upgrade' first");
+    }
     cluster.awaitReady(listed);
     ClusterSpec spec = cluster.spec().resized(logical, chassis);
     List<Node> oldTier = lowerLayers(cluster);
@@ -26,8 +34,11 @@ public final class Resize {
           cluster.layout().writeClusterFile(cluster.access().token(), listed);
           retire(cluster, newTier);
         };
-    try (var undo = new Cleanup(goBack)) {
+    try (var undo = new Cleanup(goBack);
+        var client = new TernClient(cluster.access())) {
+      Set<String> laggingBefore = Takeover.lagging(client);
       startTier(cluster, chaos, spec, newTier);
+      Takeover.awaitWritten(client, laggingBefore, new ProgressNotes(progress));
       undo.cancel();
     }
     cluster.update(manifest -> manifest.withSpec(spec));

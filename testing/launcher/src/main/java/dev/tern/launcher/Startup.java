@@ -40,6 +40,7 @@ public final class Startup {
         cluster.update(Manifest::asFounded);
       }
       awaitInstalled(cluster, client, progress);
+      awaitFilled(starting, client);
       List<String> foreign = lagging(client.get("/v1/status"), true);
       undo.cancel();
       return foreign;
@@ -82,7 +83,7 @@ public final class Startup {
     cluster.update(manifest -> manifest.withSpec(spec).withNodes(nodes));
   }
 
-  private static boolean runsAnother(List<Node> controllers) {
+  static boolean runsAnother(List<Node> controllers) {
     return Processes.running(controllers).stream()
         .anyMatch(node -> !node.command().contains(Installation.classPath()));
   }
@@ -110,6 +111,16 @@ public final class Startup {
     if (!installed) {
       throw new IllegalStateException(
           "the switches did not reach group " + committed + ": " + client.get("/v1/status"));
+    }
+  }
+
+  /** A switch that has started again is empty, whatever it confirmed before. */
+  private static void awaitFilled(List<Node> started, TernClient client) {
+    Set<String> names = started.stream().map(Node::name).collect(toSet());
+    if (!Waiting.until(
+        INSTALL_LIMIT,
+        () -> lagging(client.get("/v1/status"), false).stream().noneMatch(names::contains))) {
+      throw new IllegalStateException("the switches were not filled: " + client.get("/v1/status"));
     }
   }
 

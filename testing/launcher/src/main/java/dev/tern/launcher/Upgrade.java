@@ -1,8 +1,6 @@
 package dev.tern.launcher;
 
 import dev.tern.client.TernClient;
-import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -14,8 +12,6 @@ import java.util.function.UnaryOperator;
  * Resize}. If that fails both tiers stay, since each may hold some switches; run it again.
  */
 public final class Upgrade {
-  private static final Duration TAKEOVER_LIMIT = Duration.ofMinutes(2);
-
   private Upgrade() {}
 
   public static void run(LocalCluster cluster, Chaos chaos, Consumer<String> progress) {
@@ -30,10 +26,10 @@ public final class Upgrade {
 
     try (var client = new TernClient(cluster.access())) {
       renewSwitches(cluster, chaos, client, progress);
-      Set<String> laggingBefore = lagging(client);
+      Set<String> laggingBefore = Takeover.lagging(client);
       List<Node> oldTier = Resize.lowerLayers(cluster);
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
-      awaitWritten(client, laggingBefore, new ProgressNotes(progress));
+      Takeover.awaitWritten(client, laggingBefore, new ProgressNotes(progress));
       Resize.finish(cluster, chaos, oldTier);
     }
   }
@@ -49,35 +45,11 @@ public final class Upgrade {
     Processes.stop(outdated);
     cluster.update(manifest -> manifest.withNodes(manifest.nodes().stream().map(renewed).toList()));
     if (!outdated.isEmpty()) {
-      Set<String> laggingBefore = lagging(client);
+      Set<String> laggingBefore = Takeover.lagging(client);
       outdated.forEach(node -> laggingBefore.remove(node.name()));
       chaos.note("restart", outdated);
       cluster.start(outdated.stream().map(renewed).toList());
-      awaitWritten(client, laggingBefore, new ProgressNotes(progress));
+      Takeover.awaitWritten(client, laggingBefore, new ProgressNotes(progress));
     }
-  }
-
-  /** A tier that has just loaded lists each switch as lagging until it has written it. */
-  private static void awaitWritten(TernClient client, Set<String> excused, ProgressNotes progress) {
-    Set<String> left = lagging(client);
-    left.removeAll(excused);
-    boolean done =
-        Waiting.until(
-            TAKEOVER_LIMIT,
-            () -> {
-              left.retainAll(lagging(client));
-              progress.sometimes(left.size() + " switches have yet to be written");
-              return left.isEmpty();
-            });
-    if (!done) {
-      throw new IllegalStateException(
-          left.size()
-              + " switches were not written; 'tern status' says why. Mend that, and upgrade again");
-    }
-  }
-
-  private static Set<String> lagging(TernClient client) {
-    return new HashSet<>(
-        client.get("/v1/status").path("lagging_switches").findValuesAsString("name"));
   }
 }

@@ -1,0 +1,94 @@
+package dev.tern.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tern.daemon.ExitCode;
+import dev.tern.node.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** The operator's commands, against a stand-in that takes every change. */
+class ProceduresTest {
+  private static final String UNKNOWN = "{'name': '%s', 'reason': 'unknown', 'unknown': true}";
+  private static final String FOREIGN = "{'name': '%s', 'lag': 9, 'foreign_cluster': 'aa'}";
+
+  private final List<String> written = new CopyOnWriteArrayList<>();
+  private final StringWriter err = new StringWriter();
+
+  @Test
+  void adoptingWaitsUntilTheSwitchesHaveBeenLookedAt() throws IOException {
+    var asked = new AtomicInteger();
+    UnaryOperator<String> reads =
+        path ->
+            !path.equals("/v1/status")
+                ? "{}"
+                : lagging((asked.incrementAndGet() < 3 ? UNKNOWN : FOREIGN).formatted("hv-0"));
+    assertThat(run(reads, "adopt", "--all")).isZero();
+    assertThat(written).containsExactly("hv-0");
+  }
+
+  @Test
+  void adoptingNamesTheSwitchesThatItCouldNotJudge() throws IOException {
+    String status = lagging(FOREIGN.formatted("hv-0") + "," + UNKNOWN.formatted("hv-1"));
+    assertThat(run(_ -> status, "adopt", "--all", "--timeout=300ms"))
+        .isEqualTo(ExitCode.NOT_INSTALLED);
+    assertThat(written).containsExactly("hv-0");
+    assertThat(err.toString()).contains("hv-1", "--from");
+  }
+
+  @Test
+  void aDrainLeavesAMigratingPortAndSaysSo() throws IOException {
+    String port = "{'kind': 'port', 'tenant': 't', 'switch': 'hv-0', 'name': ";
+    UnaryOperator<String> reads =
+        _ ->
+            "{'items': [%s'moving', 'migrating_to': 'hv-1'}%s]}"
+                .formatted(port, written.isEmpty() ? "," + port + "'still'}" : "");
+    assertThat(run(reads, "drain", "hv-0", "--to=hv-1")).isEqualTo(ExitCode.FAILED);
+    assertThat(written).containsExactly("still");
+    assertThat(err.toString()).contains("t/moving", "migrating");
+  }
+
+  private static String lagging(String switches) {
+    return "{'lagging_switches': [" + switches + "]}";
+  }
+
+  private int run(UnaryOperator<String> reads, String... words) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String body = "{}";
+          if (exchange.getRequestMethod().equals("GET")) {
+            body = reads.apply(exchange.getRequestURI().toString()).replace('\'', '"');
+          } else {
+            written.addAll(
+                Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsString("name"));
+          }
+          exchange.sendResponseHeaders(200, body.length());
+          exchange.getResponseBody().write(body.getBytes(UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      var args = new ArrayList<>(List.of(words));
+      args.addAll(List.of("--token=t", "--api=http://127.0.0.1:" + server.getAddress().getPort()));
+      return Tern.commandLine()
+          .setOut(new PrintWriter(new StringWriter()))
+          .setErr(new PrintWriter(err))
+          .execute(args.toArray(String[]::new));
+    } finally {
+      server.stop(0);
+    }
+  }
+}
