@@ -55,6 +55,8 @@ final class Fleet {
   private final InFlight inFlight = new InFlight();
 
   private long head;
+  private long chain;
+  private long held;
   private long forgotAt;
   private boolean loading = true;
   private boolean closed;
@@ -90,9 +92,10 @@ final class Fleet {
     return posts.get((firstPost + switchKey / context.replica.shard().count()) % posts.size());
   }
 
-  void beginGroup(long group) {
+  void beginGroup(Position position) {
     loading = false;
-    head = group;
+    head = position.group();
+    chain = position.chain();
   }
 
   void put(SwitchPut record, DesiredTable table) {
@@ -232,7 +235,14 @@ final class Fleet {
     }
     Int2LongMap unconfirmed = inFlight.firstGroups();
     store.waiting().addFirstGroups(unconfirmed);
-    return new Progress(cluster, head, Math.min(head, oldestUnwritten - 1), unconfirmed, forgotAt);
+    return new Progress(
+        cluster,
+        head,
+        Math.min(head, oldestUnwritten - 1),
+        unconfirmed,
+        forgotAt,
+        chain,
+        held > head ? held : 0);
   }
 
   private void setLagging(int switchKey, @Nullable LaggingSwitch entry) {
@@ -281,6 +291,11 @@ final class Fleet {
       if (!closed) {
         setLagging(switchKey, entry);
       }
+    }
+
+    @Override
+    public void foundAhead(long group) {
+      held = Math.max(held, group);
     }
 
     @Override

@@ -69,7 +69,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
       byShard[replica.replica().shard().index()] = all.getLast();
     }
     store.announce(this);
-    all.forEach(fleet -> fleet.beginGroup(head));
+    all.forEach(fleet -> fleet.beginGroup(loaded));
     tick();
   }
 
@@ -80,7 +80,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void apply(Position position, List<byte[]> records) {
     head = position.group();
-    all.forEach(fleet -> fleet.beginGroup(head));
+    all.forEach(fleet -> fleet.beginGroup(position));
     compute(() -> store.apply(position, records, this));
   }
 

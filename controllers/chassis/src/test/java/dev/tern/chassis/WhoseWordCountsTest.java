@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
 import dev.tern.chassis.session.Version;
+import dev.tern.confirm.Divergence;
 import dev.tern.confirm.LaggingSwitch;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,5 +103,21 @@ class WhoseWordCountsTest {
     expectNotInstalledFor(ofSeconds(2));
     machine.reject(_ -> false);
     bed.converge();
+  }
+
+  @Test
+  void aSwitchThatIsAheadOfTheLogIsEvidenceThoughEveryControllerHasRestarted() {
+    List<Divergence> told = new ArrayList<>();
+    bed.installs.onDivergence(told::add);
+    bed.hosts.get("chassis-0").kill();
+    bed.hosts.get("chassis-1").kill();
+    Version held = machine.version();
+    machine.deleteByHand(held.rule());
+    machine.addByHand(new Version(held.cluster(), held.rules(), 24, 5, held.created()).rule());
+    bed.start("chassis-0");
+    bed.start("chassis-1");
+    bed.world.run(ofSeconds(1));
+    assertThat(told).isNotEmpty().allMatch(each -> each.group() == 24);
+    assertThat(bed.waitFor(bed.plug(1, 2, 2), 1, ofSeconds(3)).installed()).isFalse();
   }
 }

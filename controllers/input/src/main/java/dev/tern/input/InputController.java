@@ -8,6 +8,7 @@ import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Fatal;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -22,6 +23,7 @@ import dev.tern.node.http.HttpServer;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -109,7 +111,11 @@ public final class InputController implements AutoCloseable {
               history,
               recent,
               trail,
-              sampler.andThen(migrations),
+              sampler
+                  .andThen(migrations)
+                  .andThen(
+                      group ->
+                          installs.applied(group.position().group(), group.position().chain())),
               meter);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
@@ -152,11 +158,10 @@ public final class InputController implements AutoCloseable {
                 () -> rollout.advance(monitor.own(), monitor.members()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(100),
-                () ->
-                    installs.announce(
-                        log.voters().stream()
-                            .map(voter -> cluster.endpoint(voter, Service.CONFIRMATIONS))
-                            .toList()));
+                () -> {
+                  installs.announce(voters(cluster, log, Service.CONFIRMATIONS));
+                  publisher.announce(voters(cluster, log, Service.GROUPS));
+                });
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             var failover = new GatewayFailover(configuration, installs, log::leads);
             loop.every(GatewayFailover.PERIOD_NANOS, failover::review);
@@ -205,6 +210,10 @@ public final class InputController implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  private static List<Endpoint> voters(ClusterFile cluster, ReplicatedLog<?> log, Service service) {
+    return log.voters().stream().map(voter -> cluster.endpoint(voter, service)).toList();
   }
 
   /** Until every member can read a budget, nothing is deferred. */

@@ -12,6 +12,7 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.Loop;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,9 @@ final class Monitor {
   private volatile long installed;
   private long ticks;
 
+  /** A node that has just started is not ready while it may yet learn that the log went back. */
+  private volatile BooleanSupplier awaitsVerdict = () -> false;
+
   Monitor(
       ReplicatedLog<Result> log,
       Configuration configuration,
@@ -64,6 +68,7 @@ final class Monitor {
   /** Call on the loop. */
   void start(Loop loop, Installs installs, Executor worker) {
     InputMetrics.ready = this::ready;
+    awaitsVerdict = installs::awaitsFirstVerdict;
     loop.every(
         Deadlines.TICK,
         () -> {
@@ -99,7 +104,9 @@ final class Monitor {
   }
 
   boolean ready() {
-    return log.ready() && System.nanoTime() - pulseNanos < STUCK_NANOS;
+    return log.ready()
+        && !awaitsVerdict.getAsBoolean()
+        && System.nanoTime() - pulseNanos < STUCK_NANOS;
   }
 
   /** The names of the input controllers that vote. */

@@ -45,6 +45,7 @@ final class ChassisLink implements LinkHandler {
   private int reportingShard;
   private String node = "";
   private int rulesVersion;
+  private int peers;
   private int lastTypeRead;
   private List<Endpoint> votersSent = List.of();
 
@@ -73,6 +74,11 @@ final class ChassisLink implements LinkHandler {
 
   int rulesVersion() {
     return rulesVersion;
+  }
+
+  /** The same for nodes whose cluster files name the same chassis controllers. */
+  int peers() {
+    return peers;
   }
 
   boolean idle() {
@@ -160,6 +166,7 @@ final class ChassisLink implements LinkHandler {
         format == Frames.FORMAT
             ? Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount))
             : List.of();
+    peers = frame.isReadable() ? frame.readInt() : 0;
     add(reported);
     further.forEach(this::add);
     adoptions.links.add(this);

@@ -9,7 +9,8 @@ final class Frames {
 
   /**
    * Chassis: format, shard index, shard count, node name; after 0.2.0, the last type it reads and
-   * its rules version; in format 3, the indexes of its further shards.
+   * its rules version; in format 3, the indexes of its further shards; after 0.4.0, a hash of the
+   * names of its tier's nodes.
    */
   static final int HELLO = 1;
 

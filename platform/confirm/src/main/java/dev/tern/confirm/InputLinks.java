@@ -64,6 +64,7 @@ public final class InputLinks {
   private final Loop loop;
   private final String node;
   private final int shardCount;
+  private final List<String> tier;
   private final SequencedMap<Integer, Reporter> reporters = new LinkedHashMap<>();
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
@@ -77,7 +78,16 @@ public final class InputLinks {
   private long wanted;
   private @Nullable CommitPoint lastAnswer;
 
+  /** For a node that does not name its tier. */
   public InputLinks(Loop loop, String node, int shardCount) {
+    this(loop, node, shardCount, List.of());
+  }
+
+  /**
+   * @param tier the names of all chassis controllers in the node's cluster file
+   */
+  public InputLinks(Loop loop, String node, int shardCount, List<String> tier) {
+    this.tier = tier;
     this.loop = loop;
     this.node = node;
     this.shardCount = shardCount;
@@ -244,6 +254,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
+            out.writeInt(String.join(" ", tier).hashCode());
           });
       seatsOwed.addAll(seats.keySet());
       open.add(this);

@@ -38,6 +38,7 @@ public final class Installs {
   private final Tiers tiers = waits.tiers;
   private final AwaitedGroups demand = new AwaitedGroups();
   private final SeatReports seats;
+  private final Divergences divergences;
   private final AdoptionQuestions adoptions;
   private final List<RulesQuestion> questions = new ArrayList<>();
   private Runnable seatsTick = () -> {};
@@ -59,6 +60,7 @@ public final class Installs {
     this.loop = loop;
     this.log = log;
     this.seats = new SeatReports(loop);
+    this.divergences = new Divergences(loop, commitPoints);
     this.adoptions = new AdoptionQuestions(loop::nanoTime);
     loop.execute(
         () -> {
@@ -87,6 +89,26 @@ public final class Installs {
   /** Every switch had confirmed this group of that cluster before this process started. */
   public void recall(long cluster, long group) {
     loop.execute(() -> recalled = new CommitPoint(cluster, group));
+  }
+
+  /** Call for each group that the log applies, in order. */
+  public void applied(long group, long chain) {
+    tiers.chains.add(group, chain);
+  }
+
+  /** Has the listener told, on the loop, of each witness, again and again while it lasts. */
+  public void onDivergence(Consumer<Divergence> listener) {
+    loop.execute(() -> divergences.tellTo(listener));
+  }
+
+  /** The highest group of this cluster that a replica has reported, as its own or a switch's. */
+  public long highestHeard() {
+    return divergences.highestHeard();
+  }
+
+  /** Whether a report is ahead of the log, and none has been held against a commit point yet. */
+  public boolean awaitsFirstVerdict() {
+    return divergences.awaitsFirstVerdict();
   }
 
   /** From now on, keeps the log's record of the ports that are up. */
@@ -218,6 +240,9 @@ public final class Installs {
     raiseFrontier();
     waits.review();
     waits.tick(loop.nanoTime());
+    if (divergences.due()) {
+      divergences.review(tiers.voices(), tiers.log());
+    }
     useRecalled();
     questions.removeIf(RulesQuestion::pursue);
     adoptions.tick();

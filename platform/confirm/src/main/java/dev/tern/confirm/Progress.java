@@ -20,9 +20,22 @@ import java.util.List;
  *     is never changed afterwards
  * @param forgotAt the last group that dropped a switch, or that the replica loaded. Whoever has not
  *     come this far may still count on a switch that the report leaves out
+ * @param chain the hash of the history through the head, or 0 if it is not told
+ * @param held the highest group of this cluster that it has found on a switch beyond its head, or 0
  */
-public record Progress(long cluster, long head, long written, Int2LongMap inFlight, long forgotAt) {
+public record Progress(
+    long cluster,
+    long head,
+    long written,
+    Int2LongMap inFlight,
+    long forgotAt,
+    long chain,
+    long held) {
   public static final Progress COLD = new Progress(0, 0, 0, Int2LongMaps.EMPTY_MAP, 0);
+
+  public Progress(long cluster, long head, long written, Int2LongMap inFlight, long forgotAt) {
+    this(cluster, head, written, inFlight, forgotAt, 0, 0);
+  }
 
   /** The group through which every prompt switch has confirmed. */
   public long frontier() {
@@ -53,6 +66,15 @@ public record Progress(long cluster, long head, long written, Int2LongMap inFlig
     Wire.writeVarLong(out, forgotAt);
     Wire.writeList(out, doneSince(before.inFlight), (to, tenant) -> Wire.writeVarLong(to, tenant));
     Wire.writeVarLong(out, head - frontier);
+    Wire.writeVarLong(out.writeLong(chain), held);
+  }
+
+  /** Reads the end of such a frame, which releases up to 0.4.0 neither write nor read. */
+  Progress withEnd(ByteBuf in) {
+    return in.isReadable()
+        ? new Progress(
+            cluster, head, written, inFlight, forgotAt, in.readLong(), Wire.readVarLong(in))
+        : this;
   }
 
   /** The tenants that were in flight, and no longer are. */

@@ -86,7 +86,9 @@ public final class ReplicaView {
       }
       case Frames.PROGRESS_CHANGE -> {
         Progress news = Progress.read(body, recovered);
-        take(news, Wire.readList(body, Wire::readVarInt), news.head() - Wire.readVarLong(body));
+        List<Integer> done = Wire.readList(body, Wire::readVarInt);
+        long frontier = news.head() - Wire.readVarLong(body);
+        take(news.withEnd(body), done, frontier);
       }
       default -> throw new ProtocolException("unknown frame type " + type);
     }
@@ -171,6 +173,11 @@ public final class ReplicaView {
 
   IntSet lackingAnything() {
     return laggingByTenant.getOrDefault(Lack.ANY_TENANT, IntSet.of());
+  }
+
+  /** Only its groups and hashes are whole. */
+  Progress progress() {
+    return progress;
   }
 
   long forgotAt() {

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  */
 final class Tier {
   /** One replica, as heard on its node's link. */
-  record Voice(ChassisLink link, Shard shard, ReplicaView view) {}
+  record Voice(ChassisLink link, Shard shard, ReplicaView view, Lineage lineage) {}
 
   /** Every replica heard for one shard. */
   static final class Replicas {
@@ -89,10 +89,11 @@ final class Tier {
   }
 
   /** Call after each frame about the shard, and when its replicas or their validity change. */
-  void refresh(Replicas replicas, AppliedLog log) {
+  void refresh(Replicas replicas, AppliedLog log, Chains chains) {
     replicas.valid.clear();
     for (Voice voice : replicas.voices) {
-      if (voice.view.holdsFor(log.cluster(), log.group())) {
+      if (voice.lineage.review(voice.view.progress(), log, chains)
+          && voice.view.holdsFor(log.cluster(), log.group())) {
         replicas.valid.add(voice);
       }
     }

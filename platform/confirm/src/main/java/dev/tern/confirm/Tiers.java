@@ -49,6 +49,7 @@ final class Tiers {
 
   private final Map<Integer, Tier> byShardCount = new TreeMap<>();
   private final Collection<Tier> tiers = byShardCount.values();
+  final Chains chains = new Chains();
   private final News news;
   private final SpoiledTables spoiled;
   private final IntArrayList toReview = new IntArrayList();
@@ -74,13 +75,23 @@ final class Tiers {
     log = applied;
     if (other || log.group() >= nextValid) {
       nextValid = Long.MAX_VALUE;
-      tiers.forEach(tier -> tier.shards.forEach(replicas -> refresh(tier, replicas)));
+      for (Tier tier : tiers) {
+        for (Replicas replicas : tier.shards) {
+          if (refresh(tier, replicas)) {
+            news.ofShard(tier, replicas);
+          }
+        }
+      }
       reviewTables();
     }
   }
 
   void follow(Departures known) {
     departures = known;
+  }
+
+  AppliedLog log() {
+    return log;
   }
 
   Collection<Tier> each() {
@@ -92,7 +103,7 @@ final class Tiers {
     Replicas replicas = tier.shards.get(shard.index());
     var view =
         new ReplicaView(tenant -> tier.index(replicas, tenant), this::switchChanged, sightChanged);
-    replicas.voices.add(new Voice(link, shard, view));
+    replicas.voices.add(new Voice(link, shard, view, new Lineage()));
     return replicas.voices.getLast();
   }
 
@@ -119,17 +130,20 @@ final class Tiers {
     }
   }
 
-  private void refresh(Tier tier, Replicas replicas) {
+  /** Returns whether more of the replicas count than before. */
+  private boolean refresh(Tier tier, Replicas replicas) {
     int valid = replicas.valid.size();
-    tier.refresh(replicas, log);
+    tier.refresh(replicas, log, chains);
     for (Voice voice : replicas.voices) {
       if (replicas.valid.size() > valid) {
         voice.view().lagging().forEach(entry -> switchChanged(entry.key()));
       }
-      if (voice.view().forgotAt() > log.group()) {
-        nextValid = Math.min(nextValid, voice.view().forgotAt());
+      if (ours(voice.view()) && !voice.lineage().refuted() && !replicas.valid.contains(voice)) {
+        nextValid =
+            Math.min(nextValid, Math.max(voice.view().forgotAt(), voice.lineage().claimed()));
       }
     }
+    return replicas.valid.size() > valid;
   }
 
   private boolean ours(ReplicaView view) {
@@ -404,11 +418,13 @@ final class Tiers {
     return lagging;
   }
 
+  /** Only twins can stand in for each other: the other tier of a resize is about to be stopped. */
   private static boolean peersAgree(Voice voice, List<Voice> heard, int switchKey) {
     return heard.stream()
         .allMatch(
             peer ->
                 rulesVersion(peer) != rulesVersion(voice)
+                    || peer.link().peers() != voice.link().peers()
                     || peer.view().lagging(switchKey) != null);
   }
 
@@ -456,6 +472,10 @@ final class Tiers {
       }
     }
     return all.stream().allMatch(Arrears::isEmpty) ? List.of() : all;
+  }
+
+  List<Voice> voices() {
+    return all().flatMap(replicas -> replicas.voices.stream()).toList();
   }
 
   List<InstallStatus.Reporter> reporters() {

@@ -48,10 +48,10 @@ class InstallsTest {
       this(index, count, 1);
     }
 
-    Replica(int index, int count, int rulesVersion) {
+    Replica(int index, int count, int rulesVersion, String... tier) {
       this.rulesVersion = rulesVersion;
       Loop loop = host.newLoop("shard");
-      links = new InputLinks(loop, "chassis", count);
+      links = new InputLinks(loop, "chassis", count, List.of(tier));
       links.add(index, this);
       loop.execute(() -> links.start(List.of(INPUT)));
       world.run(ofMillis(20));
@@ -277,6 +277,58 @@ class InstallsTest {
     new Replica(0, 1).says(new Progress(CLUSTER + 1, 9, 9, new Int2LongOpenHashMap(), 0));
     assertThat(pending(1, 7).installed()).isFalse();
     assertThat(installs.installedThrough()).isZero();
+  }
+
+  private static Progress ofChain(long head, long chain, long held) {
+    return new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(), 0, chain, held);
+  }
+
+  private List<Divergence> divergencesAt(long commitPoint) {
+    List<Divergence> told = new ArrayList<>();
+    installs.onDivergence(told::add);
+    questions.clear();
+    world.run(ofMillis(100));
+    questions.forEach(question -> question.accept(new CommitPoint(CLUSTER, commitPoint)));
+    world.run(ofMillis(1));
+    return List.copyOf(told);
+  }
+
+  @Test
+  void aReplicaOfALostHistoryConfirmsNothingEvenOnceTheLogHasItsNumbers() {
+    Replica replica = new Replica(0, 1).says(ofChain(24, 111, 0));
+    assertThat(pending(9, 7).installed()).isFalse();
+    assertThat(divergencesAt(9))
+        .containsExactly(new Divergence(24, 9, "chassis", "chassis has computed group 24"));
+    assertThat(installs.highestHeard()).isEqualTo(24);
+
+    installs.applied(24, 222);
+    log = new AppliedLog(CLUSTER, 24, List.of());
+    assertThat(pending(24, 7).installed()).isFalse();
+    assertThat(installs.installedThrough()).isZero();
+    assertThat(divergencesAt(24)).extracting(Divergence::group).containsExactly(24L);
+
+    replica.says(ofChain(24, 222, 0));
+    assertThat(pending(24, 7).installed()).isTrue();
+    assertThat(divergencesAt(24)).isEmpty();
+  }
+
+  @Test
+  void aReplicaThatIsOnlyAheadOfThisMemberIsNoEvidence() {
+    new Replica(0, 1).says(ofChain(24, 111, 25));
+    assertThat(divergencesAt(25)).isEmpty();
+    installs.applied(24, 111);
+    log = new AppliedLog(CLUSTER, 24, List.of());
+    assertThat(pending(24, 7).installed()).isTrue();
+    assertThat(divergencesAt(25)).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatOneTierCannotReachIsListedThoughTheOtherHasAsManyShards() {
+    new Replica(0, 1, 1, "old").at(9, Map.of());
+    new Replica(0, 1, 1, "new").lags(3).at(9, Map.of());
+    assertThat(status().lagging()).extracting(LaggingSwitch::key).containsExactly(3);
+    new Replica(0, 1, 1, "new").at(9, Map.of());
+    assertThat(status().lagging()).isEmpty();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tern.stream;
 
+import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Shard;
@@ -60,6 +61,9 @@ public sealed interface Message {
    */
   record Relax(boolean relaxed) implements Message {}
 
+  /** Sender to receiver: where the stream's senders are now, whatever the receiver's file says. */
+  record Senders(List<Endpoint> endpoints) implements Message {}
+
   enum Verdict {
     ACCEPTED,
     /** The sender has not loaded yet. */
@@ -93,6 +97,8 @@ public sealed interface Message {
               });
       case Activity m -> Wire.frame(out, 7, _ -> writeActivity(out, m));
       case Relax m -> Wire.frame(out, 8, _ -> out.writeBoolean(m.relaxed));
+      case Senders m ->
+          Wire.frame(out, 9, _ -> Wire.writeList(out, m.endpoints, (to, each) -> each.write(to)));
       case Marker m ->
           Wire.frame(
               out,
@@ -134,6 +140,7 @@ public sealed interface Message {
           case 6 -> new Subscribe(readRequest(in), Lane.BULK, readPosition(in));
           case 7 -> readActivity(in);
           case 8 -> new Relax(in.readBoolean());
+          case 9 -> new Senders(Wire.readList(in, Endpoint::read));
           default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {

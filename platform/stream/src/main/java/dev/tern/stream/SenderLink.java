@@ -3,9 +3,13 @@ package dev.tern.stream;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
+import dev.tern.node.Links;
+import dev.tern.node.Loop;
 import dev.tern.stream.Message.Answer;
 import dev.tern.stream.Message.Verdict;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A receiver's link to one sender, across redials, and that sender's latest answer. */
@@ -17,6 +21,8 @@ final class SenderLink implements LinkHandler {
   private @Nullable Answer answer;
   private long sentThrough;
   private long head;
+  private List<Endpoint> named = List.of();
+  private Loop.@Nullable Handle dialing;
   private boolean takesRelax;
   private boolean relaxed;
   private boolean awaitsFirstFrame;
@@ -28,6 +34,21 @@ final class SenderLink implements LinkHandler {
     this.subscription = subscription;
     this.index = index;
     this.endpoint = endpoint;
+  }
+
+  void dial(Loop loop) {
+    dialing = Links.dial(loop, endpoint, () -> this);
+  }
+
+  /** Hangs up for good. */
+  void drop() {
+    Objects.requireNonNull(dialing).cancel();
+    hangUp("it is no longer a sender");
+  }
+
+  /** The senders that it has named on its present link. */
+  List<Endpoint> named() {
+    return named;
   }
 
   @Override
@@ -52,6 +73,8 @@ final class SenderLink implements LinkHandler {
       head = Math.max(head, sentThrough);
     } else if (message instanceof Message.Activity) {
       takesRelax = true;
+    } else if (message instanceof Message.Senders senders) {
+      named = senders.endpoints();
     }
     subscription.received(this, message);
   }
@@ -61,6 +84,7 @@ final class SenderLink implements LinkHandler {
     turnedAway |= link != null && awaitsFirstFrame;
     link = null;
     answer = null;
+    named = List.of();
     subscription.pace();
   }
 

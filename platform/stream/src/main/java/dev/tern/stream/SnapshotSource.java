@@ -1,7 +1,9 @@
 package dev.tern.stream;
 
+import dev.tern.node.Endpoint;
 import dev.tern.node.Shard;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Gives a cold receiver the records that take it from nothing to a recent group. */
@@ -35,6 +37,11 @@ public interface SnapshotSource {
    */
   default boolean sparseFor(int consumedVersion) {
     return false;
+  }
+
+  /** All senders of the stream, if they can change and a receiver of this version can be told. */
+  default List<Endpoint> sendersFor(int consumedVersion) {
+    return List.of();
   }
 
   /** Is told whether every receiver has another sender that serves it well. */

@@ -51,6 +51,7 @@ public final class StreamSender {
 
   private void tick() {
     flushBulk();
+    subscribers.forEach(Subscriber::nameSenders);
     uselessBecause = subscribers.stream().anyMatch(Subscriber::welcome) ? null : refusals.recent();
   }
 

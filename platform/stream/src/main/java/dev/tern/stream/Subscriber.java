@@ -1,5 +1,6 @@
 package dev.tern.stream;
 
+import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -44,6 +45,7 @@ final class Subscriber implements LinkHandler {
   private boolean sparse;
   private boolean relaxed;
   private long activitySent;
+  private List<Endpoint> sendersSent = List.of();
 
   Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
     this.sender = sender;
@@ -113,6 +115,14 @@ final class Subscriber implements LinkHandler {
   /** Whether the receiver has asked for something, and can use what this sender has. */
   boolean welcome() {
     return welcome;
+  }
+
+  void nameSenders() {
+    List<Endpoint> now = snapshots.sendersFor(recordVersion);
+    if (welcome && link != null && link.writable() && !now.equals(sendersSent)) {
+      sendersSent = now;
+      new Message.Senders(now).sendOn(link);
+    }
   }
 
   private String anotherRelease() {

@@ -1,7 +1,6 @@
 package dev.tern.stream;
 
 import dev.tern.node.Endpoint;
-import dev.tern.node.Links;
 import dev.tern.node.Loop;
 import dev.tern.node.ProtocolException;
 import dev.tern.node.Tunable;
@@ -14,7 +13,9 @@ import dev.tern.stream.Message.Records;
 import dev.tern.stream.Message.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +51,7 @@ final class Subscription {
   private final Runnable onProgress;
   private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
+  private final List<Endpoint> listed;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
   private @Nullable WholeGroup snapshot;
@@ -59,6 +61,7 @@ final class Subscription {
   /** The sender to ask for the next snapshot, out of turn. */
   private @Nullable SenderLink furthest;
 
+  private int sendersEver;
   private int quietTicks;
   private int snapshotTicks = PATIENCE_TICKS;
   private boolean full;
@@ -83,7 +86,26 @@ final class Subscription {
     this.onProgress = onProgress;
     this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
     this.nextSnapshotSender = self.shard().index();
-    endpoints.forEach(endpoint -> senders.add(new SenderLink(this, senders.size(), endpoint)));
+    this.listed = endpoints;
+    endpoints.forEach(this::addSender);
+  }
+
+  private SenderLink addSender(Endpoint endpoint) {
+    senders.add(new SenderLink(this, sendersEver++, endpoint));
+    return senders.getLast();
+  }
+
+  /** Listens to the senders of the cluster file, and to any other that one of them names. */
+  private void followSenders() {
+    Set<Endpoint> wanted = new LinkedHashSet<>(listed);
+    senders.forEach(sender -> wanted.addAll(sender.named()));
+    for (SenderLink sender : List.copyOf(senders)) {
+      if (!wanted.remove(sender.endpoint)) {
+        senders.remove(sender);
+        sender.drop();
+      }
+    }
+    wanted.forEach(endpoint -> addSender(endpoint).dial(loop));
   }
 
   /** From now on a second sender is relaxed while the first keeps up. */
@@ -131,7 +153,7 @@ final class Subscription {
   }
 
   void start() {
-    senders.forEach(sender -> Links.dial(loop, sender.endpoint, () -> sender));
+    senders.forEach(sender -> sender.dial(loop));
   }
 
   /** Null until the snapshot is whole. */
@@ -201,7 +223,7 @@ final class Subscription {
     }
     quietTicks = 0;
     for (int tried = 0; tried < senders.size() && fetch == null; tried++) {
-      nextSnapshotSender = (nextSnapshotSender + 1) % senders.size();
+      nextSnapshotSender = Math.floorMod(nextSnapshotSender + 1, senders.size());
       SenderLink sender = senders.get(nextSnapshotSender);
       if (sender.connected()) {
         fetch = new IncomingSnapshot(sender);
@@ -225,6 +247,7 @@ final class Subscription {
           shard = activity.shard();
           onActivity.accept(activity);
         }
+        case Message.Senders _ -> followSenders();
         default -> throw new ProtocolException("a sender sent a receiver's frame");
       }
     } catch (Mismatch e) {

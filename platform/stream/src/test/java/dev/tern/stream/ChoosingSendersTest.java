@@ -7,6 +7,7 @@ import dev.tern.node.Endpoint;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.node.Tuning;
+import dev.tern.node.sim.SimHost;
 import dev.tern.node.sim.SimWorld;
 import java.time.Duration;
 import java.util.Collections;
@@ -24,6 +25,7 @@ class ChoosingSendersTest {
   private final SimWorld world = new SimWorld(1);
   private @Nullable Position loaded;
   private int captures;
+  private List<Endpoint> named = List.of();
 
   @Test
   void aSnapshotThatTakesSecondsToCaptureStillArrives() {
@@ -76,6 +78,25 @@ class ChoosingSendersTest {
     assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
   }
 
+  @Test
+  void aSenderThatIsNotInTheFileIsFollowedOnceAnotherHasNamedIt() {
+    Sender listed = new Sender(0, OURS, Duration.ZERO);
+    Sender added = new Sender(3, OURS, Duration.ZERO);
+    StreamReceiver receiver = startReceiver();
+    world.run(ofSeconds(1));
+    named = List.of(endpoint(0), endpoint(3));
+    world.run(ofSeconds(1));
+    listed.host.kill();
+    var next = new Position(OURS.cluster(), OURS.group() + 1, 100);
+    added.advance(next);
+    assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
+
+    new Sender(1, next, Duration.ZERO);
+    named = List.of(endpoint(1));
+    world.run(ofSeconds(1));
+    assertThat(receiver.status().sendersConnected()).containsExactly(1);
+  }
+
   private static Endpoint endpoint(int index) {
     return new Endpoint("sender-" + index, 1, false);
   }
@@ -109,6 +130,7 @@ class ChoosingSendersTest {
   }
 
   private final class Sender implements SnapshotSource {
+    final SimHost host;
     private final Loop loop;
     private final Position position;
     private final Duration captureTime;
@@ -117,7 +139,8 @@ class ChoosingSendersTest {
     int asked;
 
     Sender(int index, Position position, Duration captureTime) {
-      this.loop = world.host(endpoint(index).host()).newLoop("out");
+      this.host = world.host(endpoint(index).host());
+      this.loop = host.newLoop("out");
       this.position = position;
       this.captureTime = captureTime;
       this.sender = new StreamSender(loop, endpoint(index), this, Tuning.DEFAULTS);
@@ -136,6 +159,11 @@ class ChoosingSendersTest {
     public boolean readableAt(int consumedVersion) {
       asked++;
       return consumedVersion == version;
+    }
+
+    @Override
+    public List<Endpoint> sendersFor(int consumedVersion) {
+      return named;
     }
 
     @Override

@@ -30,6 +30,9 @@ public final class Sector {
     /** Some deliveries have been finished, and have left {@link InFlight}. */
     void progressed();
 
+    /** A switch holds this group, which is beyond the sector's head. */
+    void foundAhead(long group);
+
     void surveyed(Survey survey);
 
     void seats(int switchKey, @Nullable SeatReport report);
@@ -183,6 +186,10 @@ public final class Sector {
             hurry();
           }
         });
+  }
+
+  void foundAhead(long group) {
+    driver.tell(() -> listener.foundAhead(group));
   }
 
   void seats(int switchKey, @Nullable SeatReport report) {

@@ -348,6 +348,9 @@ final class SwitchControl implements Session.Listener {
   private void holds(@Nullable Version held) {
     author = Author.of(held, driver.writer, record.adoptFrom());
     version = held;
+    if (held != null && held.cluster() == driver.writer.cluster() && held.group() > sector.head) {
+      sector.foundAhead(held.group());
+    }
     if (author != Author.NOBODY) {
       floor.forget();
     }

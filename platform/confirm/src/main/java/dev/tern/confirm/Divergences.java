@@ -1,0 +1,102 @@
+package dev.tern.confirm;
+
+import static java.util.function.BinaryOperator.maxBy;
+
+import dev.tern.confirm.Tier.Voice;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks for evidence that the log has gone back. A replica or a switch that is ahead of this member
+ * is usual, but none can be ahead of a commit point that is fetched after its report.
+ */
+final class Divergences {
+  private static final Logger LOG = LoggerFactory.getLogger(Divergences.class);
+  private static final int TICKS_PER_QUESTION = 10;
+
+  private record Suspicion(long group, boolean forked, String witness) {}
+
+  private final Executor loop;
+  private final CommitPoint.Source commitPoints;
+  private final Set<String> logged = new HashSet<>();
+  private Consumer<Divergence> listener = _ -> {};
+  private int ticks;
+  private volatile boolean judgedOnce;
+  private volatile boolean suspects;
+  private volatile long highestHeard;
+
+  Divergences(Executor loop, CommitPoint.Source commitPoints) {
+    this.loop = loop;
+    this.commitPoints = commitPoints;
+  }
+
+  void tellTo(Consumer<Divergence> next) {
+    listener = next;
+  }
+
+  long highestHeard() {
+    return highestHeard;
+  }
+
+  boolean awaitsFirstVerdict() {
+    return suspects && !judgedOnce;
+  }
+
+  boolean due() {
+    return ++ticks % TICKS_PER_QUESTION == 0;
+  }
+
+  void review(List<Voice> voices, AppliedLog log) {
+    Map<String, Suspicion> byNode = new HashMap<>();
+    long highest = 0;
+    for (Voice voice : voices) {
+      Progress said = voice.view().progress();
+      if (said.cluster() == 0 || said.cluster() != log.cluster()) {
+        continue;
+      }
+      highest = Math.max(highest, Math.max(said.head(), said.held()));
+      String node = voice.link().node();
+      Suspicion found;
+      if (voice.lineage().refuted()) {
+        found = new Suspicion(said.head(), true, node + " has computed another group ");
+      } else if (!voice.lineage().proved()) {
+        found = new Suspicion(said.head(), false, node + " has computed group ");
+      } else if (said.held() > log.group()) {
+        found = new Suspicion(said.held(), false, "a switch of " + node + " holds group ");
+      } else {
+        continue;
+      }
+      byNode.merge(node, found, maxBy(Comparator.comparingLong(Suspicion::group)));
+    }
+    highestHeard = highest;
+    suspects = !byNode.isEmpty();
+    if (suspects) {
+      commitPoints.fetch(point -> loop.execute(() -> judge(byNode, log.cluster(), point)));
+    } else {
+      judgedOnce |= highest != 0;
+      logged.clear();
+    }
+  }
+
+  private void judge(Map<String, Suspicion> byNode, long cluster, CommitPoint point) {
+    byNode.forEach(
+        (node, found) -> {
+          if (point.cluster() == cluster && (found.forked || found.group > point.group())) {
+            String witness = found.witness + found.group;
+            if (logged.add(node)) {
+              LOG.error("{}, but the log ends at group {}", witness, point.group());
+            }
+            listener.accept(new Divergence(found.group, point.group(), node, witness));
+          }
+        });
+    judgedOnce = true;
+  }
+}
