@@ -8,7 +8,6 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Operation;
 import dev.tern.config.OperationParser;
-import dev.tern.config.Result;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -16,19 +15,21 @@ import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import dev.tern.node.Json;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Clears each port's {@code migrated_from} once every switch knows where the port is, so that the
- * switch that it left may drop the tenant. The leader does so by an ordinary change.
+ * switch that it left may drop the tenant. The member on duty does so by an ordinary change.
  */
 final class FinishedMigrations implements Consumer<Group> {
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -41,13 +42,17 @@ final class FinishedMigrations implements Consumer<Group> {
   /** A port as it was after a group. */
   private record Moved(Port port, long group, long since) {}
 
-  private final Map<Integer, Moved> byKey = new ConcurrentHashMap<>();
+  private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
 
   /** Those that the last review found installed. Packets were then still on their way. */
   private final Set<Moved> installed = ConcurrentHashMap.newKeySet();
 
   private volatile boolean complete;
   private long lastGroup = -1;
+
+  /** Reviews go round, so that ports which wait for a dead switch keep no others waiting. */
+  private int lastReviewed = Integer.MIN_VALUE;
+
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
 
   /** Called on the apply thread. A gap means that a snapshot was loaded. */
@@ -67,8 +72,12 @@ final class FinishedMigrations implements Consumer<Group> {
     }
   }
 
-  /** Called on the leader. */
-  void review(Configuration configuration, InstallWaits waits, Executor worker) {
+  void review(
+      Configuration configuration,
+      InstallWaits waits,
+      Deputy deputy,
+      OwnChanges changes,
+      Executor worker) {
     if (!underWay.isDone()) {
       return;
     }
@@ -78,28 +87,48 @@ final class FinishedMigrations implements Consumer<Group> {
       return;
     }
     installed.removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
-    underWay =
-        CompletableFuture.allOf(
-            byKey.values().stream()
-                .limit(MOST_AT_ONCE)
-                .map(moved -> review(moved, configuration, waits))
-                .toArray(CompletableFuture[]::new));
+    List<Moved> some = nextInTurn();
+    if (!some.isEmpty()) {
+      underWay =
+          deputy.ifOnDuty(
+              () ->
+                  CompletableFuture.allOf(
+                      some.stream()
+                          .map(moved -> review(moved, configuration, waits, changes))
+                          .toArray(CompletableFuture[]::new)));
+    }
+  }
+
+  private List<Moved> nextInTurn() {
+    List<Moved> some =
+        Stream.concat(
+                byKey.tailMap(lastReviewed, false).values().stream(),
+                byKey.headMap(lastReviewed, true).values().stream())
+            .limit(MOST_AT_ONCE)
+            .toList();
+    lastReviewed = some.isEmpty() ? lastReviewed : some.getLast().port.key();
+    return some;
   }
 
   private CompletableFuture<?> review(
-      Moved moved, Configuration configuration, InstallWaits waits) {
+      Moved moved, Configuration configuration, InstallWaits waits, OwnChanges changes) {
     if (!installed.contains(moved) && System.nanoTime() - moved.since < PATIENCE_NANOS) {
       return waits
           .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
           .thenApply(everywhere -> everywhere && installed.add(moved));
+    }
+    String task =
+        "the end of the migration of port " + moved.port.name() + " (" + moved.port.key() + ")";
+    if (changes.resting(task)) {
+      return CompletableFuture.completedFuture(false);
     }
     return configuration
         .peek(machine -> clearing(machine, moved))
         .thenCompose(
             command ->
                 command
-                    .map(configuration::submit)
-                    .orElse(CompletableFuture.completedFuture(new Result.Done())));
+                    .map(found -> changes.submit(task, found))
+                    .orElse(CompletableFuture.completedFuture(null)));
   }
 
   private Optional<Command> clearing(ConfigMachine machine, Moved moved) {

@@ -137,6 +137,7 @@ public final class InputController implements AutoCloseable {
               Stream.concat(cluster.logical().stream(), cluster.chassis().stream()).toList(),
               probes::ask,
               configuration::submit);
+      var deputy = new Deputy(name, cluster.inputs(), () -> log.status().leader(), probes::ask);
       monitor =
           new Monitor(
               log,
@@ -144,6 +145,7 @@ public final class InputController implements AutoCloseable {
               state,
               admission,
               settler,
+              deputy,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
       loop.execute(
@@ -163,15 +165,12 @@ public final class InputController implements AutoCloseable {
                   publisher.announce(voters(cluster, log, Service.GROUPS));
                 });
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
-            var failover = new GatewayFailover(configuration, installs, log::leads);
+            var failover = new GatewayFailover(configuration, installs, deputy);
             loop.every(GatewayFailover.PERIOD_NANOS, failover::review);
+            var changes = new OwnChanges(configuration::submit, System::nanoTime);
             loop.every(
                 FinishedMigrations.PERIOD_NANOS,
-                () -> {
-                  if (log.leads()) {
-                    migrations.review(configuration, waits, workers.bulk());
-                  }
-                });
+                () -> migrations.review(configuration, waits, deputy, changes, workers.bulk()));
           });
 
       new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)

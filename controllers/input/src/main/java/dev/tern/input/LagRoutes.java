@@ -3,10 +3,11 @@ package dev.tern.input;
 import dev.tern.config.Altered;
 import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
-import dev.tern.confirm.Lack;
 import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Shortfalls;
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -58,20 +59,20 @@ record LagRoutes(
       int key = catalog.resource(call.access(), ResourceName.ofSwitch(name)).key();
       return new Waiting(name, List.of(), 0, !status.knows(key), List.of());
     }
-    Set<Integer> carried = new HashSet<>(late.spoiled());
-    catalog.portsOn(late.key()).forEach(port -> carried.add(port.tenant()));
+    Shortfalls shortfalls = status.shortfalls();
+    long first = shortfalls.firstGroup(late);
     Set<Integer> tenants = new HashSet<>(late.spoiled());
     List<Held> held = new ArrayList<>();
     int count = 0;
-    GroupHistory.Run run = history.run(late.firstLacking(), SCANNED_BYTES);
+    GroupHistory.Run run = history.run(first, SCANNED_BYTES);
     for (Entry entry : run.entries()) {
       for (SavedChange change : entry.changes()) {
         List<Integer> waiting =
             change.reach().tenants().stream()
-                .filter(tenant -> lacks(late, tenant, entry.group(), carried))
+                .filter(
+                    tenant -> shortfalls.holdsUp(late, new AwaitedChange(entry.group(), tenant)))
                 .toList();
-        if (!change.idle()
-            && (!waiting.isEmpty() || change.reach().switches().contains(late.key()))) {
+        if (!change.idle() && shortfalls.holdsUp(late, change.reach().awaited())) {
           tenants.addAll(waiting);
           if (count++ < LISTED_CHANGES) {
             held.add(held(change));
@@ -81,7 +82,7 @@ record LagRoutes(
     }
     boolean partial =
         !late.lacks().isEmpty()
-            && (run.first() > Math.max(1, late.firstLacking())
+            && (run.first() > Math.max(1, first)
                 || (!run.entries().isEmpty()
                     && run.entries().stream().mapToLong(entry -> entry.encoded().length).sum()
                         >= SCANNED_BYTES));
@@ -98,16 +99,6 @@ record LagRoutes(
         count,
         partial,
         held);
-  }
-
-  private static boolean lacks(LaggingSwitch late, int tenant, long group, Set<Integer> carried) {
-    return late.lacks().stream()
-        .anyMatch(
-            lack ->
-                lack.from() <= group
-                    && group <= lack.through()
-                    && (lack.tenant() == tenant
-                        || (lack.tenant() == Lack.ANY_TENANT && carried.contains(tenant))));
   }
 
   private static Held held(SavedChange change) {

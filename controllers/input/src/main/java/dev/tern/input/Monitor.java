@@ -23,7 +23,11 @@ import org.jspecify.annotations.Nullable;
 final class Monitor {
   private static final long STUCK_NANOS = SECONDS.toNanos(5);
 
-  /** What {@code /status} shows of this node. It is public, so it names no resource. */
+  /**
+   * What {@code /status} shows of this node. It is public, so it names no resource.
+   *
+   * @param deaf for some chassis shard, it hears no replica that keeps up with the log
+   */
   record Own(
       boolean ready,
       long group,
@@ -33,18 +37,21 @@ final class Monitor {
       long term,
       @Nullable String detail,
       int featureLevel,
-      @Nullable Long rulesPerChange) {}
+      @Nullable Long rulesPerChange,
+      boolean deaf) {}
 
   private final ReplicatedLog<Result> log;
   private final Configuration configuration;
   private final AppliedState state;
   private final Admission admission;
   private final Settler settler;
+  private final Deputy deputy;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
   private volatile long installed;
+  private volatile boolean deaf = true;
   private long ticks;
 
   /** A node that has just started is not ready while it may yet learn that the log went back. */
@@ -56,12 +63,14 @@ final class Monitor {
       AppliedState state,
       Admission admission,
       Settler settler,
+      Deputy deputy,
       int chassisShards) {
     this.log = log;
     this.configuration = configuration;
     this.state = state;
     this.admission = admission;
     this.settler = settler;
+    this.deputy = deputy;
     this.chassisShards = chassisShards;
   }
 
@@ -87,6 +96,7 @@ final class Monitor {
   }
 
   private void weigh(InstallStatus status) {
+    deaf = !status.knowsAll();
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());
     InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
@@ -128,7 +138,8 @@ final class Monitor {
         raft.term(),
         detail,
         configuration.levels().current(),
-        configuration.rulesPerChange());
+        configuration.rulesPerChange(),
+        deaf);
   }
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
@@ -153,8 +164,8 @@ final class Monitor {
               unsettled -> {
                 pulseNanos = System.nanoTime();
                 pulseUnderWay = false;
-                if (unsettled && log.status().role().equals("leader")) {
-                  settler.settle();
+                if (unsettled && (log.leads() || !deaf)) {
+                  var _ = deputy.ifOnDuty(settler::settle);
                 }
               });
     }

@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Asks controllers for their {@code /status}, and only when an operator wants it. Callers share a
+ * Asks controllers for their {@code /status}, when an operator or a duty needs it. Callers share a
  * probe that is under way. Thread-safe.
  */
 final class NodeProbes implements AutoCloseable {

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record AgentReport(String complaints, List<String> unanswered) {
   public static final String MISSING = "its agent is not running, so no new interface comes up";
+  public static final String NO_TUNNEL = "it has no working tunnel";
 
   private static final String PREFIX = "its agent reports: ";
   private static final String UNANSWERED = "its tunnel gets no answer from ";

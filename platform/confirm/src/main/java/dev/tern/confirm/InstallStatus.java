@@ -20,7 +20,8 @@ public record InstallStatus(
     List<Reporter> reporters,
     Int2ObjectMap<LaggingSwitch> laggingByKey,
     List<Shards> covered,
-    List<Arrears> arrears) {
+    List<Arrears> arrears,
+    Shortfalls shortfalls) {
   /** In order of key. */
   public List<LaggingSwitch> lagging() {
     return laggingByKey.values().stream()
@@ -31,6 +32,11 @@ public record InstallStatus(
   /** Whether the switch would be among the lagging, if something were wrong with it. */
   public boolean knows(int switchKey) {
     return covered.stream().anyMatch(shards -> shards.own(switchKey));
+  }
+
+  /** Whether that holds of every switch. */
+  public boolean knowsAll() {
+    return covered.stream().anyMatch(shards -> shards.indexes().cardinality() == shards.count());
   }
 
   /**

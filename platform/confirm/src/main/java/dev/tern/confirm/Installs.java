@@ -197,7 +197,8 @@ public final class Installs {
                   tiers.reporters(),
                   lagging,
                   tiers.covered(),
-                  tiers.arrears(lagging.keySet())));
+                  tiers.arrears(lagging.keySet()),
+                  tiers.shortfalls(installedOnLive)));
         });
   }
 

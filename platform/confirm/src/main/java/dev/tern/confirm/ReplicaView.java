@@ -275,6 +275,11 @@ public final class ReplicaView {
     return entry != null && !entry.spoiled().isEmpty();
   }
 
+  boolean findsGone(int switchKey) {
+    LaggingSwitch entry = lagging.get(switchKey);
+    return entry != null && entry.gone();
+  }
+
   /** Whether the replica drives the switch, or sees nothing amiss with it. */
   boolean attends(int switchKey) {
     LaggingSwitch entry = lagging.get(switchKey);

@@ -236,7 +236,8 @@ final class Tiers {
 
   private static boolean confirmed(Tier tier, Succession succession) {
     int heir = succession.heir();
-    return tier.owner(heir).any(view -> view.confirmedThrough(heir) >= succession.group());
+    return tier.owner(heir)
+        .any(view -> view.confirmedThrough(heir) >= succession.group() || view.findsGone(heir));
   }
 
   /**
@@ -342,8 +343,17 @@ final class Tiers {
 
   /** Until then, nobody knows from which group on an heir's datapath lacks rules. */
   private boolean heirsConfirmed() {
+    return openSuccessions().isEmpty();
+  }
+
+  private List<Succession> openSuccessions() {
     return log.successions().stream()
-        .allMatch(each -> tiers.stream().anyMatch(tier -> confirmed(tier, each)));
+        .filter(each -> tiers.stream().noneMatch(tier -> confirmed(tier, each)))
+        .toList();
+  }
+
+  Shortfalls shortfalls(long installedOnLive) {
+    return new Shortfalls(installedOnLive, departures, openSuccessions());
   }
 
   /** Whether every switch has confirmed the group, but for those that cannot be reached. */

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -58,18 +59,14 @@ class InstallsTest {
     }
 
     Replica lags(int key, Lack... lacks) {
+      return lists(key, LaggingSwitch.Condition.SOUND, lacks);
+    }
+
+    Replica lists(int key, LaggingSwitch.Condition condition, Lack... lacks) {
       lagging.put(
           key,
           new LaggingSwitch(
-              key,
-              "hv",
-              "late",
-              List.of(lacks),
-              0,
-              false,
-              false,
-              List.of(),
-              LaggingSwitch.Condition.SOUND));
+              key, "hv", "late", List.of(lacks), 0, false, false, List.of(), condition));
       links.changed(key);
       return this;
     }
@@ -250,6 +247,21 @@ class InstallsTest {
     assertThat(status().installed()).isLessThan(5);
     new Replica(0, 1).at(9, Map.of());
     assertThat(status().installed()).isEqualTo(9);
+  }
+
+  @Test
+  void anHeirThatIsGoneHoldsUpNothing() {
+    log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
+    new Replica(0, 1).lists(3, LaggingSwitch.Condition.GONE, new Lack(0, 8, 8)).at(9, Map.of());
+    assertThat(pending(5, 7).installed()).isTrue();
+  }
+
+  @Test
+  void mergedLacksHoldUpOnlyTheTenantsThatHaveLeftTheSwitch() {
+    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 2, 8)).at(9, Map.of());
+    installs.departed(new Departures(9, Map.of(3, Set.of(7))));
+    assertThat(pending(5, 7).installed()).isFalse();
+    assertThat(pending(5, 6).installed()).isTrue();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tern.agent.upkeep;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Interface;
 import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.universal.AgentReport;
 import dev.tern.universal.Seat;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,7 +37,8 @@ final class BridgeRepair implements Upkeep.Chore {
       ovs.vsctl(repairs);
     }
     if (tunnel == null || tunnel.ofport() != Seat.TUNNEL) {
-      return "it has no working tunnel at OpenFlow port "
+      return AgentReport.NO_TUNNEL
+          + " at OpenFlow port "
           + Seat.TUNNEL
           + (tunnel == null || tunnel.error().isEmpty() ? "" : ": " + tunnel.error());
     }

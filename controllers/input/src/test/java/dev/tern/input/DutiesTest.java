@@ -1,0 +1,259 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Command;
+import dev.tern.config.Problem;
+import dev.tern.config.ResourceName;
+import dev.tern.config.Result;
+import dev.tern.confirm.Adoption;
+import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.Lack;
+import dev.tern.confirm.LaggingSwitch;
+import dev.tern.confirm.Progress;
+import dev.tern.confirm.SwitchRules;
+import dev.tern.launcher.Waiting;
+import dev.tern.node.Endpoint;
+import dev.tern.node.Framing;
+import dev.tern.node.LinkHandler;
+import dev.tern.node.Loop;
+import dev.tern.node.Member;
+import dev.tern.node.NettyHost;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * What input controllers do and say by themselves, on the word of a stand-in chassis controller.
+ */
+@Timeout(180)
+class DutiesTest {
+  private Inputs inputs;
+  private CheckedApi api;
+  private Chassis chassis;
+
+  @BeforeEach
+  void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 3, Map.of("election_timeout_ms", 1000L));
+    api = inputs.api(0);
+    for (int i = 0; i < 3; i++) {
+      String fields =
+          "'address': 'tcp:127.0.0.1:1', 'datapath_id': '%016x', 'tunnel_ip': '172.16.0.%1$d'"
+              .formatted(i + 1);
+      api.change("", put("switch", "hv-" + i, fields)).ok();
+    }
+    api.addTenant("acme");
+    chassis = new Chassis();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    chassis.host.close();
+    inputs.close();
+  }
+
+  private static void eventually(BooleanSupplier condition) {
+    assertThat(Waiting.until(Duration.ofSeconds(20), condition)).isTrue();
+  }
+
+  private List<Member> followers() {
+    String leader = api.get("/v1/status").ok().get("leader").asString();
+    return inputs.cluster().inputs().stream().filter(it -> !it.name().equals(leader)).toList();
+  }
+
+  @Test
+  void followersReplaceADeadGatewayWhileTheLeaderHearsNoChassisController() {
+    String path = "/v1/external-networks/out";
+    api.send("PUT", path, "{'cidr': '192.0.2.0/24', 'switches': ['hv-0', 'hv-1']}").ok();
+    chassis.reportTo(followers());
+    chassis.lost("hv-0");
+    eventually(() -> api.get(path).ok().path("down_switches").toString().equals("[\"hv-0\"]"));
+  }
+
+  @Test
+  void migrationsThatWaitForADeadSwitchKeepNoOtherFromEnding() {
+    api.addTenant("bolt");
+    chassis.reportTo(followers());
+    chassis.lost("hv-2", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
+    migrate("acme", 150);
+    migrate("bolt", 1);
+    eventually(() -> !api.get("/v1/tenants/bolt/ports/p0").ok().hasNonNull("migrated_from"));
+    assertThat(api.get("/v1/tenants/acme/ports/p0").ok().hasNonNull("migrated_from")).isTrue();
+  }
+
+  private void migrate(String tenant, int ports) {
+    for (String place :
+        List.of("'hv-0'", "'hv-0', 'migrating_to': 'hv-1'", "'hv-1', 'migrating_to': null")) {
+      String fields = "'subnet': 'web', 'switch': " + place;
+      api.change(
+              "",
+              IntStream.range(0, ports)
+                  .mapToObj(i -> put("port", tenant + "/p" + i, fields))
+                  .toArray(String[]::new))
+          .ok();
+    }
+  }
+
+  @Test
+  void aSwitchsStatusNamesJustWhatWaitsForItAfterTheChassisControllersHaveRestarted() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    long confirmed = inputs.controller(0).configuration().group();
+    chassis.stuckAt = confirmed;
+    chassis.reportTo(inputs.cluster().inputs());
+    eventually(() -> api.get("/v1/status").ok().path("installed").asLong(0) == confirmed);
+    api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
+    api.addTenant("bolt");
+    chassis.lost(
+        "hv-0", new Lack(Lack.ANY_TENANT, 0, inputs.controller(0).configuration().group()));
+    eventually(() -> api.get("/v1/status/switches/hv-0").ok().get("count").asInt() == 1);
+    JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
+    assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
+    assertThat(waiting.get("changes").get(0).get("group").asLong()).isEqualTo(confirmed + 1);
+  }
+
+  @Test
+  void aRefusalOfTernsOwnChangeIsLoggedAndNotRepeatedAtOnce() {
+    var now = new AtomicLong();
+    var problem = new Problem(Problem.Code.TOO_LARGE, "it is vast", Problem.NO_OP, null, null);
+    var changes = new OwnChanges(_ -> completedFuture(new Result.Refused(problem)), now::get);
+    PrintStream original = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      changes.submit("the failover", new Command.Settle(1, List.of())).join();
+    } finally {
+      System.setErr(original);
+    }
+    assertThat(log.toString(UTF_8)).contains("the failover was refused: it is vast");
+    assertThat(changes.resting("the failover")).isTrue();
+    now.set(Duration.ofSeconds(2).toNanos());
+    assertThat(changes.resting("the failover")).isFalse();
+  }
+
+  private int key(ResourceName name) {
+    return inputs.controller(0).configuration().current().find(name).key();
+  }
+
+  /** Confirms every group at once, but for the switches that it has lost. */
+  private final class Chassis implements InputLinks.Reporter {
+    final String name = inputs.cluster().chassis().getFirst().name();
+    final NettyHost host = new NettyHost(inputs.cluster(), name);
+    final Loop loop = host.newLoop("chassis");
+    final InputLinks links = new InputLinks(new CutLoop(), name, 1);
+    final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
+    volatile long stuckAt = Long.MAX_VALUE;
+
+    private List<Endpoint> reachable = List.of();
+
+    /** Its calls to any other input controller go nowhere. */
+    private final class CutLoop implements Loop {
+      @Override
+      public void connect(Endpoint remote, Framing framing, LinkHandler handler) {
+        if (reachable.contains(remote)) {
+          loop.connect(remote, framing, handler);
+        }
+      }
+
+      @Override
+      public long nanoTime() {
+        return loop.nanoTime();
+      }
+
+      @Override
+      public Handle schedule(long delayNanos, Runnable task) {
+        return loop.schedule(delayNanos, task);
+      }
+
+      @Override
+      public Handle listen(Endpoint local, Framing framing, Supplier<LinkHandler> handlers) {
+        return loop.listen(local, framing, handlers);
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        loop.execute(task);
+      }
+    }
+
+    void reportTo(List<Member> members) {
+      links.add(0, this);
+      reachable =
+          members.stream()
+              .map(input -> inputs.cluster().endpoint(input, Member.Service.CONFIRMATIONS))
+              .toList();
+      loop.execute(
+          () -> {
+            links.start(reachable);
+            loop.every(Duration.ofMillis(20).toNanos(), () -> links.report(true));
+          });
+    }
+
+    void lost(String switchName, Lack... lacks) {
+      int key = key(ResourceName.ofSwitch(switchName));
+      var entry =
+          new LaggingSwitch(
+              key,
+              switchName,
+              "not connected",
+              List.of(lacks),
+              0,
+              false,
+              false,
+              List.of(),
+              LaggingSwitch.Condition.DOUBTFUL);
+      loop.execute(
+          () -> {
+            lagging.put(key, entry);
+            links.changed(key);
+            stuckAt = Long.MAX_VALUE;
+          });
+    }
+
+    @Override
+    public Progress progress() {
+      Configuration applied = inputs.controller(0).configuration();
+      long head = Math.min(stuckAt, applied.group());
+      return new Progress(applied.cluster(), head, head, Int2LongMaps.EMPTY_MAP, 0);
+    }
+
+    @Override
+    public int rulesVersion() {
+      return 1;
+    }
+
+    @Override
+    public Int2ObjectMap<LaggingSwitch> lagging() {
+      return lagging;
+    }
+
+    @Override
+    public void rules(int switchKey, Consumer<Optional<SwitchRules>> answer) {
+      answer.accept(Optional.empty());
+    }
+
+    @Override
+    public void consider(Adoption question) {}
+  }
+}
