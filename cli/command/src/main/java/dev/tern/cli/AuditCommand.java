@@ -210,6 +210,16 @@ final class AuditCommand implements Runnable {
   private static void print(PrintWriter out, List<JsonNode> items) {
     var table = new TextTable("TIME", "CALLER", "GROUP", "OP", "RESOURCE", "FIELDS");
     for (JsonNode item : items) {
+      JsonNode token = item.path("token");
+      if (token.isObject()) {
+        table.row(
+            item.path("time").asString(),
+            item.path("caller").asString(),
+            item.path("group"),
+            token.path("op").asString(),
+            "token " + token.path("id").asString(),
+            "holder=" + token.path("holder").asString());
+      }
       for (String list : List.of("ops", "also")) {
         for (JsonNode op : item.path(list)) {
           table.row(

@@ -22,6 +22,9 @@ import java.util.Locale;
 public record Access(int key, String tenant, Role role, String name) {
   public static final Access OPERATOR = named(Role.OPERATOR, "");
 
+  /** Shown as the caller of the controllers' own changes. No token can have this name. */
+  static final Access TERN = named(Role.OPERATOR, "(tern)");
+
   /** What a token is for. */
   public enum Role implements StoredId {
     TENANT(0),

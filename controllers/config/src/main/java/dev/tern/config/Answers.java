@@ -11,11 +11,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -98,6 +100,15 @@ final class Answers {
 
   Answers(long mostBytes) {
     this.mostBytes = mostBytes;
+  }
+
+  /** One that has only the accounts. */
+  private Answers(long mostBytes, int level, long bytes, long excess, long tenantsExcess) {
+    this(mostBytes);
+    this.level = level;
+    this.bytes = bytes;
+    this.excess = excess;
+    this.tenantsExcess = tenantsExcess;
   }
 
   /**
@@ -219,6 +230,27 @@ final class Answers {
     }
     return (all ? bytes - bytesByTenant.get(Access.OPERATOR.key()) : tenantsExcess) >= mostBytes / 2
         || bytesByTenant.get(caller.key()) >= MOST_BYTES_PER_TENANT;
+  }
+
+  /**
+   * Tells how long it is until enough has expired for the caller's room not to be full. What it
+   * returns reads the oldest pages, on any thread.
+   */
+  Supplier<Duration> untilRoom(Access caller) {
+    Captured then = capture();
+    int levelThen = level;
+    long[] sums = {bytes, excess, tenantsExcess};
+    var byTenant = bytesByTenant.clone();
+    return () -> {
+      var rest = new Answers(mostBytes, levelThen, sums[0], sums[1], sums[2]);
+      rest.bytesByTenant.putAll(byTenant);
+      long expiry = then.clock;
+      for (int i = 0; i < then.pages.size() && rest.isFull(caller); i++) {
+        rest.count(then.pages.get(i), 0, -1, (_, _) -> {});
+        expiry = then.pages.get(i).writtenAt + KEPT_MILLIS + 1;
+      }
+      return Duration.ofMillis(expiry - then.clock);
+    };
   }
 
   static Refusal full() {

@@ -207,10 +207,15 @@ public final class Catalog implements Resources {
         .iterator();
   }
 
-  /** The refusal of these operations, with the nearest name if one was missing. */
+  /**
+   * The refusal of these operations, with the nearest that the caller may see to a missing name.
+   */
   public Problem explain(Access access, Problem problem, List<Operation> ops) {
     ResourceName missing = problem.missing();
-    return problem.explained(missing == null || !knows(access) ? "" : hint(missing, ops));
+    return problem.explained(
+        missing != null && knows(access) && (access.isOperator() || missing.kind().inTenant())
+            ? hint(missing, ops)
+            : "");
   }
 
   private String hint(ResourceName missing, List<Operation> ops) {

@@ -12,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -309,6 +310,11 @@ public final class ConfigMachine {
     return state.answers.bytes();
   }
 
+  /** How long until the caller may use a new idempotency key. Any thread may ask the supplier. */
+  public Supplier<Duration> untilRoomForAnswers(Access caller) {
+    return state.answers.untilRoom(caller);
+  }
+
   public synchronized Image capture() {
     return new Image(state);
   }
@@ -339,10 +345,10 @@ public final class ConfigMachine {
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
       case Command.IssueToken(String name, Token token) -> {
-        return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), group, 0);
+        return call(new Command.GrantToken(Access.Role.TENANT, name, token, 0, 0), null, group, 0);
       }
       case Command.GrantToken _, Command.RevokeToken _, Command.Forget _ -> {
-        return call(logged.command, group, timeMillis);
+        return call(logged.command, null, group, timeMillis);
       }
       case Command.LimitRules(long perChange) -> state.rulesPerChange = perChange;
       case Command.Allow(Budget budget) -> state.spending.follow(budget);
@@ -359,7 +365,7 @@ public final class ConfigMachine {
   private Result onBehalf(Command.OnBehalf request, OpenGroup group, long timeMillis) {
     Access access = authenticate(request.caller());
     if (request.idempotencyKey() == null) {
-      return call(request.call(), group, timeMillis);
+      return call(request.call(), access, group, timeMillis);
     }
     return state.answers.answer(
         access,
@@ -367,26 +373,35 @@ public final class ConfigMachine {
         List.of(),
         _ -> {
           try {
-            return call(request.call(), group, timeMillis);
+            return call(request.call(), access, group, timeMillis);
           } catch (Refusal refusal) {
             return new Result.Refused(refusal.problem().explained(""));
           }
         });
   }
 
-  private Result call(Command command, OpenGroup group, long timeMillis) {
+  /** With a caller, an issue or a revocation joins the group, and so reaches the audit trail. */
+  private Result call(Command command, @Nullable Access by, OpenGroup group, long timeMillis) {
     switch (command) {
       case Command.GrantToken(var role, String name, Token token, long request, long salt) -> {
         Access access =
             role == Access.Role.TENANT
                 ? Tokens.ofTenant(tenant(name).key(), name, token)
                 : Access.named(role, name);
-        return new Result.Granted(
-            state.tokens.issue(new Grant(token, access, timeMillis, request, salt)));
+        Grant grant = state.tokens.issue(new Grant(token, access, timeMillis, request, salt));
+        if (by != null && grant.token().equals(token)) {
+          group.add(TokenAct.of(by, true, grant));
+        }
+        return new Result.Granted(grant);
       }
-      case Command.RevokeToken(String name, String id) ->
-          state.tokens.revoke(
-              name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
+      case Command.RevokeToken(String name, String id) -> {
+        Grant grant =
+            state.tokens.revoke(
+                name.isEmpty() ? Resource.SYSTEM_TENANT : tenant(name).key(), name, id);
+        if (by != null) {
+          group.add(TokenAct.of(by, false, grant));
+        }
+      }
       case Command.Forget(String name) -> group.forget(name);
       default -> throw new IllegalArgumentException("not an operator's call");
     }

@@ -14,6 +14,7 @@ import java.util.List;
  * @param altered one for each change
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
+ * @param tokenActs the tokens that were issued or revoked in the same entry
  */
 public record Group(
     Position position,
@@ -23,4 +24,5 @@ public record Group(
     List<Access> callers,
     List<Altered> altered,
     List<ConfigRecord> records,
-    List<byte[]> encoded) {}
+    List<byte[]> encoded,
+    List<TokenAct> tokenActs) {}

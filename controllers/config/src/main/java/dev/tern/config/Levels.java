@@ -6,6 +6,7 @@ import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The cluster's {@link FeatureLevel}, and the groups at which it rose. Immutable. */
@@ -67,7 +68,21 @@ public final class Levels {
 
   /** Drops from a request what this level ignores, and its members could not read. */
   public List<Operation> fit(List<Operation> ops) {
-    return current() >= FeatureLevel.GUESTS ? ops : ops.stream().map(Operation::unread).toList();
+    return fit(current(), ops);
+  }
+
+  /** The same for another level. It gives the same list if there is nothing to drop. */
+  public static List<Operation> fit(int level, List<Operation> ops) {
+    Predicate<Operation> ignored =
+        op ->
+            op.readAt() != 0
+                && level
+                    < (op.verb() == Operation.Verb.DELETE
+                        ? FeatureLevel.MENDED
+                        : FeatureLevel.GUESTS);
+    return level >= FeatureLevel.MENDED || ops.stream().noneMatch(ignored)
+        ? ops
+        : ops.stream().map(op -> ignored.test(op) ? op.unread() : op).toList();
   }
 
   private Refusal tooLow(int level) {

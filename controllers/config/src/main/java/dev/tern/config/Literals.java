@@ -28,27 +28,48 @@ public final class Literals {
   private static final Pattern IFACE_ID =
       Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.:-]{0," + (Limits.NAME_LENGTH - 1) + "}");
 
+  private static final int MARKED_NAME_LENGTH = 3 * Limits.NAME_LENGTH;
+
   private Literals() {}
 
-  /** A name, composed so that the two ways to type an accent give one name. */
+  /**
+   * A name, composed so that the two ways to type an accent give one name. Composing splits some
+   * letters into a letter and up to two marks, so marks do not count towards the length: a name
+   * that fits as it was typed also fits as it is shown.
+   */
   public static String name(String text) {
-    if (text.length() > Limits.NAME_LENGTH) {
-      throw invalid(
-          "a name has at most "
-              + Limits.NAME_LENGTH
-              + " characters, and this has "
-              + text.length());
-    }
-    if (isPlainName(text)) {
+    if (text.length() <= Limits.NAME_LENGTH && isPlainName(text)) {
       return text;
     }
-    String name = Normalizer.normalize(text, Normalizer.Form.NFC);
+    String name = composed(text);
+    long length = name.codePoints().filter(c -> !isMark(c)).count();
+    if (length > Limits.NAME_LENGTH) {
+      throw invalid(
+          "a name has at most " + Limits.NAME_LENGTH + " characters, and this has " + length);
+    }
+    if (name.codePointCount(0, name.length()) > MARKED_NAME_LENGTH) {
+      throw invalid("a name has at most " + MARKED_NAME_LENGTH + " characters and combining marks");
+    }
     if (!NAME.matcher(name).matches()) {
       throw invalid(
           quote(text)
               + " is not a name: use letters, digits, '_', '.' and '-', and do not start with '.' or '-'");
     }
     return name;
+  }
+
+  /** The spelling under which a name is saved. What is too long to be one stays as it is. */
+  public static String composed(String text) {
+    return text.length() > 8 * MARKED_NAME_LENGTH
+        ? text
+        : Normalizer.normalize(text.strip(), Normalizer.Form.NFC);
+  }
+
+  private static boolean isMark(int codePoint) {
+    int type = Character.getType(codePoint);
+    return type == Character.NON_SPACING_MARK
+        || type == Character.COMBINING_SPACING_MARK
+        || type == Character.ENCLOSING_MARK;
   }
 
   /** Nearly all names are such, and need neither normalizing nor a pattern. */
@@ -109,10 +130,14 @@ public final class Literals {
   /** An address that a machine can have. */
   static int hostIp(String text) {
     int ip = ip(text);
-    if (ip >>> 24 == 0 || ip >>> 24 >= 224) {
+    if (!isHost(ip)) {
       throw invalid(text + " is not a unicast address");
     }
     return ip;
+  }
+
+  static boolean isHost(int ip) {
+    return ip >>> 24 != 0 && ip >>> 24 < 224;
   }
 
   static Cidr cidr(String text) {

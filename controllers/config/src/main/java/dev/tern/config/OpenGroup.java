@@ -30,6 +30,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final List<Access> callers = new ArrayList<>();
   private final List<Altered> altered = new ArrayList<>();
+  private final List<TokenAct> tokenActs = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
   /** Those of the change that is being committed. */
@@ -57,7 +58,7 @@ final class OpenGroup implements Transaction.Effects {
       List<Operation> taken = transaction.run(change.ops());
       Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
-      callers.add(access);
+      callers.add(ticket == Command.Resubmit.AT_ONCE ? Access.TERN : access);
       encodedChanges.add(
           access.isOperator() && logged != null
               ? logged.change()
@@ -122,6 +123,11 @@ final class OpenGroup implements Transaction.Effects {
     rewritePorts(
         port -> port.binding() != null && port.binding().byNumber() ? seating.afresh(port) : port);
     seating.commit(state.position.group() + 1, state.revision);
+  }
+
+  void add(TokenAct act) {
+    tokenActs.add(act);
+    keep();
   }
 
   void keep() {
@@ -217,6 +223,14 @@ final class OpenGroup implements Transaction.Effects {
     }
     state.position = new Position(last.cluster(), last.group() + 1, chain);
     return new Group(
-        state.position, changes, encodedChanges, answers, callers, altered, records, encoded);
+        state.position,
+        changes,
+        encodedChanges,
+        answers,
+        callers,
+        altered,
+        records,
+        encoded,
+        tokenActs);
   }
 }

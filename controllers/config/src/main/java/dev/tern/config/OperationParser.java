@@ -115,7 +115,9 @@ public final class OperationParser {
 
   private static void fromUrl(ObjectNode body, String field, String value) {
     JsonNode given = body.get(field);
-    if (given != null && !(given.isString() && given.stringValue().equals(value))) {
+    if (given != null
+        && !(given.isString()
+            && Literals.composed(given.stringValue()).equals(Literals.composed(value)))) {
       throw invalid("the body disagrees with the request, which says " + Suggestions.quote(value))
           .in(field);
     }
@@ -154,7 +156,7 @@ public final class OperationParser {
         throw invalid("applies only to the delete of a tenant or a switch").in("cascade");
       }
       long readAt =
-          verb != Verb.DELETE && ifRevision == Operation.ANY_REVISION && node.hasNonNull("revision")
+          ifRevision == Operation.ANY_REVISION && node.hasNonNull("revision")
               ? required(node, "revision", value -> ValueType.whole(value, 0, Long.MAX_VALUE))
               : 0;
       return new Operation(verb, target, ifRevision, readAt, cascade, fields);

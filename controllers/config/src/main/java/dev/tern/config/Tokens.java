@@ -60,7 +60,7 @@ final class Tokens {
     return grant;
   }
 
-  void revoke(int holder, String tenant, String id) {
+  Grant revoke(int holder, String tenant, String id) {
     List<Grant> held = new ArrayList<>(of(holder));
     Grant grant =
         held.stream()
@@ -74,6 +74,7 @@ final class Tokens {
     held.remove(grant);
     byHash.remove(grant.token());
     var _ = held.isEmpty() ? byHolder.remove(holder) : byHolder.put(holder, List.copyOf(held));
+    return grant;
   }
 
   void revokeAll(int holder) {

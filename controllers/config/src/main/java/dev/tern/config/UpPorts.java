@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,6 +132,22 @@ public final class UpPorts {
       found.add(events.get(place(number)));
     }
     return found;
+  }
+
+  /** All the events that are kept from a number on. */
+  public synchronized List<Event> since(long first) {
+    long oldest = Math.max(loaded, count - KEPT_EVENTS);
+    return Objects.requireNonNull(from(Math.max(first, oldest), KEPT_EVENTS));
+  }
+
+  /** Just after a snapshot was loaded, takes back the last events before it, as far as they go. */
+  public synchronized void recall(Map<Long, Event> byNumber) {
+    if (events.isEmpty()) {
+      while (count - loaded < KEPT_EVENTS && byNumber.containsKey(loaded - 1)) {
+        events.add(byNumber.get(--loaded));
+      }
+      Collections.reverse(events);
+    }
   }
 
   /**

@@ -82,14 +82,17 @@ record ValueType<T>(
 
   static final ValueType<Integer> MTU = number(576, 9216);
 
-  /** One address is written without a prefix. */
+  /** One machine's address is written without a prefix. */
   static final ValueType<Cidr> IP_OR_RANGE =
       text(
           text ->
               text.contains("/")
                   ? Literals.cidr(text)
                   : new Cidr(Literals.hostIp(text), Integer.SIZE),
-          range -> range.prefix() == Integer.SIZE ? Addresses.ip(range.base()) : range.toString(),
+          range ->
+              range.prefix() == Integer.SIZE && Literals.isHost(range.base())
+                  ? Addresses.ip(range.base())
+                  : range.toString(),
           (out, range) -> range.writeTo(out),
           Cidr::read);
 

@@ -129,7 +129,9 @@ final class ApiDocument {
       properties
           .putObject("revision")
           .put("type", "integer")
-          .put("description", "Ignored, so that what was read can be written back.");
+          .put(
+              "description",
+              "The revision that was read. If the resource has another by now, an operation that would alter or delete it gets a 412.");
       if (verb == Verb.DELETE && kind.cascades()) {
         properties.putObject("cascade").put("type", "boolean");
       }

@@ -1,6 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.Altered;
+import dev.tern.config.TokenAct;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
@@ -45,15 +46,32 @@ record AuditBlock(
   private static final int FORMAT = 1;
   private static final int PROBES = 6;
 
-  /** The groups' changes that altered something, as a block with this first group. */
+  /**
+   * A block with this first group, of those changes that altered something. Its times are the
+   * log's, since gaps are told by them. If it has none, its times make the gaps on both sides
+   * wider.
+   *
+   * @param lastMillis the latest time of the block before
+   */
   static ByteBuf encode(
-      long first, long last, long gapFrom, List<SavedChange> changes, long nowMillis)
+      long first,
+      long last,
+      boolean gap,
+      List<SavedChange> changes,
+      long lastMillis,
+      long nowMillis)
       throws IOException {
     var names = new LongOpenHashSet();
     var times = new LongSummaryStatistics();
     ByteBuf plain = Unpooled.buffer();
     for (SavedChange change : changes) {
       times.accept(change.origin().timeMillis());
+      TokenAct act = change.idle() ? change.tokenAct() : null;
+      if (act != null) {
+        names.add(hash(act.holder().tenant()));
+      } else if (change.idle()) {
+        continue;
+      }
       for (Altered.Step step : change.altered().steps(change.change().ops())) {
         names.add(hash(step.target().owner()));
         names.add(hash(step.target().toString()));
@@ -76,8 +94,10 @@ record AuditBlock(
     }
     ByteBuf out = Unpooled.buffer().writeByte(FORMAT).writeLong(first).writeLong(last);
     out.writeLong(changes.isEmpty() ? nowMillis : times.getMin())
-        .writeLong(changes.isEmpty() ? nowMillis : times.getMax());
-    out.writeLong(gapFrom).writeInt(filter.length + Long.BYTES).writeInt(body.size());
+        .writeLong(changes.isEmpty() ? lastMillis : times.getMax());
+    out.writeLong(gap ? lastMillis : NO_GAP)
+        .writeInt(filter.length + Long.BYTES)
+        .writeInt(body.size());
     out.writeLong(Digests.HASH.hashBytesToLong(out.array(), 0, out.writerIndex()));
     return out.writeBytes(filter)
         .writeLong(Digests.HASH.hashBytesToLong(filter))

@@ -4,6 +4,7 @@ import dev.tern.config.Access;
 import dev.tern.config.Altered;
 import dev.tern.config.Literals;
 import dev.tern.config.Operation;
+import dev.tern.config.TokenAct;
 import dev.tern.config.View;
 import dev.tern.input.AuditSearch.Query;
 import dev.tern.input.EventCursor.Place;
@@ -17,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +38,7 @@ record AuditRoutes(Configuration configuration, AuditTrail trail, Workers worker
             call.parameter("tenant", Literals::name, ""),
             kind(call),
             call.parameter("name", Literals::name, ""),
-            call.parameter("caller", Function.identity(), ""),
+            call.parameter("caller", Literals::composed, ""),
             call.parameter("since", text -> millis("since", text), 0L),
             call.parameter("until", text -> millis("until", text), Long.MAX_VALUE),
             call.parameter("after", AuditRoutes::place, new Place(0, 0)),
@@ -104,7 +104,16 @@ record AuditRoutes(Configuration configuration, AuditTrail trail, Workers worker
           json.writeStartObject().writeStringProperty("op", step.verb().toString()), step.target());
       json.writeEndObject();
     }
-    json.writeEndArray().writeEndObject();
+    json.writeEndArray();
+    TokenAct act = change.tokenAct();
+    if (act != null) {
+      json.writeObjectPropertyStart("token")
+          .writeStringProperty("op", act.issued() ? "issue" : "revoke")
+          .writeStringProperty("id", act.id())
+          .writeStringProperty("holder", act.holder().who())
+          .writeEndObject();
+    }
+    json.writeEndObject();
   }
 
   private static @Nullable Kind kind(Call call) {

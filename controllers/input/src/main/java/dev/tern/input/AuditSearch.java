@@ -1,6 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.ResourceName;
+import dev.tern.config.TokenAct;
 import dev.tern.input.EventCursor.Place;
 import dev.tern.model.Kind;
 import java.io.IOException;
@@ -49,8 +50,16 @@ final class AuditSearch {
               || who.equals(caller)
               || who.startsWith(caller + ":")
               || who.startsWith(caller + "/"))
-          && change.altered().steps(change.change().ops()).stream()
-              .anyMatch(step -> takes(step.target()));
+          && (takes(change.tokenAct())
+              || change.altered().steps(change.change().ops()).stream()
+                  .anyMatch(step -> takes(step.target())));
+    }
+
+    private boolean takes(@Nullable TokenAct act) {
+      return act != null
+          && kind == null
+          && name.isEmpty()
+          && (tenant.isEmpty() || tenant.equals(act.holder().tenant()));
     }
 
     /** What a block's filter must hold, if anything. */

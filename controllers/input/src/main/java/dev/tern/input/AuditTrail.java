@@ -107,17 +107,14 @@ final class AuditTrail implements AutoCloseable {
     for (long newest = history.newest(); lastGroup < Math.min(newest, history.newest()); ) {
       GroupHistory.Run run = history.run(lastGroup + 1, BLOCK_BYTES);
       List<SavedChange> changes =
-          run.entries().stream()
-              .flatMap(entry -> entry.changes().stream())
-              .filter(change -> !change.idle())
-              .toList();
-      long gapFrom = run.first() > lastGroup + 1 ? lastMillis : AuditBlock.NO_GAP;
+          run.entries().stream().flatMap(entry -> entry.withTokenActs().stream()).toList();
       write(
           AuditBlock.encode(
               run.first(),
               run.first() + run.entries().size() - 1,
-              gapFrom,
+              run.first() > lastGroup + 1,
               changes,
+              lastMillis,
               clock.getAsLong()));
     }
   }

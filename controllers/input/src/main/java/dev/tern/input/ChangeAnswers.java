@@ -15,13 +15,19 @@ import tools.jackson.core.JsonGenerator;
 
 /**
  * Prints the answers to saved changes. A short request can have a long answer, and may wait minutes
- * for the switches. So many resources are printed at once, and wait as bytes that are counted.
+ * for the switches. So many resources are printed at once, and wait as bytes. They are counted
+ * before and after, and let go when the client leaves.
  */
 record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
   /** Printed resources, and the ports among them. */
   private record Printed(Response resources, List<ResourceName> ports) {}
 
   private static final Printed NO_RESOURCES = new Printed(resources(List.of()), List.of());
+
+  /** About what a resource, and each entry of its lists, takes until it is printed. */
+  private static final int VIEW_BYTES = 256;
+
+  private static final int ITEM_BYTES = 32;
 
   /** The answer, once it is known how the change stands. */
   CompletableFuture<Response> when(
@@ -33,12 +39,14 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
       return standing.thenApplyAsync(
           stands -> printFew(call, group, stands, views), call.request().thread());
     }
+    AtomicReference<List<View>> waiting = keep(call, views, weigh(views), List.of());
     return CompletableFuture.supplyAsync(
             () -> {
-              List<View> shown = ports.show(views, false);
-              return keep(
-                  call,
-                  new Printed(tagged(resources(shown), call, shown), PortStates.among(views)));
+              call.request().lease().idle(false);
+              List<View> shown = ports.show(waiting.getAndSet(List.of()), false);
+              var printed =
+                  new Printed(tagged(resources(shown), call, shown), PortStates.among(shown));
+              return keep(call, printed, printed.resources.body().length, NO_RESOURCES);
             },
             workers.bulk(call))
         .thenCombineAsync(
@@ -84,18 +92,22 @@ record ChangeAnswers(long cluster, PortStates ports, Workers workers) {
     return Etags.tagged(response, cluster, view.revision(), view.toJson().getBytes(UTF_8));
   }
 
-  /** Holds the printed resources for as long as the client is there to read them. */
-  private static AtomicReference<Printed> keep(Call call, Printed printed) {
-    var kept = new AtomicReference<>(printed);
+  private static long weigh(List<View> views) {
+    return views.stream().mapToLong(view -> VIEW_BYTES + (long) ITEM_BYTES * view.items()).sum();
+  }
+
+  /** Holds and counts a part of the answer for as long as the client is there to read it. */
+  private static <T> AtomicReference<T> keep(Call call, T part, long bytes, T nothing) {
+    var kept = new AtomicReference<>(part);
     Room.Lease lease = call.request().lease();
-    lease.hold(printed.resources.body().length);
+    lease.hold(bytes);
     lease.idle(true);
     call.request()
         .over()
         .thenAccept(
             answered -> {
               if (!answered) {
-                kept.set(NO_RESOURCES);
+                kept.set(nothing);
                 lease.hold(0);
               }
             });

@@ -37,22 +37,20 @@ record Cutoff(String tenant, String name, String reason) {
     return found;
   }
 
-  /** Throws a 409 that lists them, if there are any. */
-  static void refuseAny(List<Cutoff> found) {
-    if (!found.isEmpty()) {
-      Cutoff first = found.getFirst();
-      throw new ApiException(
-          Response.problem(
-              409,
-              "port " + first.tenant + "/" + first.name + " is up, and " + first.reason,
-              Map.of(
-                  "type",
-                  "urn:tern:problem:running",
-                  "title",
-                  "It would cut off running guests",
-                  "cuts_off",
-                  found)));
-    }
+  /** The 409 that lists them. */
+  static ApiException refusal(List<Cutoff> found) {
+    Cutoff first = found.getFirst();
+    return new ApiException(
+        Response.problem(
+            409,
+            "port " + first.tenant + "/" + first.name + " is up, and " + first.reason,
+            Map.of(
+                "type",
+                "urn:tern:problem:running",
+                "title",
+                "It would cut off running guests",
+                "cuts_off",
+                found)));
   }
 
   private static @Nullable String reason(Port old, Port now) {

@@ -36,11 +36,8 @@ record DryRunAnswers(
         .thenCompose(answer -> answer);
   }
 
-  /**
-   * Fails if the change would cut off a running guest. One that is refused anyway passes, since the
-   * log may know it for a retry.
-   */
-  CompletableFuture<Boolean> spare(Call call, List<Operation> ops) {
+  /** The running guests that a change would cut off: none if the log is to refuse it anyway. */
+  CompletableFuture<List<Cutoff>> cutoffs(Call call, List<Operation> ops) {
     return configuration
         .caughtUp()
         .thenCompose(
@@ -51,16 +48,15 @@ record DryRunAnswers(
                     () -> {
                       UpPorts up = configuration.upPorts();
                       try {
-                        Cutoff.refuseAny(
-                            up.switches().isEmpty()
-                                ? List.of()
-                                : Cutoff.of(configuration.dryRun(call, ops), up));
+                        return up.switches().isEmpty()
+                            ? List.of()
+                            : Cutoff.of(configuration.dryRun(call, ops), up);
                       } catch (Refusal refusal) {
                         if (refusal.problem().temporary()) {
                           throw refusal;
                         }
+                        return List.of();
                       }
-                      return true;
                     }));
   }
 

@@ -39,11 +39,11 @@ final class EventFeed {
    */
   record Source(
       GroupHistory history,
-      Predicate<Reach> wanted,
+      Predicate<SavedChange> wanted,
       Function<Reach, CompletableFuture<Boolean>> installed,
       LongSupplier installedThrough) {
     boolean wants(SavedChange change) {
-      return !change.idle() && wanted.test(change.reach());
+      return !change.idle() && wanted.test(change);
     }
   }
 

@@ -71,8 +71,7 @@ record EventRoutes(
     int limit = (int) Math.min(LONGEST_PAGE, call.number("limit", LONGEST_PAGE, 1, Long.MAX_VALUE));
     Duration wait = call.duration("wait", Duration.ZERO);
     Access reader = call.access();
-    Predicate<Reach> wanted =
-        reach -> reader.isOperator() || reach.tenants().contains(reader.key());
+    Predicate<SavedChange> wanted = change -> reader.isOperator() || change.altersFor(reader);
     boolean resources = call.flag("resources");
     var feed =
         new EventFeed(

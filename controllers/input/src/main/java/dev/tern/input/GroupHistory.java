@@ -24,6 +24,12 @@ final class GroupHistory {
   /** One group. */
   record Entry(long group, long appliedNanos, byte[] encoded) {
     List<SavedChange> changes() {
+      List<SavedChange> changes = withTokenActs();
+      changes.removeIf(change -> change.idle() && change.tokenAct() != null);
+      return changes;
+    }
+
+    List<SavedChange> withTokenActs() {
       List<SavedChange> changes = new ArrayList<>();
       for (ByteBuf in = Unpooled.wrappedBuffer(encoded); in.isReadable(); ) {
         changes.add(SavedChange.read(in, group, changes.size()));
@@ -68,6 +74,7 @@ final class GroupHistory {
     for (int i = 0; i < group.changes().size(); i++) {
       SavedChange.write(out, group, i, timeMillis);
     }
+    group.tokenActs().forEach(act -> SavedChange.write(out, act, timeMillis));
   }
 
   private synchronized void add(Entry entry) {

@@ -51,6 +51,7 @@ public final class InputController implements AutoCloseable {
   private final AppliedState state;
   private final Configuration configuration;
   private final Monitor monitor;
+  private final Workers workers;
 
   /**
    * Starts the named input controller, without waiting for its peers.
@@ -68,7 +69,7 @@ public final class InputController implements AutoCloseable {
     }
     Tuning tuning = cluster.tuning();
     var host = new NettyHost(cluster, name);
-    var workers = new Workers(tuning);
+    workers = new Workers(tuning);
     closers.push(host::close);
     closers.push(workers::close);
     try {
@@ -101,7 +102,7 @@ public final class InputController implements AutoCloseable {
               System::nanoTime);
       var meter = new Meter(admission, this::logReady);
       var trail = new AuditTrail(data.resolve("audit"), history, tuning, System::currentTimeMillis);
-      var recent = new RecentGroups(data.resolve("recent"), history);
+      var recent = new RecentGroups(data.resolve("recent"), history, machine::upPorts);
       var migrations = new FinishedMigrations();
       state =
           new AppliedState(
@@ -129,7 +130,7 @@ public final class InputController implements AutoCloseable {
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(configuration, workers.housekeeping());
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
-      var probes = new NodeProbes(cluster, host.tls());
+      var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
       var rollout =
           new LevelRollout(
@@ -186,7 +187,7 @@ public final class InputController implements AutoCloseable {
       new TraceRoutes(configuration, waits, monitor::health, workers).addTo(routes);
       new LagRoutes(configuration, history, installs, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
-      new LogRoutes(log, workers).addTo(routes);
+      new LogRoutes(log).addTo(routes);
       new StatusRoutes(
               cluster, name, state, configuration, monitor, installs, probes, timeline, workers)
           .addTo(routes);
@@ -247,6 +248,10 @@ public final class InputController implements AutoCloseable {
 
   Configuration configuration() {
     return configuration;
+  }
+
+  Workers workers() {
+    return workers;
   }
 
   Routes routes() {

@@ -24,7 +24,7 @@ final class InputMetrics {
   private static final Counter REFUSED =
       Counter.builder()
           .name("tern_input_throttled_total")
-          .help("Requests refused with a 429 before they reached the log, by cause.")
+          .help("Requests refused with a 429, by cause.")
           .labelNames("cause")
           .withoutExemplars()
           .register();
@@ -37,6 +37,7 @@ final class InputMetrics {
   static final CounterDataPoint BACKLOGGED = REFUSED.labelValues("backlog");
   static final CounterDataPoint TURN = REFUSED.labelValues("turn");
   static final CounterDataPoint STALE = REFUSED.labelValues("unread");
+  static final CounterDataPoint KEPT_ANSWERS = REFUSED.labelValues("kept_answers");
   static final Counter DEFERRED =
       Counter.builder()
           .name("tern_input_deferred_total")

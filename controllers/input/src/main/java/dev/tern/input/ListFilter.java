@@ -22,8 +22,10 @@ record ListFilter(
     @Nullable String subnet,
     @Nullable Integer ip,
     @Nullable Long mac,
-    @Nullable String ifaceId) {
-  private static final List<String> FOR_PORTS = List.of("label", "subnet", "ip", "mac", "iface_id");
+    @Nullable String ifaceId,
+    @Nullable String migratingTo) {
+  private static final List<String> FOR_PORTS =
+      List.of("label", "subnet", "ip", "mac", "iface_id", "migrating_to");
 
   static List<String> parameters(Kind kind) {
     return kind == Kind.PORT ? FOR_PORTS : FOR_PORTS.subList(0, 1);
@@ -36,8 +38,10 @@ record ListFilter(
         throw Call.invalid(name, "kind=port with it", kind.toString());
       }
     }
-    if (query.containsKey("iface_id") && !call.access().isOperator()) {
-      throw new Refusal(Problem.Code.FORBIDDEN, "only operators see a port's iface_id");
+    for (String name : List.of("iface_id", "migrating_to")) {
+      if (query.containsKey(name) && !call.access().isOperator()) {
+        throw new Refusal(Problem.Code.FORBIDDEN, "only operators see a port's " + name);
+      }
     }
     return new ListFilter(
         given(
@@ -47,7 +51,8 @@ record ListFilter(
         given(call, "subnet", Literals::name),
         given(call, "ip", Literals::ip),
         given(call, "mac", Literals::mac),
-        given(call, "iface_id", Function.identity()));
+        given(call, "iface_id", Function.identity()),
+        given(call, "migrating_to", Literals::name));
   }
 
   private static <T> @Nullable T given(Call call, String name, Function<String, T> parse) {
@@ -70,6 +75,9 @@ record ListFilter(
     return (ip == null || ip == port.ip())
         && (mac == null || mac == port.mac())
         && (ifaceId == null || ifaceId.equals(port.ifaceId()))
+        && (migratingTo == null
+            || (port.migratingTo() != null
+                && migratingTo.equals(catalog.name(Kind.SWITCH, port.migratingTo().switchKey()))))
         && (subnet == null || subnet.equals(catalog.get(Kind.SUBNET, port.subnet()).name()));
   }
 }

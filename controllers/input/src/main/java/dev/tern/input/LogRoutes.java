@@ -4,27 +4,30 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.OperationParser;
 import dev.tern.consensus.ReplicatedLog;
-import dev.tern.consensus.StateMachine.Image;
 import dev.tern.node.http.Response;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Operators look after the replicated log: its members, their disks, and backups. */
-record LogRoutes(ReplicatedLog<?> log, Workers workers) {
+record LogRoutes(ReplicatedLog<?> log, Semaphore downloads) {
   private static final int MAX_MEMBERS = 9;
+
+  /** Each keeps the state of its moment in memory, as far as that has changed since. */
+  private static final int MOST_BACKUPS = 2;
+
+  LogRoutes(ReplicatedLog<?> log) {
+    this(log, new Semaphore(MOST_BACKUPS));
+  }
 
   void addTo(Routes routes) {
     routes.forOperators("GET /v1/members", _ -> completedFuture(Response.json(log.status())));
     routes.forOperators("PUT /v1/members", this::changeMembers);
     routes.forOperators("POST /v1/members/{name}/trust-disk", this::trustDisk);
-    routes.forOperators(
-        "GET /v1/backup", _ -> log.backUp().thenApplyAsync(LogRoutes::download, workers.bulk()));
+    routes.forOperators("GET /v1/backup", this::backUp);
   }
 
   private CompletableFuture<Response> changeMembers(Call call) {
@@ -51,14 +54,13 @@ record LogRoutes(ReplicatedLog<?> log, Workers workers) {
     return log.trustDisk().thenApply(_ -> Response.json(Map.of("trusted", self)));
   }
 
-  private static Response download(Image backup) {
-    var bytes = new ByteArrayOutputStream();
-    try {
-      backup.writeTo(bytes);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private CompletableFuture<Response> backUp(Call call) {
+    if (!downloads.tryAcquire()) {
+      throw new ApiException(429, "this member is sending " + MOST_BACKUPS + " backups already");
     }
-    return Response.of("application/octet-stream", bytes.toByteArray())
-        .withHeader("Cache-Control", "no-store");
+    call.request().over().thenRun(downloads::release);
+    return log.backUp()
+        .thenApply(
+            image -> Response.download(image::writeTo).withHeader("Cache-Control", "no-store"));
   }
 }

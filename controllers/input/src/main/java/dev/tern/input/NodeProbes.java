@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Expiries;
@@ -7,6 +8,7 @@ import dev.tern.node.Identity;
 import dev.tern.node.Json;
 import dev.tern.node.Member;
 import dev.tern.node.Tls;
+import dev.tern.node.http.AdminRoutes;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.net.http.HttpClient;
@@ -20,6 +22,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,11 +39,13 @@ final class NodeProbes implements AutoCloseable {
   private static final Duration FIRST_PATIENCE = Duration.ofSeconds(2);
 
   private final ClusterFile cluster;
+  private final Supplier<Stream<Resource>> switches;
   private final Instant authorityExpires;
   private final CompletableFuture<HttpClient> http;
   private final Map<String, CompletableFuture<Optional<JsonNode>>> latest = new HashMap<>();
 
-  NodeProbes(ClusterFile cluster, @Nullable Tls tls) {
+  NodeProbes(ClusterFile cluster, @Nullable Tls tls, Supplier<Stream<Resource>> switches) {
+    this.switches = switches;
     this.cluster = cluster;
     this.authorityExpires = tls == null ? Instant.MAX : tls.authorityExpires();
     this.http = CompletableFuture.supplyAsync(() -> client(tls));
@@ -88,17 +94,39 @@ final class NodeProbes implements AutoCloseable {
                                 .put("detail", why)));
   }
 
-  /** A node that has nothing else to say is shown with a certificate that ends soon. */
   private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {
-    JsonNode status = Json.MAPPER.readTree(response.body());
+    return withWarning(
+        Json.MAPPER.readTree(response.body()),
+        response
+            .sslSession()
+            .flatMap(session -> Expiries.warning(member.name(), Identity.of(session).expires())));
+  }
+
+  /** The same for this node, which is not probed. */
+  JsonNode withOwnWarning(String name, JsonNode status) {
+    return withWarning(status, Expiries.warning(name));
+  }
+
+  /** A node that has nothing else to say is shown with the certificates that end soon. */
+  private JsonNode withWarning(JsonNode status, Optional<String> own) {
     if (status instanceof ObjectNode fields && !status.hasNonNull("detail")) {
-      response
-          .sslSession()
-          .flatMap(session -> Expiries.warning(member.name(), Identity.of(session).expires()))
-          .or(() -> Expiries.warning("the authority", authorityExpires))
-          .ifPresent(warning -> fields.put("detail", warning));
+      Stream.of(
+              own.or(() -> Expiries.warning("the authority", authorityExpires)),
+              status.optional(AdminRoutes.EXPIRING_SWITCH).flatMap(this::warnOfSwitch))
+          .flatMap(Optional::stream)
+          .reduce((one, other) -> one + "; " + other)
+          .ifPresent(warnings -> fields.put("detail", warnings));
     }
     return status;
+  }
+
+  private Optional<String> warnOfSwitch(JsonNode reported) {
+    var first = Json.MAPPER.treeToValue(reported, Expiries.OfSwitch.class);
+    return switches
+        .get()
+        .filter(node -> node.key() == first.key())
+        .findAny()
+        .flatMap(node -> Expiries.warning("switch " + node.name(), Instant.parse(first.ends())));
   }
 
   URI address(Member member) {

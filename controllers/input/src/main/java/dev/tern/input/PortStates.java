@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 
 /** Shows whether ports are up, as far as this node has applied the log, and waits. Thread-safe. */
@@ -76,7 +77,9 @@ final class PortStates {
   /** How a change stands once it is installed, and then once the ports that it wrote are up. */
   CompletableFuture<Standing> after(
       CompletableFuture<Standing> installing, Call call, List<View> written, Executor worker) {
-    return CompletableFuture.supplyAsync(() -> among(written), worker)
+    var wanted = new AtomicReference<>(written);
+    call.request().over().thenRun(() -> wanted.set(List.of()));
+    return CompletableFuture.supplyAsync(() -> among(wanted.getAndSet(List.of())), worker)
         .thenCompose(
             ports ->
                 installing.thenComposeAsync(

@@ -1,6 +1,9 @@
 package dev.tern.input;
 
+import dev.tern.config.ResourceName;
+import dev.tern.config.UpPorts;
 import dev.tern.input.GroupHistory.Entry;
+import dev.tern.model.Kind;
 import dev.tern.node.Digests;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
@@ -11,32 +14,41 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the groups that a snapshot takes out of the log, for as long as an event cursor may still
- * wait for them. Each snapshot adds a file with the groups since the last. The files are only a
- * cache: one that is missing, damaged or of another format shortens the {@link GroupHistory}.
+ * Keeps the groups and port events that a snapshot takes out of the log, for as long as an event
+ * cursor may still wait for them. Each snapshot adds a file with those since the last. The files
+ * are only a cache: one that is missing, damaged or of another format shortens the {@link
+ * GroupHistory}.
  */
 final class RecentGroups {
   private static final Logger LOG = LoggerFactory.getLogger(RecentGroups.class);
   private static final int FORMAT = 5;
   private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(70);
 
-  private record Saved(Path file, long last, long appliedNanos) {}
+  private record Saved(Path file, long last, long nanos) {}
+
+  /** Port events up to a number, and the newest group just then. */
+  private record PortEvents(long group, long next, List<UpPorts.Event> events) {}
 
   private final Path folder;
   private final GroupHistory history;
+  private final Supplier<UpPorts> ports;
   private final ArrayDeque<Saved> files = new ArrayDeque<>();
   private volatile long savedThrough;
+  private volatile long savedPortEvents;
 
-  RecentGroups(Path folder, GroupHistory history) {
+  RecentGroups(Path folder, GroupHistory history, Supplier<UpPorts> ports) {
+    this.ports = ports;
     this.folder = folder;
     this.history = history;
   }
@@ -44,11 +56,12 @@ final class RecentGroups {
   /** Starts the history over at the position, with the saved groups that lead up to it. */
   synchronized void restart(Position position) {
     Map<Long, byte[]> found = new HashMap<>();
+    List<PortEvents> portEvents = new ArrayList<>();
     files.clear();
     if (Files.isDirectory(folder)) {
       try (var listing = Files.list(folder)) {
         for (Path file : listing.sorted().toList()) {
-          read(file, position.cluster(), found);
+          read(file, position.cluster(), found, portEvents);
         }
       } catch (IOException e) {
         LOG.warn("cannot read the recent groups: {}", e.toString());
@@ -63,9 +76,23 @@ final class RecentGroups {
       history.add(group, Objects.requireNonNull(found.get(group)));
     }
     savedThrough = position.group();
+    recall(portEvents, before);
   }
 
-  private void read(Path file, long cluster, Map<Long, byte[]> found) throws IOException {
+  /** Older files may be of a lost history, which gave the same numbers to other events. */
+  private void recall(List<PortEvents> saved, long fromGroup) {
+    Map<Long, UpPorts.Event> byNumber = new HashMap<>();
+    for (PortEvents some : saved) {
+      for (int i = 0; some.group >= fromGroup && i < some.events.size(); i++) {
+        byNumber.put(some.next - some.events.size() + i, some.events.get(i));
+      }
+    }
+    ports.get().recall(byNumber);
+    savedPortEvents = ports.get().next();
+  }
+
+  private void read(Path file, long cluster, Map<Long, byte[]> found, List<PortEvents> portEvents)
+      throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int end = bytes.length - Long.BYTES;
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
@@ -80,42 +107,68 @@ final class RecentGroups {
     for (byte[] encoded : Wire.readList(in, Wire::readBytes)) {
       found.put(group++, encoded);
     }
+    if (in.readerIndex() < end) {
+      portEvents.add(
+          new PortEvents(group - 1, in.readLong(), Wire.readList(in, RecentGroups::readEvent)));
+    }
     files.add(new Saved(file, group - 1, history.nanoTime()));
   }
 
-  /** Call on the apply thread. Gives the task that saves the groups so far, on any thread. */
+  /** Call on the apply thread. Gives the task that saves what there is so far, on any thread. */
   Runnable capture(long cluster) {
     List<Entry> entries = history.after(savedThrough);
-    return () -> save(cluster, entries);
+    var portEvents =
+        new PortEvents(history.newest(), ports.get().next(), ports.get().since(savedPortEvents));
+    long nowNanos = history.nanoTime();
+    return () -> save(cluster, entries, portEvents, nowNanos);
   }
 
-  private synchronized void save(long cluster, List<Entry> entries) {
-    if (entries.isEmpty()) {
+  private synchronized void save(
+      long cluster, List<Entry> entries, PortEvents portEvents, long capturedNanos) {
+    if (entries.isEmpty() && portEvents.events.isEmpty()) {
       return;
     }
-    Entry last = entries.getLast();
+    long last = portEvents.group;
     ByteBuf out = Unpooled.buffer().writeInt(FORMAT).writeLong(cluster);
-    out.writeLong(entries.getFirst().group());
+    out.writeLong(last + 1 - entries.size());
     Wire.writeList(out, entries, (to, entry) -> Wire.writeBytes(to, entry.encoded()));
+    Wire.writeList(out.writeLong(portEvents.next), portEvents.events, RecentGroups::writeEvent);
     out.writeLong(Digests.HASH.hashBytesToLong(out.array(), 0, out.writerIndex()));
-    Path file = folder.resolve("%020d-%d".formatted(last.group(), entries.size()));
+    String name = "%020d-%d".formatted(last, entries.size());
+    Path file = folder.resolve(portEvents.events.isEmpty() ? name : name + "-" + portEvents.next);
     try {
       while (!files.isEmpty() && expired(files.getFirst())) {
         Files.deleteIfExists(files.removeFirst().file);
       }
       Files.createDirectories(folder);
-      files.add(new Saved(file, last.group(), last.appliedNanos()));
+      files.add(new Saved(file, last, capturedNanos));
       try (var stream =
           Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.SYNC)) {
         stream.write(out.array(), 0, out.writerIndex());
       }
-      savedThrough = last.group();
+      savedThrough = last;
+      savedPortEvents = portEvents.next;
     } catch (IOException e) {
       LOG.warn("cannot save the recent groups: {}", e.toString());
     }
   }
 
+  private static void writeEvent(ByteBuf out, UpPorts.Event event) {
+    Wire.writeString(
+        out.writeInt(event.switchKey()).writeInt(event.tenantKey()), event.port().tenant());
+    Wire.writeString(out, event.port().name());
+    out.writeBoolean(event.up());
+  }
+
+  private static UpPorts.Event readEvent(ByteBuf in) {
+    return new UpPorts.Event(
+        in.readInt(),
+        in.readInt(),
+        new ResourceName(Kind.PORT, Wire.readString(in), Wire.readString(in)),
+        in.readBoolean());
+  }
+
   private boolean expired(Saved saved) {
-    return saved.last < history.oldest() || history.nanoTime() - saved.appliedNanos > KEPT_NANOS;
+    return saved.last + 1 < history.oldest() || history.nanoTime() - saved.nanos > KEPT_NANOS;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.Catalog;
+import dev.tern.config.Literals;
 import dev.tern.config.ResourceName;
 import dev.tern.config.View;
 import dev.tern.confirm.Installs;
@@ -89,7 +90,7 @@ record ResourceRoutes(
 
   private CompletableFuture<Response> list(Call call, Kind kind) {
     int limit = limit(call);
-    String after = call.request().parameter("after");
+    String after = call.parameter("after", Literals::composed, "");
     return configuration.read(
         call,
         workers.bulk(call),
@@ -110,8 +111,7 @@ record ResourceRoutes(
     if (kind != Kind.PORT) {
       Api.refuseCompute(call.access());
     }
-    String[] after =
-        Objects.requireNonNullElse(call.request().parameter("after"), "").split("/", 2);
+    String[] after = call.parameter("after", Literals::composed, "").split("/", 2);
     var start = new ResourceName(kind, after[0], after.length > 1 ? after[1] : "");
     int limit = limit(call);
     return configuration.read(

@@ -88,7 +88,7 @@ final class Responses {
     return result;
   }
 
-  private static Response problem(Problem problem) {
+  static Response problem(Problem problem) {
     return new Response(
         problem.status(),
         "application/problem+json",

@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.config.Literals;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
 import java.util.ArrayList;
@@ -90,7 +91,7 @@ final class Routes {
       for (int i = 0; i < path.size(); i++) {
         String segment = segments.get(i);
         if (segment.startsWith("{")) {
-          values.put(segment.substring(1, segment.length() - 1), path.get(i));
+          values.put(segment.substring(1, segment.length() - 1), Literals.composed(path.get(i)));
         }
       }
       return values;

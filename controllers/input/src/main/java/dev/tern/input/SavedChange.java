@@ -5,14 +5,17 @@ import dev.tern.config.Altered;
 import dev.tern.config.Change;
 import dev.tern.config.Group;
 import dev.tern.config.Result;
+import dev.tern.config.TokenAct;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
  * One change in the history of groups. Its operations are decoded only on demand, since a tenant's
- * event feed skips most changes.
+ * event feed skips most changes. A group's changes are followed by its {@link TokenAct}s.
  *
  * @param index its place in its group
  * @param idle whether it left everything as it was
@@ -43,6 +46,39 @@ record SavedChange(int index, Reach reach, boolean idle, ByteBuf encoded) {
   Altered altered() {
     ByteBuf in = encoded.duplicate();
     return Altered.read(in.skipBytes(in.readInt()));
+  }
+
+  /** Whether it altered something of a tenant's. Its reach also has those that it only touched. */
+  boolean altersFor(Access tenant) {
+    return reach.tenants().contains(tenant.key())
+        && altered().steps(change().ops()).stream()
+            .anyMatch(step -> step.target().owner().equals(tenant.tenant()));
+  }
+
+  /** What it records, if it is no change. */
+  @Nullable TokenAct tokenAct() {
+    ByteBuf in = encoded.duplicate();
+    var _ = Altered.read(in.skipBytes(in.readInt()));
+    Wire.readVarLong(in);
+    Access caller = Access.read(in);
+    return in.isReadable() ? TokenAct.read(caller, in) : null;
+  }
+
+  /** Writes an idle change with no operations, which is all that an older release sees of it. */
+  static void write(ByteBuf out, TokenAct act, long timeMillis) {
+    Wire.writeVarLong(out, 0);
+    Wire.writeVarLong(out, 0);
+    byte[] change = Wire.toBytes(to -> Change.encode(to, new Change(List.of(), null)));
+    byte[] encoded =
+        Wire.toBytes(
+            to -> {
+              new Altered(0, List.of(), List.of())
+                  .write(to.writeInt(change.length).writeBytes(change));
+              Wire.writeVarLong(to, timeMillis);
+              act.caller().write(to);
+              act.write(to);
+            });
+    out.writeBoolean(true).writeInt(encoded.length).writeBytes(encoded);
   }
 
   static void write(ByteBuf out, Group group, int index, long timeMillis) {

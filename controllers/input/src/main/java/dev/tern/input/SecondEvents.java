@@ -43,7 +43,7 @@ final class SecondEvents {
 
   /** Asks how they stand. Call {@link #tell} once the answers have come. */
   List<CompletableFuture<Boolean>> ask(EventFeed.Source source) {
-    for (Place place : listed) {
+    for (Place place : List.copyOf(listed)) {
       Entry entry = source.history().find(place.group());
       if (entry == null) {
         askedOfList.add(forgotten(place, source));
@@ -51,7 +51,13 @@ final class SecondEvents {
         entry.changes().stream()
             .skip(place.index())
             .limit(1)
-            .forEach(change -> askedOfList.add(ask(change, source)));
+            .forEach(
+                change -> {
+                  var _ =
+                      source.wants(change)
+                          ? askedOfList.add(ask(change, source))
+                          : listed.remove(place);
+                });
       }
     }
     if (hasRun()) {

@@ -132,7 +132,7 @@ record StatusRoutes(
   private Status assemble(
       Map<String, JsonNode> reports, InstallStatus heard, Int2LongMap overdue, long askedAt) {
     Monitor.Own own = monitor.own();
-    reports.put(name, Json.MAPPER.valueToTree(own));
+    reports.put(name, probes.withOwnWarning(name, Json.MAPPER.valueToTree(own)));
     List<JsonNode> inputs =
         cluster.inputs().stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
     List<JsonNode> serving = inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();

@@ -13,7 +13,7 @@ import java.util.function.LongFunction;
 
 /**
  * Takes a change through the log until it has its lasting result. Meanwhile only its bytes are
- * kept. An acceptance completes on the apply thread, and a refusal never does.
+ * kept. An acceptance may complete on the apply thread, and a refusal never does.
  */
 record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
   /** Runs a try in its turn. */
@@ -23,17 +23,36 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */
   CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
-    var plain = new Command.Submit(call.caller(), change);
-    Conditions conditions = call.request().conditions();
-    Command command =
-        conditions.any() ? new Command.Conditional(Etags.precondition(conditions), plain) : plain;
+    Command command = command(call, change);
     byte[] bytes = command.encode();
     return gate.pass(configuration.prepare(command, bytes, wide))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
   }
 
+  static Command command(Call call, Change change) {
+    var plain = new Command.Submit(call.caller(), change);
+    Conditions conditions = call.request().conditions();
+    return conditions.any()
+        ? new Command.Conditional(Etags.precondition(conditions), plain)
+        : plain;
+  }
+
+  private static Change changeIn(Command command) {
+    return (command instanceof Command.Conditional conditional
+            ? conditional.submit()
+            : (Command.Submit) command)
+        .change();
+  }
+
   /** A change that lacks only word of the switches' progress gets that word and a second try. */
   private CompletableFuture<Result> tryAgain(Call call, byte[] bytes, Problem problem) {
+    if (problem.code() == Problem.Code.KEY_REUSED) {
+      return new EarlierAnswers(configuration, workers)
+          .atLowerLevels(call, changeIn(Command.decode(bytes)), new Result.Refused(problem));
+    }
+    if (problem.code() == Problem.Code.OVERLOADED) {
+      return refuseUntilRoom(call, problem);
+    }
     if (problem.code() != Problem.Code.UNSETTLED) {
       return explain(call, bytes, problem);
     }
@@ -45,6 +64,18 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
         .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
   }
 
+  /** The caller's room for kept answers is full, and will be for up to ten minutes. */
+  private CompletableFuture<Result> refuseUntilRoom(Call call, Problem problem) {
+    InputMetrics.KEPT_ANSWERS.inc();
+    return configuration
+        .peek(machine -> machine.untilRoomForAnswers(call.access()))
+        .thenApplyAsync(
+            until -> {
+              throw new ApiException(Responses.problem(problem).retryAfter(until.get().toNanos()));
+            },
+            workers.bulk(call));
+  }
+
   /**
    * Suggests a name in place of a missing one. The log has left an idempotency key unused for that,
    * and now records the whole answer, unless a twin of this request got there first.
@@ -54,11 +85,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
       return completedFuture(new Result.Refused(problem));
     }
     Command refused = Command.decode(bytes);
-    Change change =
-        (refused instanceof Command.Conditional conditional
-                ? conditional.submit()
-                : (Command.Submit) refused)
-            .change();
+    Change change = changeIn(refused);
     Problem explained = configuration.current().explain(call.access(), problem, change.ops());
     return change.idempotencyKey() == null
         ? completedFuture(new Result.Refused(explained))

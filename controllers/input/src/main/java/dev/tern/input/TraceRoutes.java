@@ -4,6 +4,7 @@ import dev.tern.config.Catalog;
 import dev.tern.config.Literals;
 import dev.tern.config.ResourceName;
 import dev.tern.input.InstallWaits.Standing;
+import dev.tern.model.Addresses;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.SecurityGroup;
@@ -69,6 +70,7 @@ record TraceRoutes(
     Trace trace =
         Tracer.trace(
             catalog.resourcesOf(tenant), key -> catalog.get(Kind.SWITCH, key).name(), probe);
+    trace = unlessNamesake(call, catalog, trace);
     List<String> down =
         Stream.of(probe.from().name(), trace.port())
             .filter(Objects::nonNull)
@@ -105,6 +107,22 @@ record TraceRoutes(
                 call.access().isOperator() ? trace : trace.withoutPlacement())));
   }
 
+  /** Two networks may use one address, and a packet for it reaches the port in the sender's. */
+  private static Trace unlessNamesake(Call call, Catalog catalog, Trace trace) {
+    String to = call.parameter("to", Literals::composed, "");
+    String reached = trace.port();
+    if (reached == null || reached.equals(to) || ADDRESS_LIKE.matcher(to).matches()) {
+      return trace;
+    }
+    int ip = port(call, catalog, to).ip();
+    String reason =
+        "nothing reaches %s: from here, its address %s is that of %s"
+            .formatted(to, Addresses.ip(ip), reached);
+    return port(call, catalog, reached).ip() == ip
+        ? new Trace(Trace.DROPPED, null, reason, trace.steps(), null)
+        : trace;
+  }
+
   private static Response answer(Call call, Traced traced, Standing standing) {
     return Responses.merge(
         Responses.object(
@@ -116,7 +134,7 @@ record TraceRoutes(
 
   private static Probe probe(Call call, Catalog catalog) {
     Port from = port(call, catalog, call.variable("name"));
-    String to = call.parameter("to", Function.identity(), "");
+    String to = call.parameter("to", Literals::composed, "");
     if (to.isEmpty()) {
       throw Call.invalid("to", "a port's name or an IPv4 address", to);
     }

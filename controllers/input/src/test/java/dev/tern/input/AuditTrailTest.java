@@ -130,4 +130,24 @@ class AuditTrailTest {
                     + "646064602a310532810c0656100d6400000f5f00da"));
     assertThat(names(search(start(), "t5", 0, new Place(0, 0), 10))).containsExactly("t5");
   }
+
+  @Test
+  void aGapStartsAtTheLastTimeOfTheLogThoughThatChangeAlteredNothing() throws IOException {
+    AuditTrail trail = start();
+    change(10);
+    trail.sync();
+    groups.timeMillis = 15;
+    groups.add("t10");
+    groups.timeMillis = 25;
+    trail.sync();
+    change(20);
+    groups.history.restart(3);
+    groups.timeMillis = 28;
+    trail.sync();
+    change(26);
+    groups.history.restart(4);
+    change(30);
+    assertThat(names(all(trail))).containsExactly("t10", "t30");
+    assertThat(all(trail).gaps).containsExactly(new Gap(15, 28), new Gap(15, 30));
+  }
 }

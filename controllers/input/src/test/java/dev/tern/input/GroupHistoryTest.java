@@ -3,6 +3,7 @@ package dev.tern.input;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.config.ConfigMachine;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,14 +20,14 @@ class GroupHistoryTest {
       throws IOException {
     var now = new AtomicLong();
     var groups = new Groups(1 << 20, now::get);
-    var recent = new RecentGroups(dir, groups.history);
+    var recent = new RecentGroups(dir, groups.history, new ConfigMachine()::upPorts);
     for (int group = 1; group <= 8; group++) {
       now.addAndGet(TimeUnit.SECONDS.toNanos(20));
       groups.add("t" + group);
       recent.capture(1).run();
     }
     var history = new GroupHistory(1 << 20, now::get);
-    var restarted = new RecentGroups(dir, history);
+    var restarted = new RecentGroups(dir, history, new ConfigMachine()::upPorts);
     restarted.restart(new Position(1, 7, 0));
     assertThat(history.after(0))
         .flatMap(GroupHistory.Entry::changes)

@@ -4,10 +4,13 @@ import static dev.tern.input.CheckedApi.put;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.config.Caller;
 import dev.tern.input.CheckedApi.Reply;
 import dev.tern.launcher.Waiting;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -144,5 +148,44 @@ class HeldBytesTest {
     JsonNode timedOut = api.send("POST", "/v1/changes?wait=installed&timeout=10ms", body).ok();
     assertThat(timedOut.get("installed").asBoolean()).isFalse();
     assertThat(timedOut.get("resources")).hasSize(COUNT);
+  }
+
+  @Test
+  void answersThatWaitToBePrintedAreCountedAndDroppedWhenTheirClientsLeave() throws IOException {
+    String body =
+        CheckedApi.body(
+            IntStream.range(0, COUNT)
+                .mapToObj(i -> put("security_group", "big/g" + i, "").replace("put", "patch"))
+                .toArray(String[]::new));
+    var access = inputs.controller(0).configuration().accessOf(Caller.Token.of(big.token()));
+    var busy = new CompletableFuture<Void>();
+    inputs
+        .controller(0)
+        .workers()
+        .bulk(new Call(null, null, access, Map.of(), null))
+        .execute(busy::join);
+    try {
+      for (int i = 0; i < 5; i++) {
+        sendAndReadNothing("POST /v1/changes", body.replace('\'', '"'));
+      }
+      assertThat(Waiting.until(Duration.ofSeconds(20), () -> held() > 4 * MIB)).isTrue();
+      leave();
+    } finally {
+      busy.complete(null);
+    }
+  }
+
+  @Test
+  void aBackupIsSentAsItIsWritten() throws IOException {
+    for (int i = 0; i < 5; i++) {
+      var link =
+          (HttpURLConnection)
+              api.base().resolve("/v1/backup").toURL().openConnection(Proxy.NO_PROXY);
+      link.setRequestProperty("Authorization", "Bearer " + api.token());
+      assertThat(link.getHeaderField("Transfer-Encoding")).isEqualTo("chunked");
+      try (var in = link.getInputStream()) {
+        assertThat(in.readAllBytes()).hasSizeGreaterThan(COUNT * 1000);
+      }
+    }
   }
 }

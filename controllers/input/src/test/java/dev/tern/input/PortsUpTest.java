@@ -182,6 +182,31 @@ class PortsUpTest {
   }
 
   @Test
+  void aRetryGetsItsFirstAnswerThoughThePortHasComeUpSince() {
+    addSwitches(2);
+    api.addTenant("acme");
+    String port = "/v1/tenants/acme/ports/a";
+    String unbind = "{'switch': null}";
+    api.send("PUT", port, "{" + ON_0 + "}").ok();
+    JsonNode first =
+        api.send("PATCH", port + "?spare_running", unbind, "Idempotency-Key", "k").ok();
+    api.send("PUT", port, "{" + ON_0 + "}").ok();
+    chassis.plugAll();
+    assertThat(api.get(port + "?wait=up&timeout=60s").ok().get("up").asBoolean()).isTrue();
+
+    JsonNode again =
+        api.send("PATCH", port + "?spare_running", unbind, "Idempotency-Key", "k").ok();
+    assertThat(again.get("group")).isEqualTo(first.get("group"));
+    assertThat(api.get(port).ok().get("up").asBoolean()).isTrue();
+    assertThat(
+            api.send("PATCH", port + "?spare_running", unbind, "Idempotency-Key", "new")
+                .expect(409)
+                .get("cuts_off"))
+        .hasSize(1);
+    api.send("PATCH", port, unbind, "Idempotency-Key", "new").ok();
+  }
+
+  @Test
   void oneControllerThatHearsIsEnoughForAll() {
     addSwitches(1);
     api.addTenant("acme");

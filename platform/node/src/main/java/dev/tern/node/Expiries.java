@@ -16,6 +16,11 @@ public final class Expiries {
   private static final Logger LOG = LoggerFactory.getLogger(Expiries.class);
   private static final Map<String, Instant> BY_HOLDER = new ConcurrentHashMap<>();
 
+  private static final Map<String, Integer> SWITCH_KEYS = new ConcurrentHashMap<>();
+
+  /** The end of a switch's certificate. It has no name, since anyone may read a node's status. */
+  public record OfSwitch(int key, String ends) {}
+
   static {
     GaugeWithCallback.builder()
         .name("tern_certificate_expiry_timestamp_seconds")
@@ -39,7 +44,26 @@ public final class Expiries {
     }
   }
 
+  /** The same for a switch's. */
+  public static void watch(String holder, Instant end, int switchKey) {
+    SWITCH_KEYS.put(holder, switchKey);
+    watch(holder, end);
+  }
+
+  /** The connected switch whose certificate ends first, if that is soon. */
+  public static Optional<OfSwitch> firstOfSwitches() {
+    return BY_HOLDER.entrySet().stream()
+        .filter(each -> SWITCH_KEYS.containsKey(each.getKey()))
+        .min(Map.Entry.comparingByValue())
+        .filter(first -> warning(first.getKey(), first.getValue()).isPresent())
+        .map(
+            first ->
+                new OfSwitch(
+                    SWITCH_KEYS.getOrDefault(first.getKey(), 0), first.getValue().toString()));
+  }
+
   public static void forget(String holder) {
+    SWITCH_KEYS.remove(holder);
     BY_HOLDER.remove(holder);
   }
 
@@ -49,6 +73,11 @@ public final class Expiries {
         .min(Map.Entry.comparingByValue())
         .flatMap(first -> warning(first.getKey(), first.getValue()))
         .ifPresent(LOG::warn);
+  }
+
+  /** The warning about one that is in use here, if it ends soon. */
+  public static Optional<String> warning(String holder) {
+    return Optional.ofNullable(BY_HOLDER.get(holder)).flatMap(end -> warning(holder, end));
   }
 
   /** What to tell an operator, if the certificate has ended or soon will. */

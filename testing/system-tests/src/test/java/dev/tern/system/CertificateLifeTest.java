@@ -48,8 +48,14 @@ class CertificateLifeTest {
     List<Node> logical = cluster.select("logical-0");
     shorten("logical-0", 5);
     shorten("hv-0", 3);
-    cluster.chaos().restart(cluster.select("logical-0", "hv-0"));
+    shorten("input-0", 5);
+    cluster.chaos().restart(cluster.select("logical-0", "hv-0", "input-0"));
     awaitStatus("the certificate of logical-0 expires on");
+    awaitStatus("the certificate of switch hv-0 expires on");
+    try (var first = new TernClient(cluster.local().access().only(0), LIMIT)) {
+      assertThat(first.get("/v1/status").toString())
+          .contains("the certificate of input-0 expires on");
+    }
     assertThat(daysLeft(logical)).isEqualTo(4);
     assertThat(Waiting.until(LIMIT, () -> daysLeft(cluster.select("chassis-0")) == 2)).isTrue();
     assertThat(Path.of(cluster.select("chassis-0").getFirst().output()))

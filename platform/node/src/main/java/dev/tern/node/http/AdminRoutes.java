@@ -1,5 +1,6 @@
 package dev.tern.node.http;
 
+import dev.tern.node.Expiries;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
@@ -24,6 +25,9 @@ public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements 
   /** The member of {@code /status} that gives the highest {@link FeatureLevel} of this release. */
   public static final String TOP_LEVEL = "top_feature_level";
 
+  /** The member of {@code /status} that gives an {@link Expiries.OfSwitch}, if there is one. */
+  public static final String EXPIRING_SWITCH = "expiring_switch";
+
   /** These are answered even on a connection for which there is no room. */
   static final Set<String> PATHS = Set.of("/metrics", "/healthz", "/readyz", "/status");
 
@@ -39,13 +43,15 @@ public record AdminRoutes(BooleanSupplier ready, Supplier<?> status) implements 
           case "/healthz" -> Response.text(200, "alive");
           case "/readyz" ->
               ready.getAsBoolean() ? Response.text(200, "ready") : Response.text(503, "not ready");
-          case "/status" ->
-              Response.json(
-                  Json.MAPPER
-                      .<ObjectNode>valueToTree(status.get())
-                      .put(TOP_LEVEL, FeatureLevel.TOP));
+          case "/status" -> Response.json(report());
           default -> Response.problem(404, "there is nothing at " + request.path());
         });
+  }
+
+  private ObjectNode report() {
+    ObjectNode report = Json.MAPPER.valueToTree(status.get());
+    Expiries.firstOfSwitches().ifPresent(first -> report.putPOJO(EXPIRING_SWITCH, first));
+    return report.put(TOP_LEVEL, FeatureLevel.TOP);
   }
 
   private static Response metrics() {

@@ -84,12 +84,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> idleTimer;
   private long activeNanos = System.nanoTime();
 
+  /** How long requests have been served with another always waiting behind. */
+  private long servingNanos;
+
   /** The request that has no answer yet. While null, what is left of a refused body is dropped. */
   private @Nullable Request current;
 
   private byte[] body = EMPTY;
   private int bodyLength;
   private boolean keepAlive;
+  private boolean knowsChunks;
   private boolean answered;
 
   /** How many requests begin among the held messages. */
@@ -283,8 +287,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void begin(HttpRequest request) {
-    activeNanos = System.nanoTime();
-    keepAlive = request.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(request);
+    long restedNanos = System.nanoTime() - activeNanos;
+    activeNanos += restedNanos;
+    knowsChunks = request.protocolVersion().isKeepAliveDefault();
+    keepAlive = knowsChunks && HttpUtil.isKeepAlive(request);
     keepAlive &= slot != null;
     if (slot == null && !AdminRoutes.PATHS.contains(request.uri())) {
       refuseAndClose(
@@ -293,7 +299,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Request parsed;
     try {
-      parsed = parse(request);
+      parsed = parse(request, unreadNanos(restedNanos));
     } catch (IllegalArgumentException e) {
       refuseAndClose(Response.problem(400, String.valueOf(e.getMessage())));
       return;
@@ -312,8 +318,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** Time behind the client's own earlier requests does not count: the server was not late. */
+  private long unreadNanos(long restedNanos) {
+    long sinceArrival = UnreadTime.nanos(channel, !answered, activeNanos);
+    if (sinceArrival <= restedNanos) {
+      servingNanos = 0;
+    }
+    return Math.max(Math.min(sinceArrival, restedNanos), sinceArrival - servingNanos);
+  }
+
   /** Throws {@link IllegalArgumentException} with a message for the client. */
-  private Request parse(HttpRequest request) {
+  private Request parse(HttpRequest request, long unreadNanos) {
     Target target = Target.of(request.uri());
     return new Request(
         request.method().name(),
@@ -324,7 +339,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         new AtomicReference<>(EMPTY),
         room.lease(lease -> onOwnThread(() -> evict(lease))),
         activeNanos,
-        UnreadTime.nanos(channel, !answered, activeNanos),
+        unreadNanos,
         channel.eventLoop(),
         new CompletableFuture<>());
   }
@@ -450,7 +465,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void deliver(Request request, Response response) {
-    if (isCurrent(request.lease())) {
+    Response.Source source = response.source();
+    if (isCurrent(request.lease()) && source != null && !request.method().equals("HEAD")) {
+      count(response);
+      closing = true;
+      request.lease().end();
+      new Download(channel, knowsChunks, limits.idle())
+          .start(response, source, () -> request.over().complete(true));
+    } else if (isCurrent(request.lease())) {
       finish(response);
       resume();
     } else if (!isSending(request.lease())) {
@@ -495,10 +517,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     forgetRequest(true);
     answered = true;
     ByteBuf message = ResponseBytes.of(channel.alloc(), response, !head, !keepAlive);
-    BY_STATUS
-        .computeIfAbsent(response.status(), code -> RESPONSES.labelValues(code.toString()))
-        .inc();
-    activeNanos = System.nanoTime();
+    count(response);
+    long nowNanos = System.nanoTime();
+    servingNanos += nowNanos - activeNanos;
+    activeNanos = nowNanos;
     // Writing may make the channel writable again, which must not begin the next request yet.
     paused = true;
     ChannelFuture written = channel.writeAndFlush(message);
@@ -513,6 +535,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       lastAnswer = written;
       closeAfterBody(written);
     }
+  }
+
+  private static void count(Response response) {
+    BY_STATUS
+        .computeIfAbsent(response.status(), code -> RESPONSES.labelValues(code.toString()))
+        .inc();
   }
 
   private void holdUntil(ChannelFuture written, Room.Lease lease) {

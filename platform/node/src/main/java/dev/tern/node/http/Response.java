@@ -4,13 +4,39 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.node.Json;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One whole HTTP response. */
-public record Response(int status, String contentType, Map<String, String> headers, byte[] body) {
+/**
+ * One whole HTTP response.
+ *
+ * @param source if there is one, it writes the body, as fast as the client reads
+ */
+public record Response(
+    int status,
+    String contentType,
+    Map<String, String> headers,
+    byte[] body,
+    @Nullable Source source) {
   public static final String JSON = "application/json";
+
+  /** A body that is too long to keep in memory. It is written on a thread of its own. */
+  public interface Source {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  public Response(int status, String contentType, Map<String, String> headers, byte[] body) {
+    this(status, contentType, headers, body, null);
+  }
+
+  /** The request is {@link Request#over} only once the source has ended. */
+  public static Response download(Source source) {
+    return new Response(200, "application/octet-stream", Map.of(), new byte[0], source);
+  }
 
   public static Response of(String contentType, byte[] body) {
     return new Response(200, contentType, Map.of(), body);
@@ -56,6 +82,6 @@ public record Response(int status, String contentType, Map<String, String> heade
   public Response withHeader(String name, String value) {
     var all = new LinkedHashMap<>(headers);
     all.put(name, value);
-    return new Response(status, contentType, all, body);
+    return new Response(status, contentType, all, body, source);
   }
 }

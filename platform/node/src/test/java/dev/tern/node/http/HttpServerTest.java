@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
@@ -33,6 +34,7 @@ class HttpServerTest {
   private final BlockingQueue<Consumer<Response>> parked = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> unblocked = new CompletableFuture<>();
   private volatile Request latest;
+  private volatile Response.Source source;
   private final RequestHandler handler =
       new RequestHandler() {
         @Override
@@ -51,6 +53,7 @@ class HttpServerTest {
             case "/soon" ->
                 request.thread().execute(() -> respond.accept(Response.text(200, "soon")));
             case "/long" -> respond.accept(Response.of("text/plain", new byte[1 << 20]));
+            case "/download" -> respond.accept(Response.download(source));
             case "/throw" -> throw new IllegalStateException("a secret");
             default ->
                 respond.accept(Response.text(200, request.path() + "=" + request.body().length));
@@ -372,5 +375,55 @@ class HttpServerTest {
   @Test
   void refusesAUrlThatIsNotUtf8() throws Exception {
     assertThat(answers(send(LAST.replace("last", "?q=z%FCrich")))).contains("1.1 400", "UTF-8");
+  }
+
+  @Test
+  void aDownloadIsWrittenOnlyAsFastAsItIsReadAndEndsWhenItsClientLeaves() throws Exception {
+    var written = new AtomicLong();
+    var ended = new CompletableFuture<IOException>();
+    source =
+        out -> {
+          try {
+            while (written.addAndGet(1 << 16) < 1 << 30) {
+              out.write(new byte[1 << 16]);
+            }
+          } catch (IOException e) {
+            ended.complete(e);
+            throw e;
+          }
+        };
+    try (Socket socket = send("GET /download HTTP/1.1\r\n\r\n")) {
+      assertThat(socket.getInputStream().readNBytes(1 << 20)).hasSize(1 << 20);
+      Thread.sleep(300);
+      assertThat(written).hasValueLessThan(64 << 20);
+      assertThat(latest.over()).isNotDone();
+    }
+    assertThat(ended.get()).hasMessageContaining("left");
+  }
+
+  @Test
+  void onlyAWholeDownloadHasItsLastChunk() throws Exception {
+    source = out -> out.write("whole".getBytes(UTF_8));
+    assertThat(answers(send("GET /download HTTP/1.1\r\n\r\n")))
+        .endsWith("\r\n\r\n5\r\nwhole\r\n0\r\n\r\n");
+    assertThat(answers(send("GET /download HTTP/1.0\r\n\r\n"))).endsWith("\r\n\r\nwhole");
+    source =
+        out -> {
+          out.write(new byte[1 << 20]);
+          throw new IOException("broken");
+        };
+    assertThat(answers(send("GET /download HTTP/1.1\r\n\r\n"))).doesNotEndWith("0\r\n\r\n");
+  }
+
+  @Test
+  void aRequestBehindAWaitOfItsOwnClientWasNotReadLate() throws Exception {
+    Socket socket = send(post("/park", 0) + post("/soon", 0) + LAST);
+    Consumer<Response> first = parked.take();
+    long parkedAfterNanos = latest.unreadNanos();
+    Thread.sleep(1000);
+    first.accept(Response.text(200, "first"));
+    assertThat(answers(socket)).contains("/last=0");
+    assertThat(latest.unreadNanos() - parkedAfterNanos)
+        .isLessThan(Duration.ofMillis(500).toNanos());
   }
 }

@@ -1,0 +1,146 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import dev.tern.config.ConfigMachine;
+import dev.tern.config.OperationParser;
+import dev.tern.config.Problem;
+import dev.tern.config.Result;
+import dev.tern.consensus.Outcome;
+import dev.tern.consensus.ReplicatedLog;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.Tuning;
+import dev.tern.node.http.Conditions;
+import dev.tern.node.http.Request;
+import dev.tern.node.http.Response;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Retries, with a real state machine behind a log that applies each command at once. */
+class SubmitterTest {
+  private final ConfigMachine machine = new ConfigMachine();
+  private final Workers workers = new Workers(new Tuning(Map.of()));
+  private final Configuration configuration = new Configuration(machine, log());
+  private Caller caller = Caller.OPERATOR;
+  private long timeMillis;
+
+  @AfterEach
+  void stop() {
+    workers.close();
+  }
+
+  @SuppressWarnings("unchecked")
+  private ReplicatedLog<Result> log() {
+    return (ReplicatedLog<Result>)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ReplicatedLog.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("applyThread")) {
+                return (Executor) Runnable::run;
+              }
+              var done = (Consumer<Outcome<Result>>) arguments[2];
+              done.accept(new Outcome.Applied<>(apply((byte[]) arguments[0])));
+              return null;
+            });
+  }
+
+  private Result apply(byte[] command) {
+    return machine.apply(timeMillis, List.of(command)).results().getFirst();
+  }
+
+  private Result send(String key, String... ops) {
+    var asked = OperationParser.change(CheckedApi.body(ops).replace('\'', '"').getBytes(UTF_8));
+    var none = new Conditions(null, null);
+    var request = new Request("POST", "/", Map.of(), null, none, null, null, 0, 0, null, null);
+    var call = new Call(request, caller, machine.accessOf(caller), Map.of(), null);
+    return new Submitter(configuration, null, workers, save -> save.apply(0))
+        .submit(call, new Change(machine.levels().fit(asked), key), false)
+        .join();
+  }
+
+  private static String group(String verb, String more) {
+    return put("security_group", "t/g", more).replace("'put'", "'" + verb + "'");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 5, put", "4, 6, put", "4, 6, delete", "5, 6, delete"})
+  void aRetryAfterTheLevelHasRisenGetsTheFirstAnswer(int from, int to, String verb) {
+    machine.takeId(1);
+    var _ = machine.begin(from);
+    send(null, put("tenant", "t", ""), group("put", ""));
+    var first = (Result.Accepted) send("key", group(verb, "'revision': 1"));
+    apply(new Command.RaiseLevel(to).encode());
+    send(null, group("put", "'rules': [{'direction': 'egress'}]"));
+
+    var retried = (Result.Accepted) send("key", group(verb, "'revision': 1"));
+    assertThat(retried.group()).isEqualTo(first.group());
+    assertKeyReused(send("key", put("network", "t/other", "'revision': 1")));
+  }
+
+  @Test
+  void atOneLevelAnAddedRevisionMakesAnotherRequest() {
+    machine.found(1);
+    send(null, put("tenant", "t", ""));
+    send("key", group("put", ""));
+    assertKeyReused(send("key", group("put", "'revision': 1")));
+  }
+
+  private static void assertKeyReused(Result result) {
+    assertThat(((Result.Refused) result).problem().code()).isEqualTo(Problem.Code.KEY_REUSED);
+  }
+
+  @Test
+  void aFullRoomSaysWhenItWillTakeANewKey() {
+    machine.found(1);
+    send(null, put("tenant", "t", ""));
+    send(null, networks(0, "'description': '" + "d".repeat(250) + "'"));
+    var token = Caller.Token.of("secret");
+    apply(new Command.IssueToken("t", token).encode());
+    caller = token;
+    Throwable refusal = null;
+    double counted = InputMetrics.KEPT_ANSWERS.get();
+    for (int turn = 1; refusal == null && turn < 100; turn++) {
+      timeMillis += 1000;
+      String[] ops = networks(turn, "'mtu': " + (1000 + turn));
+      String key = "key-" + turn;
+      refusal = catchThrowable(() -> send(key, ops));
+    }
+    Response full = Responses.failure(refusal);
+    assertThat(full.status()).isEqualTo(429);
+    assertThat(InputMetrics.KEPT_ANSWERS.get()).isEqualTo(counted + 1);
+
+    idle(Long.parseLong(full.headers().get("Retry-After")) - 2);
+    assertThat(catchThrowable(() -> send("next", group("put", "")))).isNotNull();
+    idle(2);
+    assertThat(send("next", group("put", ""))).isInstanceOf(Result.Accepted.class);
+  }
+
+  private static String[] networks(int turn, String fields) {
+    return IntStream.range(0, 4000)
+        .mapToObj(i -> put("network", "t/n" + i, fields))
+        .map(op -> turn == 0 ? op : op.replace("'put'", "'patch'"))
+        .toArray(String[]::new);
+  }
+
+  private void idle(long seconds) {
+    for (long i = 0; i < seconds; i++) {
+      timeMillis += 1000;
+      apply(new Command.RaiseLevel(FeatureLevel.TOP).encode());
+    }
+  }
+}

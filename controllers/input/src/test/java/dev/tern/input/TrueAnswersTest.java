@@ -1,0 +1,174 @@
+package dev.tern.input;
+
+import static dev.tern.input.CheckedApi.put;
+import static dev.tern.input.CheckedApi.strings;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Caller;
+import dev.tern.config.Change;
+import dev.tern.config.Command;
+import dev.tern.config.OperationParser;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
+
+/** What is printed is taken back, and events, hints, traces and the trail say what is so. */
+@Timeout(120)
+class TrueAnswersTest {
+  private static Inputs inputs;
+  private static CheckedApi api;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) {
+    inputs = new Inputs(dir, 1, Map.of());
+    api = inputs.api(0);
+    String fields =
+        "'address': 'tcp:127.0.0.1:2', 'datapath_id': '00000000000000bb', 'tunnel_ip': '192.168.0.2'";
+    api.change("", put("switch", "hv-0", fields)).ok();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    inputs.close();
+  }
+
+  private static String escaped(String name) {
+    return URLEncoder.encode(name, UTF_8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e\u0301", "\u0958", "\ufb2c", "\u212b", "\ud801\udc00"})
+  void aNameWorksAsItWasTypedAndAsItIsShown(String letter) {
+    String typed = letter.repeat(128);
+    String tenant = "/v1/tenants/" + escaped(letter);
+    api.send("PUT", tenant, "").ok();
+    String path = tenant + "/networks/" + escaped(typed);
+    String shown = api.send("PUT", path, "").ok().at("/resources/0/name").asString();
+    api.send("PUT", path, api.get(path).ok().toString()).ok();
+    assertThat(api.get(tenant + "/networks?after=" + escaped(typed)).ok().get("items")).isEmpty();
+    api.send("DELETE", tenant + "/networks/" + escaped(shown), "").ok();
+    api.send("PUT", path + "x", "").expect(400);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"224.0.0.18/32", "0.0.0.0/32", "10.0.9.9/32"})
+  void anAddressPairIsWrittenBackAsItWasRead(String range) {
+    api.addTenant("pairs");
+    String path = "/v1/tenants/pairs/ports/p";
+    api.send("PUT", path, "{'subnet': 'web', 'allowed_address_pairs': [{'ip': '" + range + "'}]}")
+        .ok();
+    JsonNode read = api.get(path).ok();
+    assertThat(api.send("PUT", path, read.toString()).ok().at("/resources/0")).isEqualTo(read);
+  }
+
+  @Test
+  void aTenantGetsNoEventOfAChangeThatAltersOnlyOthers() {
+    api.addTenant("quiet");
+    api.addTenant("busy");
+    CheckedApi quiet = api.as(api.issueToken("quiet"));
+    long from =
+        api.change("", put("network", "quiet/net", ""), put("network", "busy/new", ""))
+            .ok()
+            .get("group")
+            .asLong();
+    api.change("", put("network", "quiet/own", "")).ok();
+    JsonNode events = quiet.get("/v1/events?wait=30s&from=" + from).ok().get("events");
+    assertThat(strings(events, "/ops/0/name")).containsExactly("own");
+  }
+
+  @Test
+  void onlyAnOperatorIsToldWhichExternalNetworkItMayHaveMeant() {
+    api.addTenant("curious");
+    String fields = "'cidr': '192.0.2.0/24', 'gateway_ip': '192.0.2.1', 'switches': ['hv-0']";
+    api.change("", put("external_network", "backbone-7", fields)).ok();
+    String router = put("router", "curious/r", "'external_network': 'backbone-1'");
+    assertThat(api.change("", router).expect(404).toString()).contains("backbone-7");
+    assertThat(api.as(api.issueToken("curious")).change("", router).expect(404).toString())
+        .doesNotContain("backbone-7");
+  }
+
+  @Test
+  void aTraceToAPortIsNotDeliveredToAnotherOfItsAddress() {
+    api.addTenant("twins");
+    api.change(
+            "",
+            put("network", "twins/far", ""),
+            put("subnet", "twins/far", "'network': 'far', 'cidr': '10.0.0.0/16'"),
+            put("port", "twins/a", "'filtered': false, 'subnet': 'web', 'switch': 'hv-0'"),
+            put(
+                "port",
+                "twins/near",
+                "'filtered': false, 'subnet': 'web', 'switch': 'hv-0', 'ip': '10.0.0.9'"),
+            put("port", "twins/far", "'subnet': 'far', 'switch': 'hv-0', 'ip': '10.0.0.9'"))
+        .ok();
+    String trace = "/v1/tenants/twins/ports/a/trace?to=";
+    assertThat(api.get(trace + "near").ok().at("/trace/port").asString()).isEqualTo("near");
+    assertThat(api.get(trace + "far").ok().at("/trace/verdict").asString()).isEqualTo("dropped");
+  }
+
+  @Test
+  void theTrailTellsWhoIssuedAndRevokedEachTokenOnce() {
+    api.addTenant("audited");
+    CheckedApi alice =
+        api.as(
+            api.send("POST", "/v1/tokens?role=operator&name=alice", "")
+                .ok()
+                .get("token")
+                .asString());
+    String id = "";
+    for (int retry = 0; retry < 2; retry++) {
+      String path = "/v1/tenants/audited/tokens";
+      id = alice.send("POST", path, "", "Idempotency-Key", "a").ok().get("id").asString();
+      alice.send("DELETE", path + "/" + id, "", "Idempotency-Key", "b").ok();
+    }
+    for (String filter : List.of("", "&tenant=audited")) {
+      JsonNode items = api.get("/v1/audit?caller=operator:alice" + filter).ok().get("items");
+      assertThat(strings(items, "/token/op")).containsExactly("issue", "revoke");
+      assertThat(strings(items, "/token/holder")).containsOnly("tenant:audited/" + id);
+      assertThat(api.get("/v1/groups/" + items.at("/0/group")).ok().get("changes")).isEmpty();
+    }
+    assertThat(api.get("/v1/audit?caller=operator:alice&kind=port").ok().get("items")).isEmpty();
+  }
+
+  @Test
+  void theTrailTellsTernsOwnChangesFromAnOperators() {
+    String body = CheckedApi.body(put("tenant", "own", "")).replace('\'', '"');
+    var change = new Change(OperationParser.change(body.getBytes(UTF_8)), null);
+    var submit = new Command.Submit(Caller.OPERATOR, change);
+    inputs
+        .controller(0)
+        .configuration()
+        .submit(new Command.Resubmit(Command.Resubmit.AT_ONCE, submit))
+        .join();
+    assertThat(strings(api.get("/v1/audit?tenant=own").ok().get("items"), "/caller"))
+        .containsExactly("operator:(tern)");
+  }
+
+  @Test
+  void operatorsListThePortsThatAreMigratingToASwitch() {
+    api.addTenant("moving");
+    String fields =
+        "'address': 'tcp:127.0.0.1:3', 'datapath_id': '00000000000000cc', 'tunnel_ip': '192.168.0.3'";
+    api.change(
+            "",
+            put("switch", "hv-1", fields),
+            put("port", "moving/stays", "'subnet': 'web', 'switch': 'hv-1'"),
+            put("port", "moving/goes", "'subnet': 'web', 'switch': 'hv-0'"))
+        .ok();
+    api.send("PATCH", "/v1/tenants/moving/ports/goes", "{'migrating_to': 'hv-1'}").ok();
+    JsonNode items = api.get("/v1/resources?kind=port&migrating_to=hv-1").ok().get("items");
+    assertThat(strings(items, "/name")).containsExactly("goes");
+    api.as(api.issueToken("moving")).get("/v1/tenants/moving/ports?migrating_to=hv-1").expect(403);
+  }
+}
