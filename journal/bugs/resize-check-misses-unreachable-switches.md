@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** Tiers were told apart by their shard count alone. So the old replicas passed for twins of the new, and a switch that a twin reaches is not listed.
 
-**Fix.** A chassis controller's hello carries a hash of its tier's names, and only a replica of the same tier can excuse a switch. Confirmations are still combined across such tiers, as they are facts; splitting them would stop `installed` while one node's file differs from the others'.
+**Fix.** A chassis controller's hello carries a hash of its tier's names, and only a replica of the same tier can excuse a switch. Confirmations are still combined across such tiers, as they are facts; splitting them would stop `installed` while one node's file differs from the others'. A new tier that could not reach the input layer passed the check too, so a chassis controller is now not ready until an input controller has answered it once.
 
-**Test.** `InstallsTest.aSwitchThatOneTierCannotReachIsListedThoughTheOtherHasAsManyShards`, which failed without the fix.
+**Test.** `InstallsTest.aSwitchThatOneTierCannotReachIsListedThoughTheOtherHasAsManyShards` and `WhoseWordCountsTest.aNewTierIsNotReadyUntilItHasBeenAbleToReport`, which failed without the fix.
 
-**Cost.** Four more bytes in the hello, which older releases ignore.
+**Cost.** Four more bytes in the hello, which older releases ignore. A chassis controller that starts while every input controller is down works, but is not ready.

@@ -21,7 +21,7 @@ public final class ChassisController {
    * What {@code /status} shows.
    *
    * @param group the lowest among the loaded replicas, or 0
-   * @param detail why it is not ready, if it cannot hear a logical shard
+   * @param detail why it is not ready, if it cannot hear a logical shard or the input layer
    */
   public record Status(
       String name, boolean ready, long group, @Nullable String detail, List<ShardStatus> shards) {}
@@ -78,7 +78,10 @@ public final class ChassisController {
     return new ChassisController(name, node);
   }
 
-  /** Whether it is loaded and hears every logical shard. Any thread may call this. */
+  /**
+   * Whether it is loaded, hears every logical shard, and has been able to report. Any thread may
+   * call this.
+   */
   public boolean ready() {
     return status().ready();
   }
@@ -92,7 +95,7 @@ public final class ChassisController {
         node.unheardStream().stream()
             .mapToObj(stream -> "hears no replica of logical shard " + stream)
             .findFirst()
-            .orElse(null);
+            .orElse(node.hasReachedInputs() ? null : "has yet to reach an input controller");
     boolean ready = detail == null && shards.stream().allMatch(ShardStatus::loaded);
     return new Status(name, ready, group, detail, shards);
   }

@@ -149,6 +149,10 @@ final class Bed {
         .sum();
   }
 
+  boolean ready(String name) {
+    return controllers.get(name).ready();
+  }
+
   ModelSwitch newMachine() {
     int number = machines.size() + 1;
     var machine = new ModelSwitch(world, new Endpoint("machine-" + number, 6653, false), number);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,5 +36,17 @@ class SlowSwitchesTest {
           .as("at step %d", step)
           .isLessThan(Duration.ofSeconds(10));
     }
+  }
+
+  @Test
+  void aTableThatTakesLongToListIsReadAllTheSame() {
+    var bed = new Bed(1, 1, Map.of("chassis_audit_rules_per_second", 0L));
+    bed.cloud.policies.put(1, 100_000);
+    bed.plug(1, 1, 1);
+    bed.converge();
+    bed.machine(1).dumpsTake(Duration.ofSeconds(8));
+    bed.hosts.get("chassis-1").kill();
+    bed.start("chassis-0");
+    assertThat(bed.waitFor(bed.plug(1, 1, 2), 1, Duration.ofSeconds(20)).installed()).isTrue();
   }
 }

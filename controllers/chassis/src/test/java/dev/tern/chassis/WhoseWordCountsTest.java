@@ -120,4 +120,15 @@ class WhoseWordCountsTest {
     assertThat(told).isNotEmpty().allMatch(each -> each.group() == 24);
     assertThat(bed.waitFor(bed.plug(1, 2, 2), 1, ofSeconds(3)).installed()).isFalse();
   }
+
+  @Test
+  void aNewTierIsNotReadyUntilItHasBeenAbleToReport() {
+    bed.world.cut("resized-0", "input-0");
+    bed.startTier("resized", 2);
+    bed.world.run(ofSeconds(3));
+    assertThat(bed.ready("resized-1")).isTrue();
+    assertThat(bed.ready("resized-0")).isFalse();
+    bed.world.heal();
+    bed.until(() -> bed.ready("resized-0"));
+  }
 }

@@ -87,7 +87,7 @@ final class Monitor {
             admission.serve();
           }
         });
-    loop.every(MILLISECONDS.toNanos(250), this::pulse);
+    loop.every(MILLISECONDS.toNanos(250), () -> pulse(loop));
     loop.every(
         MILLISECONDS.toNanos(250),
         () -> installs.lackingAnything(keys -> narrowLacks(keys, installs)));
@@ -155,7 +155,7 @@ final class Monitor {
     InputMetrics.SWITCHES.set(state.switches());
   }
 
-  private void pulse() {
+  private void pulse(Loop loop) {
     if (!pulseUnderWay) {
       pulseUnderWay = true;
       configuration
@@ -165,7 +165,10 @@ final class Monitor {
                 pulseNanos = System.nanoTime();
                 pulseUnderWay = false;
                 if (unsettled && (log.leads() || !deaf)) {
-                  var _ = deputy.ifOnDuty(settler::settle);
+                  loop.execute(
+                      () -> {
+                        var _ = deputy.ifOnDuty(settler::settle);
+                      });
                 }
               });
     }

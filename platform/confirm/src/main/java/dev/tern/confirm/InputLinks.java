@@ -70,6 +70,7 @@ public final class InputLinks {
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
+  private volatile boolean everHeard;
 
   // Questions about the commit point are numbered, and one is open at a time.
   private long asked;
@@ -116,6 +117,11 @@ public final class InputLinks {
           }
         });
     dialed.keySet().retainAll(wanted);
+  }
+
+  /** Whether some input controller has ever answered on these links. Any thread may call this. */
+  public boolean everHeard() {
+    return everHeard;
   }
 
   public void changed(int switchKey) {
@@ -329,6 +335,7 @@ public final class InputLinks {
 
     @Override
     public void frame(ByteBuf frame) {
+      everHeard = true;
       int type = frame.readByte();
       switch (type) {
         case Frames.COMMIT_POINT ->

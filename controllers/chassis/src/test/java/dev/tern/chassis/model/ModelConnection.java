@@ -77,8 +77,13 @@ final class ModelConnection implements LinkHandler {
       case FEATURES -> send(type + 1, xid, out -> out.writeLong(model.datapathId()).writeZero(16));
       case MULTIPART -> {
         if (in.getUnsignedShort(8) != FLOW_MONITOR) {
-          model.fullDumps += in.getUnsignedByte(16) == Messages.ALL_TABLES ? 1 : 0;
-          dump(xid, model.dump(in.getUnsignedByte(16)));
+          int table = in.getUnsignedByte(16);
+          model.fullDumps += table == Messages.ALL_TABLES ? 1 : 0;
+          if (table == Messages.ALL_TABLES && model.freezeForDump()) {
+            loop.schedule(1, () -> dump(xid, model.dump(table)));
+          } else {
+            dump(xid, model.dump(table));
+          }
         } else if (!(in.getByte(31) == 0
             ? model.monitors.add(this)
             : model.monitors.remove(this))) {

@@ -55,6 +55,7 @@ public final class ModelSwitch {
   final Set<ModelConnection> monitors = new LinkedHashSet<>();
   private final Set<EncodedRule> misspelled = new HashSet<>();
   private SimHost host;
+  private Duration dumpTime = Duration.ZERO;
   Predicate<EncodedRule> rejected = _ -> false;
   Duration bundleIdleLimit = Duration.ofSeconds(10);
   boolean fickle;
@@ -136,6 +137,19 @@ public final class ModelSwitch {
   /** After so many more messages for a bundle, stalls for long enough that the bundle expires. */
   public void stallAfter(int adds) {
     addsUntilStall = adds;
+  }
+
+  /** From now on it does nothing else for so long before it lists all its rules. */
+  public void dumpsTake(Duration time) {
+    dumpTime = time;
+  }
+
+  boolean freezeForDump() {
+    if (dumpTime.isPositive()) {
+      host.pause();
+      world.after(dumpTime, host::resume);
+    }
+    return dumpTime.isPositive();
   }
 
   public int echoes() {
