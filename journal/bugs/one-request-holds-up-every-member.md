@@ -19,4 +19,6 @@ Status: fixed
 hash map keeps colliding ones in a tree. `Claim` uses the seeded hash in place of a plain product. No result changes, so it holds at every level:
 `experiments/schema/same` agrees with 0.4.0, on logs that now include duplicate rules.
 
-**Test** `WorkOfAChangeTest`. The estimate's scan and the two hashes have no test of their own.
+An operator could still name thousands of full groups in one short change. From feature level 6 that has a limit, of a million rules and routes.
+
+**Test** `WorkOfAChangeTest`, whose cases take from 4 s to over 40 s without the fix. The estimate's scan and the two hashes have no test of their own.

@@ -47,6 +47,25 @@ final class AddressPairs {
         subnet, Integer.toUnsignedLong(address.base()) * AddressPair.SLOTS + slot);
   }
 
+  /**
+   * Fills {@link Resolver#keptSlots}. The ports are out of the store, so it does not know of them.
+   */
+  static void findKept(List<Draft> ports, Resolver resolver) {
+    for (Draft draft : ports) {
+      if (draft.continued() instanceof Port old
+          && !old.pairs().isEmpty()
+          && resolver.key(draft, PortSchema.SUBNET) == old.subnet()) {
+        List<Fields> given = draft.fields().getOr(PortSchema.PAIRS, List.of());
+        for (AddressPair pair : old.pairs()) {
+          if (pair.slot() != AddressPair.NO_SLOT
+              && given.stream().anyMatch(each -> pair.range().equals(each.get(IP)))) {
+            resolver.keptSlots().put(claim(old.subnet(), pair.range(), pair.slot()), draft);
+          }
+        }
+      }
+    }
+  }
+
   private static int slot(Written it, Cidr address) {
     int subnet = it.keyOf(PortSchema.SUBNET);
     List<AddressPair> had = it.draft().continued() instanceof Port old ? old.pairs() : List.of();
@@ -56,7 +75,11 @@ final class AddressPairs {
         .filter(
             slot ->
                 slot != AddressPair.NO_SLOT
-                    && !it.resolver().store().isTaken(claim(subnet, address, slot)))
+                    && !it.resolver().store().isTaken(claim(subnet, address, slot))
+                    && it.resolver()
+                        .keptSlots()
+                        .getOrDefault(claim(subnet, address, slot), it.draft())
+                        .equals(it.draft()))
         .findFirst()
         .orElseThrow(
             () ->

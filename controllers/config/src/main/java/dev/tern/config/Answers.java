@@ -143,7 +143,8 @@ final class Answers {
    * The answer that the key got before, or else a new one, which is remembered unless it is
    * temporary or has yet to be explained.
    *
-   * @param apply is told whether the caller's room is full, and then gives {@link #full} or accepts
+   * @param apply is told whether the caller's room is full, and then gives {@link #full}, accepts,
+   *     or refuses if the room {@link #takesRefusal}
    */
   Result answer(Access caller, Key key, List<Operation> ops, Function<Boolean, Result> apply) {
     long high = key.high;
@@ -251,6 +252,18 @@ final class Answers {
       }
       return Duration.ofMillis(expiry - then.clock);
     };
+  }
+
+  /**
+   * Refusals have half as much room again, since a caller needs them in order to delete what is
+   * left.
+   */
+  boolean takesRefusal(Access caller) {
+    return level >= FeatureLevel.MENDED
+        && (caller.isOperator()
+            ? excess < mostBytes * 3 / 2
+            : tenantsExcess < mostBytes * 3 / 4
+                && bytesByTenant.get(caller.key()) < MOST_BYTES_PER_TENANT * 3 / 2);
   }
 
   static Refusal full() {

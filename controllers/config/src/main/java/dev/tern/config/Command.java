@@ -49,6 +49,21 @@ public sealed interface Command {
   }
 
   /**
+   * Applies a change, unless it would {@link Cutoff cut off} a running guest.
+   *
+   * @param change a {@link Submit} or a {@link Conditional}
+   */
+  record Sparing(Command change) implements Command {
+    static final byte TYPE = 51;
+
+    @Override
+    public void require(Levels levels) {
+      levels.require(FeatureLevel.MENDED);
+      change.require(levels);
+    }
+  }
+
+  /**
    * Gives a change's idempotency key this answer, unless it has one. It applies nothing.
    *
    * @param change a {@link Submit} or a {@link Conditional}
@@ -229,6 +244,7 @@ public sealed interface Command {
               precondition.write(out.writeByte(Conditional.TYPE));
               out.writeBytes(submit.encode());
             }
+            case Sparing(Command change) -> out.writeByte(Sparing.TYPE).writeBytes(change.encode());
             case Refuse(Problem problem, Command change) -> {
               AnswerCodec.writeProblem(out.writeByte(Refuse.TYPE), problem);
               out.writeBytes(change.encode());
@@ -309,6 +325,7 @@ public sealed interface Command {
               Objects.requireNonNull(readSubmitter(in)),
               AnswerCodec.optional(in),
               decode(ByteBufUtil.getBytes(in)));
+      case Sparing.TYPE -> new Sparing(decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));

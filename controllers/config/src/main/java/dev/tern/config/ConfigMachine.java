@@ -62,6 +62,10 @@ public final class ConfigMachine {
   public synchronized @Nullable Group begin(int level) {
     OpenGroup group = new OpenGroup(state);
     raise(group, level, true);
+    // A switch that was emptied must not come back as one to adopt.
+    if (state.levels.current() >= FeatureLevel.MENDED && state.tombstones.anySettled()) {
+      group.keep();
+    }
     Group closed = group.close();
     state.upPorts.afterRestore(state.store);
     showApplied();
@@ -226,6 +230,7 @@ public final class ConfigMachine {
   /** Replays a group that was applied at this feature level, by a machine with this one's id. */
   public synchronized Applied replay(int level, List<Change> changes) {
     state.settle(position().group(), IntSet.of());
+    state.tombstones.replayed = true;
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
     if (changes.isEmpty()) {
@@ -274,7 +279,9 @@ public final class ConfigMachine {
     access.checkRead(name);
     Resource resource = state.store.find(name);
     if (resource == null) {
-      throw new Drafts(state.store, access, 0, FeatureLevel.TOP).missing(name);
+      ResourceName tenant = ResourceName.ofTenant(name.tenant());
+      throw Refusal.missing(
+          name.kind().inTenant() && state.store.find(tenant) == null ? tenant : name);
     }
     return resource;
   }
@@ -340,7 +347,7 @@ public final class ConfigMachine {
       case Command.OnBehalf call -> {
         return onBehalf(call, group, timeMillis);
       }
-      case Command.Conditional _, Command.Refuse _, Command.Resubmit _ ->
+      case Command.Conditional _, Command.Sparing _, Command.Refuse _, Command.Resubmit _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
@@ -410,7 +417,9 @@ public final class ConfigMachine {
 
   /** Tries a change that has no answer yet. */
   private Result first(Logged logged, Access access, Change change, OpenGroup group, boolean full) {
-    if (full && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {
+    logged.reserveIsFull = full && !state.answers.takesRefusal(access);
+    if (logged.reserveIsFull
+        && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {
       throw Answers.full();
     }
     logged.roomIsFull = full;

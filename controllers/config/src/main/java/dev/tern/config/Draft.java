@@ -40,6 +40,12 @@ final class Draft {
   /** The revision that an operation says it was read at, if it has another by now; or else 0. */
   long staleRead;
 
+  /** Whether another draft has led to it. */
+  boolean reached;
+
+  /** What {@link #before} read as, if {@link Revisions#settle} is to compare that. */
+  @Nullable Fields readBefore;
+
   /** The drafts of what refers to {@link #before}, once they were asked for. */
   @Nullable List<Draft> savedDependants;
 

@@ -6,6 +6,8 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Router;
+import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.model.Tenant;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,8 @@ final class Drafts {
   private static final ArrayList<Draft> NONE = new ArrayList<>(0);
 
   private final Store store;
+  private final Deletions deletions;
+  private final Tombstones tombstones;
   private final Access access;
   private final long revision;
 
@@ -62,23 +67,19 @@ final class Drafts {
   private @Nullable SubnetMove move;
   private Spending.@Nullable Tab tab;
   private boolean lone;
+  private boolean failover;
+  private List<Operation> adoptions = List.of();
+  private int entries;
   private int reached;
 
-  Drafts(Store store, Access access, long revision, int level) {
-    this(store, access, revision, level, _ -> null);
-  }
-
-  Drafts(
-      Store store,
-      Access access,
-      long revision,
-      int level,
-      Function<Draft, @Nullable SubnetMove> planner) {
-    this.planner = planner;
-    this.level = level;
-    this.store = store;
+  Drafts(State state, Access access) {
+    this.planner = draft -> SubnetMove.plan(state, draft);
+    this.level = state.levels.current();
+    this.store = state.store;
+    this.deletions = state.deletions;
+    this.tombstones = state.tombstones;
     this.access = access;
-    this.revision = revision;
+    this.revision = state.revision + 1;
   }
 
   /** Returns the operations as an operator would have to write them for the same effect. */
@@ -86,12 +87,16 @@ final class Drafts {
     tab = account;
     account.reach(ops.size());
     lone = ops.size() == 1;
+    failover =
+        level >= FeatureLevel.MENDED
+            && lone
+            && ExternalNetworkSchema.onlySaysWhichAreDown(ops.getFirst());
     mentions = lone ? mentions : new HashMap<>();
     List<Operation> taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
         access.checkWrite(op);
-        taken.add(take(op, taken.size()));
+        taken.add(adoptsOnlyTombstones(op) ? op : take(op, taken.size()));
       } catch (Refusal refusal) {
         throw refusal.at(taken.size(), op.target());
       }
@@ -100,12 +105,36 @@ final class Drafts {
       followRanges();
     }
     reachDependants();
+    if (level >= FeatureLevel.MENDED) {
+      reachFloatingIps();
+    }
     for (Draft draft : all()) {
       if (draft.live) {
         var _ = draft.fields();
       }
+      Resource continued = draft.continued();
+      if (draft.reached && continued != null && level >= FeatureLevel.MENDED) {
+        draft.readBefore = new Views(store).asRead(continued);
+      }
     }
     return taken;
+  }
+
+  /**
+   * A change that only moves tenants between gateways cannot be split, so no size limit holds for
+   * it.
+   */
+  boolean isFailover() {
+    return failover;
+  }
+
+  /** The operations that adopt deleted switches. */
+  List<Operation> adoptions() {
+    return adoptions;
+  }
+
+  boolean byOperator() {
+    return access.isOperator();
   }
 
   /** In the order in which they were reached. */
@@ -159,6 +188,20 @@ final class Drafts {
     return new Refusal(Code.NOT_FOUND, "there is no " + name + Suggestions.hint(name.name(), near));
   }
 
+  /**
+   * Notes an adoption, which also holds for the deleted switches of that name. Those need no draft.
+   */
+  private boolean adoptsOnlyTombstones(Operation op) {
+    if (level < FeatureLevel.MENDED
+        || SwitchSchema.onlyAdoptsFrom(op) == 0
+        || !tombstones.mayHave(op.target().name())) {
+      return false;
+    }
+    adoptions = adoptions.isEmpty() ? new ArrayList<>() : adoptions;
+    adoptions.add(op);
+    return find(op.target()) == null && store.find(op.target()) == null;
+  }
+
   private Operation take(Operation op, int index) {
     Draft draft = draft(op.target());
     if (!draft.live && op.verb() != Verb.PUT) {
@@ -194,6 +237,17 @@ final class Drafts {
     }
     if (op.readAt() != 0 && continued != null && op.readAt() != current) {
       draft.staleRead = op.readAt();
+      if (op.verb() == Verb.DELETE && level >= FeatureLevel.MENDED) {
+        throw Revisions.stale(op.readAt());
+      }
+    }
+    if (op.readAt() != 0 && draft.before == null && deletions.anySince(op.target(), op.readAt())) {
+      throw new Refusal(
+              Code.REVISION,
+              "it does not exist, and may have been deleted since it was read at revision "
+                  + op.readAt()
+                  + "; leave the revision out to create it")
+          .in("revision");
     }
   }
 
@@ -428,13 +482,37 @@ final class Drafts {
         Draft draft = drafts.get(i);
         if (kind != Kind.TENANT && draft.live && draft.before != null) {
           // Another datapath is another switch, and the old one needs its tombstone.
-          draft.replaced |=
-              draft.before instanceof Switch old
-                  && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID);
+          if (!draft.replaced
+              && draft.before instanceof Switch old
+              && old.datapathId() != draft.fields().require(SwitchSchema.DATAPATH_ID)) {
+            if (level >= FeatureLevel.MENDED && draft.staleRead != 0) {
+              throw draft.blame(Revisions.stale(draft.staleRead));
+            }
+            draft.replaced = true;
+          }
           if ((draft.replaced || changesWhatPortsRepeat(draft, draft.before))
               && !carriesItsPorts(draft)) {
             dependants(draft);
           }
+        }
+      }
+    }
+  }
+
+  /**
+   * Drafts the floating IP of each port that may get another address, since its connections must
+   * then end.
+   */
+  private void reachFloatingIps() {
+    List<Draft> ports = of(Kind.PORT);
+    for (int i = 0; i < ports.size(); i++) {
+      Draft port = ports.get(i);
+      if (port.continued() instanceof Port old
+          && (port.isLoose(PortSchema.IP)
+              || !Objects.equals(port.fields().get(PortSchema.IP), old.ip()))) {
+        Resource floating = FloatingIpSchema.of(old, store);
+        if (floating != null) {
+          var _ = reach(floating, port);
         }
       }
     }
@@ -461,7 +539,7 @@ final class Drafts {
     List<Draft> saved = savedDependants(parent);
     List<Draft> drafted = mentions.getOrDefault(parent.name, List.of());
     reached += saved.size() + drafted.size();
-    if (reached > Limits.RESOURCES_PER_CHANGE) {
+    if (reached > Limits.RESOURCES_PER_CHANGE && !failover) {
       throw parent.blame(
           new Refusal(
               Code.TOO_LARGE,
@@ -479,7 +557,9 @@ final class Drafts {
     if (parent.savedDependants == null && parent.before != null) {
       List<Draft> found = new ArrayList<>();
       if (parent.before instanceof Tenant) {
-        store.referrers(parent.before).forEach(resource -> found.add(reach(resource, parent)));
+        store
+            .referrers(parent.before)
+            .forEach(resource -> found.add(reach(Objects.requireNonNull(weigh(resource)), parent)));
       } else {
         reachedById = reachedById == null ? new Long2ObjectOpenHashMap<>() : reachedById;
         for (long id : store.referrerIdsInOrder(parent.before).toArray()) {
@@ -498,6 +578,7 @@ final class Drafts {
       draft = add(name, resource);
       draft.blame = parent.blame;
     }
+    draft.reached = true;
     return draft;
   }
 
@@ -509,7 +590,26 @@ final class Drafts {
 
   private Draft draft(ResourceName name) {
     Draft draft = find(name);
-    return draft != null ? draft : add(name, store.find(name));
+    return draft != null ? draft : add(name, weigh(store.find(name)));
+  }
+
+  /**
+   * Each takes time, even if the operation that names it is short. No one tenant has enough to be
+   * refused.
+   */
+  private @Nullable Resource weigh(@Nullable Resource saved) {
+    entries +=
+        saved instanceof SecurityGroup group
+            ? group.rules().size()
+            : saved instanceof Router router ? router.routes().size() : 0;
+    if (entries > Limits.ENTRIES_PER_CHANGE && level >= FeatureLevel.MENDED) {
+      throw new Refusal(
+          Code.TOO_LARGE,
+          "the resources that the change touches have more than "
+              + Limits.ENTRIES_PER_CHANGE
+              + " rules and routes; split it");
+    }
+    return saved;
   }
 
   private Draft add(ResourceName name, @Nullable Resource saved) {

@@ -19,7 +19,8 @@ public record DryRun(
     Catalog before,
     List<ConfigRecord> records,
     List<View> alsoChanged,
-    List<ResourceName> alsoDeleted) {
+    List<ResourceName> alsoDeleted,
+    List<Cutoff> cutsOff) {
   /** Makes the change in a copy of the state, or throws its {@link Refusal}. */
   static DryRun on(
       State copy, Access access, List<Operation> ops, @Nullable Precondition precondition) {
@@ -41,6 +42,7 @@ public record DryRun(
               : changed.add(new Views(copy.store).of(now, access));
     }
     var catalog = new Catalog(copy.position, before);
-    return new DryRun(transaction.answer(), catalog, effect.records(), changed, deleted);
+    return new DryRun(
+        transaction.answer(), catalog, effect.records(), changed, deleted, transaction.cutoffs());
   }
 }

@@ -50,6 +50,12 @@ final class ExternalNetworkSchema extends Schema<ExternalNetwork> {
     super(ExternalNetwork.class, FIELDS);
   }
 
+  static boolean onlySaysWhichAreDown(Operation op) {
+    return op.verb() == Operation.Verb.PATCH
+        && op.fields().mentions(DOWN_SWITCHES)
+        && op.fields().with(DOWN_SWITCHES, null).isEmpty();
+  }
+
   @Override
   ExternalNetwork build(Written it) {
     Cidr cidr = it.get(CIDR);

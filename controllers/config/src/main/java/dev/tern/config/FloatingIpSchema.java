@@ -8,7 +8,9 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A floating IP in the API. {@link Outlets} chooses its address and its switch. */
 final class FloatingIpSchema extends Schema<FloatingIp> {
@@ -42,6 +44,11 @@ final class FloatingIpSchema extends Schema<FloatingIp> {
     super(FloatingIp.class, FIELDS);
   }
 
+  /** The port's floating IP, if it has one. */
+  static @Nullable Resource of(Port port, Store store) {
+    return store.owner(PORTS.claim(port.tenant(), port.key()));
+  }
+
   @Override
   FloatingIp build(Written it) {
     int port = it.keyOf(PORT);
@@ -54,8 +61,23 @@ final class FloatingIpSchema extends Schema<FloatingIp> {
       checkWayOut(it, (Port) it.resolver().store().get(Kind.PORT, port), network);
     }
     Outlet outlet =
-        it.resolver().outlets().of(it, EXTERNAL_NETWORK, IP, port != Resource.NO_KEY, same);
+        it.resolver()
+            .outlets()
+            .of(it, EXTERNAL_NETWORK, IP, port != Resource.NO_KEY, same && !portIsReaddressed(it));
     return new FloatingIp(it.tenant(), it.key(), it.name(), it.revision(), outlet, port);
+  }
+
+  private static boolean portIsReaddressed(Written it) {
+    String name = it.fields().get(PORT);
+    Draft port =
+        name == null
+            ? null
+            : it.resolver().drafts().find(it.draft().name.referent(Kind.PORT, name));
+    return it.resolver().level() >= FeatureLevel.MENDED
+        && port != null
+        && port.before instanceof Port old
+        && port.after instanceof Port now
+        && old.ip() != now.ip();
   }
 
   private static void checkWayOut(Written it, Port port, int network) {

@@ -10,6 +10,11 @@ public final class Limits {
   /** Counts also what cascades and subnet moves reach, each time that they do. */
   public static final int RESOURCES_PER_CHANGE = 200_000;
 
+  /**
+   * The saved rules and routes of the resources that a change names or deletes. From level 6 on.
+   */
+  public static final int ENTRIES_PER_CHANGE = 1_000_000;
+
   public static final int JSON_DEPTH = 16;
   public static final int NAME_LENGTH = 128;
   public static final int DESCRIPTION_LENGTH = 255;

@@ -24,6 +24,12 @@ final class Logged {
   /** That of a {@link Command.Resubmit}, or 0. */
   final long ticket;
 
+  /** Whether it came in a {@link Command.Sparing}. */
+  final boolean sparing;
+
+  /** Its caller has no room even for a refusal. */
+  boolean reserveIsFull;
+
   /** Its caller has no room for another answer, so the change may only take permissions away. */
   boolean roomIsFull;
 
@@ -39,7 +45,8 @@ final class Logged {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     refusal = bytes[0] == Command.Refuse.TYPE ? AnswerCodec.readProblem(in.skipBytes(1)) : null;
     ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
-    int from = in.readerIndex();
+    sparing = bytes[in.readerIndex()] == Command.Sparing.TYPE;
+    int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;
     preconditionHash =

@@ -29,6 +29,7 @@ final class Numbers {
 
   final ReleasedOfports ofports;
   final Seats seats;
+  final ReleasedAddresses addresses;
   private final Map<Kind, KeySpace> spaces;
 
   Numbers() {
@@ -37,6 +38,7 @@ final class Numbers {
         new Cursors(),
         new ReleasedOfports(),
         new Seats(),
+        new ReleasedAddresses(),
         spaces(kind -> new KeySpace(kind == Kind.NETWORK ? LAST_VNI : Integer.MAX_VALUE)));
   }
 
@@ -45,11 +47,13 @@ final class Numbers {
       Cursors lastOfports,
       ReleasedOfports ofports,
       Seats seats,
+      ReleasedAddresses addresses,
       Map<Kind, KeySpace> spaces) {
     this.lastOffsets = lastOffsets;
     this.lastOfports = lastOfports;
     this.ofports = ofports;
     this.seats = seats;
+    this.addresses = addresses;
     this.spaces = spaces;
   }
 
@@ -91,6 +95,7 @@ final class Numbers {
   boolean awaitsSettling() {
     return ofports.awaitsSettling()
         || seats.released.awaitsSettling()
+        || addresses.awaitsSettling()
         || spaces.values().stream().anyMatch(KeySpace::awaitsSettling);
   }
 
@@ -100,10 +105,11 @@ final class Numbers {
         lastOfports.copy(),
         ofports.copy(),
         seats.copy(),
+        addresses.copy(),
         spaces(kind -> keys(kind).copy()));
   }
 
-  /** The seats are written apart, since they came with a later format. */
+  /** The seats and addresses are written apart, since they came with later formats. */
   void write(ByteBuf out) {
     lastOffsets.write(out);
     lastOfports.write(out);

@@ -5,6 +5,7 @@ import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.model.SwitchAddress;
 import dev.tern.model.Tenant;
 import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
@@ -12,16 +13,19 @@ import dev.tern.node.Wire;
 import dev.tern.stream.Position;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The group that one log entry's changes are joining. */
 final class OpenGroup implements Transaction.Effects {
-  /** A switch that has taken a tombstone's datapath. */
+  /** A switch that may hold what a deleted one held. */
   private record Heir(Switch tombstone, Switch node) {}
 
   private final State state;
@@ -35,6 +39,8 @@ final class OpenGroup implements Transaction.Effects {
 
   /** Those of the change that is being committed. */
   private final List<Heir> heirs = new ArrayList<>(0);
+
+  private final List<Switch> registered = new ArrayList<>(0);
 
   /** Whether this becomes a group even with no change. */
   private boolean kept;
@@ -55,6 +61,7 @@ final class OpenGroup implements Transaction.Effects {
         logged.precondition.check(state, access, change.ops().getFirst());
       }
       transaction.mustTakeAway = full;
+      transaction.mustSpare = logged != null && logged.sparing;
       List<Operation> taken = transaction.run(change.ops());
       Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
@@ -68,7 +75,11 @@ final class OpenGroup implements Transaction.Effects {
           transaction.cost(
               change.ops(),
               ticket,
-              new Result.Refused((full ? Answers.full() : refusal).problem()));
+              new Result.Refused(
+                  (logged != null && logged.reserveIsFull && refusal.problem().cutsOff().isEmpty()
+                          ? Answers.full()
+                          : refusal)
+                      .problem()));
       return cost.result();
     } catch (Spending.Deferral deferral) {
       cost = transaction.cost(change.ops(), ticket, new Result.Deferred(deferral.ticket));
@@ -111,6 +122,9 @@ final class OpenGroup implements Transaction.Effects {
     if (identifies) {
       rewritePorts(
           old -> old.with(old.binding(), state.identities().ifaceId(old.key(), old.revision())));
+    }
+    if (before < FeatureLevel.MENDED && level >= FeatureLevel.MENDED) {
+      state.numbers.addresses.releaseFromDownGateways(state.store, state.position.group());
     }
     if (fresh) {
       distrustNumbers();
@@ -165,6 +179,9 @@ final class OpenGroup implements Transaction.Effects {
   @Override
   public void saved(Resource resource, byte @Nullable [] encoded, boolean created) {
     if (created && resource instanceof Switch node) {
+      if (state.levels.current() >= FeatureLevel.MENDED) {
+        registered.add(node);
+      }
       Switch tombstone = state.tombstones.remove(node.datapathId());
       if (tombstone != null) {
         effect.deleted(tombstone);
@@ -176,15 +193,24 @@ final class OpenGroup implements Transaction.Effects {
 
   /** It goes through the unsettled releases once, however many datapaths were registered again. */
   private void succeed() {
+    if (heirs.isEmpty() && registered.isEmpty()) {
+      return;
+    }
+    long group = state.position.group() + 1;
+    heirs.forEach(heir -> state.numbers.addresses.registeredAgain(heir.node.datapathId(), group));
+    for (ReleasedOfports released :
+        heirs.isEmpty()
+            ? List.<ReleasedOfports>of()
+            : List.of(state.numbers.ofports, state.numbers.seats.released)) {
+      released.registeredAgain(heirs.stream().mapToLong(heir -> heir.node.datapathId()), group);
+    }
+    findHeirsOfBridges();
     if (heirs.isEmpty()) {
       return;
     }
-    for (ReleasedOfports released : List.of(state.numbers.ofports, state.numbers.seats.released)) {
-      released.registeredAgain(
-          heirs.stream().mapToLong(heir -> heir.node.datapathId()), state.position.group() + 1);
-    }
     Map<Long, Set<Integer>> left = state.numbers.ofports.departures();
     for (Heir heir : heirs) {
+
       Set<Integer> gone =
           left.getOrDefault(ReleasedOfports.slot(heir.tombstone.datapathId(), 0), Set.of());
       IntStream carried = state.store.referrers(heir.node).stream().mapToInt(Resource::tenant);
@@ -192,6 +218,29 @@ final class OpenGroup implements Transaction.Effects {
           heir.tombstone, heir.node, IntStream.concat(gone.stream().mapToInt(key -> key), carried));
     }
     heirs.clear();
+  }
+
+  /**
+   * A bridge keeps its rules when it gets another datapath id. Its name or its address tells that
+   * it may be the same.
+   */
+  private void findHeirsOfBridges() {
+    Map<String, Switch> byName = new HashMap<>();
+    Map<SwitchAddress, Switch> byAddress = new HashMap<>();
+    for (Switch node : registered) {
+      byName.put(node.name(), node);
+      byAddress.put(node.address(), node);
+    }
+    registered.clear();
+    state
+        .tombstones
+        .unsettled()
+        .forEach(
+            tombstone ->
+                Stream.of(byName.get(tombstone.name()), byAddress.get(tombstone.address()))
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .forEach(node -> heirs.add(new Heir(tombstone, node))));
   }
 
   @Override

@@ -9,8 +9,12 @@ import dev.tern.model.Outlet;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Router;
+import dev.tern.model.Switch;
 import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -29,20 +33,55 @@ import org.jspecify.annotations.Nullable;
  * switches, and a switch that fails moves only its own.
  */
 final class Outlets {
+  /** In place of a tenant: external networks may overlap. */
+  private static final int SEVERAL = -1;
+
   private final Store store;
+  private final ReleasedAddresses released;
+  private final int level;
   private final Drafts drafts;
   private final @Nullable Seating seating;
 
   /** What the change's drafts have or ask for, since some of them are not yet in the store. */
   private @Nullable IntSet spokenFor;
 
-  /** By external network, the offsets in its pool. Null until an address is allocated. */
+  /** By external network and pass, the offsets in its pool. Null until an address is allocated. */
   private @Nullable Map<Integer, FillingRing> rings;
 
-  Outlets(Store store, Drafts drafts, @Nullable Seating seating) {
-    this.store = store;
+  /** By key, the datapaths of the gateways that the drafts had. */
+  private Int2LongMap datapaths = Int2LongMaps.EMPTY_MAP;
+
+  /** The addresses that the drafts had on a gateway, with their tenants. */
+  private final SmallMap vacated = new SmallMap();
+
+  Outlets(State state, Drafts drafts, @Nullable Seating seating) {
+    this.store = state.store;
+    this.released = state.numbers.addresses;
+    this.level = state.levels.current();
     this.drafts = drafts;
     this.seating = seating;
+  }
+
+  /** Notes the drafts' addresses, while the store is still as it was before the change. */
+  void vacate() {
+    for (int i = 0; level >= FeatureLevel.MENDED && i < drafts.all().size(); i++) {
+      Resource old = drafts.all().get(i).before;
+      Outlet outlet = outletOf(old);
+      if (old != null && outlet != null && outlet.at() != null) {
+        int key = outlet.at().switchKey();
+        datapaths = datapaths.isEmpty() ? new Int2LongOpenHashMap() : datapaths;
+        datapaths.put(key, ((Switch) store.get(Kind.SWITCH, key)).datapathId());
+        int other = vacated.getOrDefault(outlet.ip(), old.tenant());
+        vacated.put(outlet.ip(), other == old.tenant() ? other : SEVERAL);
+      }
+    }
+  }
+
+  /** Releases the addresses that have left their gateways. */
+  void commit(long group) {
+    if (vacated.size() > 0) {
+      released.release(drafts.all(), datapaths, group);
+    }
   }
 
   static <R extends Resource> Field<String> gatewaySwitch(FieldSet<R> in, int id) {
@@ -84,16 +123,38 @@ final class Outlets {
     if (ip == null || (had && moved && !serves(network, ip))) {
       ip = allocate(it, network, reference);
     } else if (!serves(network, ip)) {
+      String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? network.pool() + ", " : "";
       throw Refusal.invalid(
-              Addresses.ip(ip)
-                  + " is not a host in "
-                  + network.pool()
-                  + ", the pool of "
-                  + network.name())
+              Addresses.ip(ip) + " is not a host in " + pool + "the pool of " + network.name())
           .in(address);
+    }
+    if (old == null || old.ip() != ip) {
+      checkReleased(network, ip, it.tenant(), address);
     }
     return outlet(
         network, ip, used ? place(it, network, sameUse && had && !moved ? old : null) : null);
+  }
+
+  /** One that is taken is left for the save, which names its holder. */
+  private void checkReleased(ExternalNetwork network, int ip, int tenant, Field<?> field) {
+    if (store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))) {
+      return;
+    }
+    if (vacated.getOrDefault(ip, tenant) != tenant) {
+      throw new Refusal(
+              Problem.Code.CONFLICT,
+              Addresses.ip(ip)
+                  + " passes from one tenant to another; release it in an earlier change")
+          .in(field);
+    }
+    if (released.unsettled(ip, tenant)) {
+      throw new Refusal(
+              Problem.Code.UNSETTLED,
+              "another tenant had "
+                  + Addresses.ip(ip)
+                  + ", and a gateway has not confirmed its release yet; retry, or choose another address")
+          .in(field);
+    }
   }
 
   private static Outlet outlet(ExternalNetwork network, int ip, @Nullable Binding at) {
@@ -105,7 +166,7 @@ final class Outlets {
     return network.cidr().hasHost(ip) && network.pool().contains(ip);
   }
 
-  private static @Nullable Outlet outletOf(@Nullable Resource resource) {
+  static @Nullable Outlet outletOf(@Nullable Resource resource) {
     return resource instanceof FloatingIp floating
         ? floating.outlet()
         : resource instanceof Router router ? router.outlet() : null;
@@ -123,11 +184,28 @@ final class Outlets {
                         it.draft().name.referent(Kind.EXTERNAL_NETWORK, network.name()),
                         Kind.SWITCH,
                         key))
-        .map(
-            gateway ->
-                Objects.requireNonNull(seating)
-                    .besides(gateway.key(), it.tenant(), old == null ? null : old.at()))
+        .map(gateway -> seat(gateway.key(), it.tenant(), network, old == null ? null : old.at()))
         .orElse(null);
+  }
+
+  /**
+   * What finds no seat stays on its gateway if that is down, so that it keeps no other from
+   * leaving.
+   */
+  private Binding seat(int gateway, int tenant, ExternalNetwork network, @Nullable Binding had) {
+    Seating seats = Objects.requireNonNull(seating);
+    try {
+      return seats.besides(gateway, tenant, had);
+    } catch (Refusal refusal) {
+      if (level < FeatureLevel.MENDED
+          || refusal.problem().code() != Problem.Code.EXHAUSTED
+          || had == null
+          || !network.downSwitches().contains(had.switchKey())
+          || !store.has(Kind.SWITCH, had.switchKey())) {
+        throw refusal;
+      }
+      return seats.besides(had.switchKey(), tenant, had);
+    }
   }
 
   /**
@@ -137,22 +215,28 @@ final class Outlets {
     Cidr pool = network.pool();
     long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key());
     rings = rings == null ? new HashMap<>() : rings;
-    long offset =
-        rings
-            .computeIfAbsent(network.key(), _ -> new FillingRing(pool.size()))
-            .firstFree(start & (pool.size() - 1), at -> isFree(network, pool.base() | (int) at));
-    if (offset != FillingRing.FULL) {
-      return pool.base() | (int) offset;
+    // What the change itself gives up comes last, since only its own tenant may take that.
+    for (boolean last : new boolean[] {false, true}) {
+      long offset =
+          rings
+              .computeIfAbsent(
+                  last ? -network.key() : network.key(), _ -> new FillingRing(pool.size()))
+              .firstFree(
+                  start & (pool.size() - 1), at -> isFree(network, pool.base() | (int) at, last));
+      if (offset != FillingRing.FULL) {
+        return pool.base() | (int) offset;
+      }
     }
     throw new Refusal(
             Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
         .in(field);
   }
 
-  private boolean isFree(ExternalNetwork network, int ip) {
+  private boolean isFree(ExternalNetwork network, int ip, boolean evenIfVacated) {
     return serves(network, ip)
         && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
-        && !spokenFor().contains(ip);
+        && !spokenFor().contains(ip)
+        && (evenIfVacated || !vacated.containsKey(ip));
   }
 
   private IntSet spokenFor() {

@@ -1,6 +1,7 @@
 package dev.tern.config;
 
 import dev.tern.node.Json;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -14,6 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param field the path of the field at fault, such as {@code rules[2].port_min}
  * @param missing a name that stands for nothing, until {@link Catalog#explain} has looked for the
  *     nearest one
+ * @param cutsOff for {@link Code#RUNNING}
  */
 public record Problem(
     Code code,
@@ -21,8 +23,19 @@ public record Problem(
     int op,
     @Nullable String subject,
     @Nullable String field,
-    @Nullable ResourceName missing) {
+    @Nullable ResourceName missing,
+    List<Cutoff> cutsOff) {
   public static final int NO_OP = -1;
+
+  public Problem(
+      Code code,
+      String reason,
+      int op,
+      @Nullable String subject,
+      @Nullable String field,
+      @Nullable ResourceName missing) {
+    this(code, reason, op, subject, field, missing, List.of());
+  }
 
   public Problem(
       Code code, String reason, int op, @Nullable String subject, @Nullable String field) {
@@ -39,6 +52,7 @@ public record Problem(
     IN_USE(409, "Still referred to"),
     EXHAUSTED(409, "Nothing left to allocate"),
     KEY_REUSED(409, "Idempotency key used for another change"),
+    RUNNING(409, "It would cut off running guests"),
     /** It needs a higher feature level than the cluster has reached. */
     UPGRADING(409, "The upgrade is not finished"),
     REVISION(412, "Revision does not match"),
@@ -73,9 +87,12 @@ public record Problem(
     return code == Code.OVERLOADED || code == Code.UNSETTLED;
   }
 
-  /** Whether a retry must get the same. A mended release may accept what failed in this one. */
+  /**
+   * Whether a retry must get the same. A mended release may accept what failed in this one, and a
+   * caller may send again what would cut guests off, to do it anyway.
+   */
   boolean lasts() {
-    return !temporary() && code != Code.INTERNAL && missing == null;
+    return !temporary() && code != Code.INTERNAL && code != Code.RUNNING && missing == null;
   }
 
   Problem explained(String hint) {
@@ -102,6 +119,9 @@ public record Problem(
     }
     if (field != null) {
       json.put("field", field);
+    }
+    if (!cutsOff.isEmpty()) {
+      json.set("cuts_off", Json.MAPPER.valueToTree(cutsOff));
     }
     return json.put("cause", reason);
   }

@@ -6,15 +6,24 @@ import dev.tern.model.Cidr;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a draft into a resource, resolving its references against the change's end state. Every
  * live draft must have its key, and those of earlier kinds must be in the store.
+ *
+ * @param keptSlots the slots of shared addresses that drafted ports have and still need
  */
 record Resolver(
-    Store store, Drafts drafts, long group, long nextRevision, int level, Outlets outlets) {
+    Store store,
+    Drafts drafts,
+    long group,
+    long nextRevision,
+    int level,
+    Outlets outlets,
+    Map<Claim, Draft> keptSlots) {
   Resource resolve(Draft draft) {
     Resource continued = draft.continued();
     long revision = draft.revised || continued == null ? nextRevision : continued.revision();

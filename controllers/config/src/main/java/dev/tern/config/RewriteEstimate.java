@@ -8,6 +8,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Resource;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
+import dev.tern.node.FeatureLevel;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -86,6 +87,9 @@ final class RewriteEstimate {
   /** By the key of each drafted subnet, the network that it was on. */
   private final SmallMap networksBefore = new SmallMap();
 
+  /** By switch, the rules that its own ports and outside addresses add or remove. */
+  private final SmallMap local = new SmallMap();
+
   /** By tenant and group, the switches. Finding them takes time for all of a tenant's groups. */
   private @Nullable Map<Integer, Int2ObjectMap<IntList>> spans;
 
@@ -100,7 +104,7 @@ final class RewriteEstimate {
   }
 
   /** The store must hold the change's end state. */
-  static RewriteEstimate of(Store store, Drafts drafts) {
+  static RewriteEstimate of(Store store, Drafts drafts, int level) {
     var estimate = new RewriteEstimate(store);
     for (Draft draft : drafts.of(Kind.SUBNET)) {
       if (draft.before instanceof Subnet subnet) {
@@ -123,6 +127,9 @@ final class RewriteEstimate {
       } else {
         estimate.addGroup(spread.group, spread);
       }
+    }
+    for (int i = 0; level >= FeatureLevel.MENDED && i < estimate.local.size(); i++) {
+      estimate.load((int) estimate.local.key(i), estimate.local.value(i));
     }
     return estimate;
   }
@@ -153,8 +160,22 @@ final class RewriteEstimate {
         spread(now.tenant(), now.key()).unchanged = 2L * RuleEstimate.filters(shared(old, now));
       }
     }
+    // A port that keeps its seats keeps most of its own rules.
+    if (!(continued instanceof Port
+        && after != null
+        && continued.bindings().equals(after.bindings()))) {
+      countLocal(before);
+      countLocal(after);
+    }
     count(before, -1, kept);
     count(after, 1, kept);
+  }
+
+  private void countLocal(@Nullable Resource resource) {
+    List<Port.Binding> bindings = resource == null ? List.of() : resource.bindings();
+    for (int i = 0; resource != null && i < bindings.size(); i++) {
+      local.addTo(bindings.get(i).switchKey(), localRules(resource) / bindings.size());
+    }
   }
 
   /** A group of the rules that both have, each once. Hashing pays only for long lists. */
@@ -188,6 +209,7 @@ final class RewriteEstimate {
         Port.Binding binding = bindings.get(i);
         int at = binding.switchKey();
         tenant.ports.addTo(at, sign);
+
         if (resource instanceof Port port && port.enabled() && port.filtered()) {
           for (int k = 0; k < port.securityGroups().size(); k++) {
             int group = port.securityGroups().get(k);

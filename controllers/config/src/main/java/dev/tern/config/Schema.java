@@ -73,8 +73,12 @@ public abstract class Schema<R extends Resource> {
     return fields.members().stream().filter(field -> field.echoed).map(Field::name).toList();
   }
 
+  final Fields ownFieldsOf(Resource resource, Resources others) {
+    return fields.of(type.cast(resource), others);
+  }
+
   final Fields fieldsOf(Resource resource, Resources others) {
-    Fields own = fields.of(type.cast(resource), others);
+    Fields own = ownFieldsOf(resource, others);
     Fields notes = others.notes(resource);
     return notes.isEmpty() ? own : own.withChanges(notes);
   }

@@ -31,6 +31,9 @@ final class Seating {
   private final SmallMap kept = new SmallMap();
   private final SmallMap last = new SmallMap();
 
+  /** The switches on which a search has found no seat. */
+  private final SmallMap full = new SmallMap();
+
   Seating(State state) {
     this.store = state.store;
     this.seats = state.numbers.seats;
@@ -158,7 +161,7 @@ final class Seating {
     int key = node.key();
     int place = last.getOrDefault(key, seats.last.getOrDefault(key, -1));
     place = place < 0 ? identities.draw(key, Seats.COUNT) : place;
-    for (int tried = 0; tried < Seats.COUNT; tried++) {
+    for (int tried = full.containsKey(key) ? Seats.COUNT : 0; tried < Seats.COUNT; tried++) {
       place = place % Seats.COUNT + 1;
       int seat = Binding.FIRST_SEAT + place - 1;
       long slot = slot(node, seat);
@@ -176,6 +179,7 @@ final class Seating {
         return seat;
       }
     }
+    full.put(key, 0);
     throw new Refusal(Code.EXHAUSTED, "the switch has no free port number").in(PortSchema.SWITCH);
   }
 

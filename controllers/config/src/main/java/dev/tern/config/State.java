@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class State {
   final Store store;
   final Numbers numbers;
-  final Tombstones tombstones = new Tombstones();
+  final Deletions deletions;
+  final Tombstones tombstones;
   final Successions successions = new Successions();
-  final UpPorts upPorts = new UpPorts(() -> this.levels);
+  final UpPorts upPorts;
   final Tokens tokens = new Tokens();
   final Spending spending = new Spending();
   final Answers answers;
@@ -40,26 +41,36 @@ final class State {
   volatile @Nullable Long rulesPerChange;
 
   State() {
-    this(new Store(), new Numbers(), new Answers());
+    store = new Store();
+    numbers = new Numbers();
+    deletions = new Deletions();
+    tombstones = new Tombstones();
+    upPorts = new UpPorts(() -> this.levels);
+    answers = new Answers();
   }
 
-  private State(Store store, Numbers numbers, Answers answers) {
-    this.answers = answers;
-    this.store = store;
-    this.numbers = numbers;
+  private State(State other) {
+    store = other.store.copy();
+    numbers = other.numbers.copy();
+    deletions = other.deletions.copy();
+    tombstones = other.tombstones.copy();
+    upPorts = other.upPorts.copy();
+    answers = other.answers;
   }
 
   /** By stored id, which is never used again. */
   Map<Integer, Section> sections() {
     Map<Integer, Section> sections = new TreeMap<>();
     sections.put(1, Notes.of(store));
+    sections.put(2, deletions);
+    sections.put(3, numbers.addresses);
     sections.put(10, spending);
     return sections;
   }
 
   /** A copy of what a {@link Transaction} reads before it commits, and of nothing else. */
   State toTryOn() {
-    var copy = new State(store.copy(), numbers.copy(), answers);
+    var copy = new State(this);
     copy.position = position;
     copy.revision = revision;
     copy.levels = levels;
@@ -75,6 +86,7 @@ final class State {
     if (behind.size() == lagging.size()) {
       numbers.ofports.settle(group, behind.stream().mapToLong(Switch::datapathId));
       numbers.seats.released.settle(group, behind.stream().mapToLong(Switch::datapathId));
+      numbers.addresses.settle(group, behind.stream().mapToLong(Switch::datapathId));
     }
     if (lagging.isEmpty()) {
       numbers.settleKeys(group);

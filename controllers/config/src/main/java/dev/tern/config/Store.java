@@ -466,7 +466,10 @@ final class Store implements Resources {
     return Arrays.equals(both, 0, middle, both, middle, scratch.writerIndex());
   }
 
-  /** Rewrites a port that differs at most in revision and claims; see {@link #hold}. */
+  /**
+   * Rewrites a tenant's resource or an external network that differs at most in revision and
+   * claims; see {@link #hold}.
+   */
   void swap(Resource now) {
     Holdings holdings = toWrite(now.tenant());
     ResourceCodec.write(scratch.clear(), now);

@@ -62,7 +62,10 @@ final class SubnetMove {
     for (Resource resource : move.after) {
       if (!(resource instanceof Port port
           && move.fits(port, range, gateway)
-          && keepsItsPlace(state, port))) {
+          && keepsItsPlace(state, port)
+          && !(move.shifts
+              && state.levels.current() >= FeatureLevel.MENDED
+              && FloatingIpSchema.of(port, state.store) != null))) {
         return null;
       }
     }

@@ -45,6 +45,17 @@ final class SwitchSchema extends Schema<Switch> {
     super(Switch.class, FIELDS);
   }
 
+  /** The cluster that the operation adopts a switch from, if it does nothing else; or 0. */
+  static long onlyAdoptsFrom(Operation op) {
+    return op.verb() == Operation.Verb.PATCH
+            && op.fields().get(ADOPT_FROM) != null
+            && op.ifRevision() == Operation.ANY_REVISION
+            && op.readAt() == 0
+            && op.fields().with(ADOPT_FROM, null).isEmpty()
+        ? op.fields().require(ADOPT_FROM)
+        : 0;
+  }
+
   @Override
   Switch build(Written it) {
     return new Switch(

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,9 @@ final class Tombstones {
 
   private final Map<Long, Tombstone> byDatapath = new LinkedHashMap<>();
   private boolean anySettled;
+
+  /** Whether this machine replays another's groups. */
+  boolean replayed;
 
   void add(Switch tombstone, long group) {
     byDatapath.put(tombstone.datapathId(), new Tombstone(tombstone, group, false));
@@ -49,6 +53,39 @@ final class Tombstones {
     boolean any = byDatapath.values().stream().anyMatch(meant);
     anySettled |= any;
     return any;
+  }
+
+  /**
+   * Whether a deleted switch has the name. A replay may have dropped one sooner than the log did.
+   */
+  boolean mayHave(String name) {
+    return replayed || named(name).findAny().isPresent();
+  }
+
+  /** Lets those of that name be emptied of another cluster's rules, and gives them. */
+  List<Switch> adopt(String name, long cluster, long revision, long group) {
+    List<Switch> adopted = named(name).map(node -> node.tombstone(revision, cluster)).toList();
+    adopted.forEach(node -> add(node, group));
+    return adopted;
+  }
+
+  Stream<Switch> named(String name) {
+    return unsettled().filter(node -> node.name().equals(name));
+  }
+
+  Stream<Switch> unsettled() {
+    return byDatapath.values().stream().filter(each -> !each.settled).map(Tombstone::node);
+  }
+
+  boolean anySettled() {
+    return anySettled;
+  }
+
+  Tombstones copy() {
+    var copy = new Tombstones();
+    copy.byDatapath.putAll(byDatapath);
+    copy.anySettled = anySettled;
+    return copy;
   }
 
   List<Switch> removeSettled() {

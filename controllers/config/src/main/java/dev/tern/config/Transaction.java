@@ -12,6 +12,7 @@ import dev.tern.model.Subnet;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -32,6 +33,8 @@ final class Transaction {
 
   private final Store store;
   private final Numbers numbers;
+  private final Deletions deletions;
+  private final Tombstones tombstones;
   private final Access access;
   private final long group;
   private final long revision;
@@ -41,6 +44,8 @@ final class Transaction {
   private final Spending.Tab tab;
   private final Drafts drafts;
   private final PortAllocator ports;
+  private final Outlets outlets;
+  private final Revisions revisions;
 
   /** Null below {@link FeatureLevel#IDENTITY}. */
   private final @Nullable Seating seating;
@@ -57,6 +62,9 @@ final class Transaction {
   /** Whether the store is halfway through a write, which {@link #rollBack} cannot undo. */
   private boolean writing;
 
+  /** It may cut off no running guest. */
+  boolean mustSpare;
+
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
 
@@ -64,17 +72,19 @@ final class Transaction {
     this.tab = tab;
     this.store = state.store;
     this.numbers = state.numbers;
+    this.deletions = state.deletions;
+    this.tombstones = state.tombstones;
     this.access = access;
     this.group = state.position.group() + 1;
     this.revision = state.revision + 1;
     this.upPorts = state.upPorts;
     this.levels = state.levels;
     this.mostRules = state.rulesPerChange;
-    this.drafts =
-        new Drafts(
-            store, access, revision, levels.current(), draft -> SubnetMove.plan(state, draft));
+    this.drafts = new Drafts(state, access);
     this.ports = new PortAllocator(state);
+    this.revisions = new Revisions(store, levels.current(), revision);
     this.seating = levels.current() < FeatureLevel.IDENTITY ? null : new Seating(state);
+    this.outlets = new Outlets(state, drafts, seating);
   }
 
   /**
@@ -93,6 +103,7 @@ final class Transaction {
       }
       SizeCheck sizes = new SizeCheck(store, drafts.all());
       ports.vacate(drafts.of(Kind.PORT));
+      outlets.vacate();
       if (seating != null) {
         seating.vacate(drafts.all());
       }
@@ -106,24 +117,31 @@ final class Transaction {
         writing = false;
       }
       Resolver resolver =
-          new Resolver(
-              store,
-              drafts,
-              group,
-              revision,
-              levels.current(),
-              new Outlets(store, drafts, seating));
+          new Resolver(store, drafts, group, revision, levels.current(), outlets, new HashMap<>());
       for (int kind = 0; kind < Operation.KINDS.size(); kind++) {
         putIn(Operation.KINDS.get(kind), resolver);
       }
       for (Draft draft : drafts.all()) {
         checkUnreferenced(draft);
       }
-      sizes.check(access);
-      rewrites = RewriteEstimate.of(store, drafts);
+      for (Resource revised : revisions.settle(drafts.all())) {
+        writing = true;
+        store.swap(revised);
+        writing = false;
+      }
+      if (!drafts.isFailover()) {
+        sizes.check(access);
+      }
+      rewrites = RewriteEstimate.of(store, drafts, levels.current());
       // A change to one resource cannot be split, and the tenant's own limits bound it.
-      if (mostRules != null && (drafts.all().size() > 1 || carried != null)) {
+      if (mostRules != null
+          && !drafts.isFailover()
+          && (drafts.all().size() > 1 || carried != null)) {
         SizeCheck.checkRewritten(rewrites.work(), mostRules, access);
+      }
+      List<Cutoff> cutoffs = mustSpare ? cutoffs() : List.of();
+      if (!cutoffs.isEmpty()) {
+        throw new Refusal(Cutoff.problem(cutoffs));
       }
       if (mustTakeAway && !onlyTakesAway()) {
         throw Answers.full();
@@ -182,10 +200,21 @@ final class Transaction {
       seating.commit(group, revision);
       upPorts.follow(drafts.of(Kind.PORT));
     }
+    for (Operation op : drafts.adoptions()) {
+      for (Switch node :
+          tombstones.adopt(op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
+        effects.saved(node, null, false);
+        added.add(node);
+      }
+    }
     for (Draft draft : drafts.all()) {
       if (draft.replaced && draft.before != null) {
         numbers.release(draft.before, group);
       }
+    }
+    if (levels.current() >= FeatureLevel.MENDED) {
+      deletions.add(drafts.all(), revision);
+      outlets.commit(group);
     }
     report(effects);
   }
@@ -253,15 +282,36 @@ final class Transaction {
     if (anyIdle) {
       idle =
           IntStream.range(0, ops.size())
-              .filter(i -> isIdle(Objects.requireNonNull(drafts.find(ops.get(i).target()))))
+              .filter(i -> isIdle(drafts.find(ops.get(i).target())))
               .boxed()
               .toList();
     }
     return new Altered(wrote ? revision : 0, idle, others);
   }
 
-  private boolean isIdle(Draft draft) {
-    return draft.after != null && draft.after.revision() != revision;
+  /** Call while the store holds the change. */
+  List<Cutoff> cutoffs() {
+    List<Cutoff> found = new ArrayList<>();
+    for (Draft draft : drafts.of(Kind.PORT)) {
+      if (draft.before != null) {
+        judge(draft.name.tenant(), draft.before, draft.replaced ? null : draft.after, found);
+      }
+    }
+    if (carried != null) {
+      carried.forEach((old, now) -> judge(store.name(Kind.TENANT, old.tenant()), old, now, found));
+    }
+    return found;
+  }
+
+  private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
+    String reason = Cutoff.reason((Port) old, (Port) now, store, upPorts);
+    if (reason != null) {
+      found.add(new Cutoff(tenant, old.name(), reason));
+    }
+  }
+
+  private boolean isIdle(@Nullable Draft draft) {
+    return draft != null && draft.after != null && draft.after.revision() != revision;
   }
 
   private boolean onlyTakesAway() {
@@ -324,6 +374,9 @@ final class Transaction {
     }
     if (kind == Kind.PORT) {
       ports.allocate(drafts.of(kind), resolver);
+      if (levels.current() >= FeatureLevel.MENDED) {
+        AddressPairs.findKept(drafts.of(kind), resolver);
+      }
     }
     // What the change left alone goes first, so that a clash is laid to an operation that made it.
     for (boolean written : new boolean[] {false, true}) {
@@ -341,7 +394,7 @@ final class Transaction {
       if (seating != null && resource instanceof Port port) {
         resource = seating.migrate(draft, seating.seat(draft, port, revision), resolver);
       }
-      resource = unlessSame(draft, resource);
+      resource = revisions.unlessSame(draft, resource);
       List<Claim> claims = store.claimsOf(resource);
       for (int i = 0; i < claims.size(); i++) {
         Claim claim = claims.get(i);
@@ -380,26 +433,6 @@ final class Transaction {
     } catch (Refusal refusal) {
       throw draft.blame(refusal);
     }
-  }
-
-  /** A write that changes nothing keeps the revision, and only such a one may be stale. */
-  private Resource unlessSame(Draft draft, Resource written) {
-    Resource old = draft.continued();
-    if (old == null || !draft.revised || levels.current() < FeatureLevel.GUESTS) {
-      return written;
-    }
-    if (store.sameFields(old, written) && Notes.of(draft).equals(store.notes(old))) {
-      return old;
-    }
-    if (draft.staleRead != 0) {
-      throw new Refusal(
-              Code.REVISION,
-              "it has changed since it was read at revision "
-                  + draft.staleRead
-                  + "; read it again, or leave the revision out to overwrite it")
-          .in("revision");
-    }
-    return written;
   }
 
   private void checkOverlap(Subnet subnet, Kind kind, int parent) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ports that are up, and the latest changes to that. Reads, waits and events all come from
- * here; no rule, number or refusal depends on it. The public methods may be called from any thread.
+ * here; no rule or number depends on it, and no refusal but that of a {@link Command.Sparing}. The
+ * public methods may be called from any thread.
  */
 public final class UpPorts {
   /** Four times the ports of a full-size cluster. A snapshot holds only their count. */
@@ -227,7 +228,7 @@ public final class UpPorts {
     }
   }
 
-  private boolean isTaken(@Nullable Binding at) {
+  boolean isTaken(@Nullable Binding at) {
     return at != null && seats(at.switchKey()).contains(at.seat());
   }
 
@@ -266,7 +267,7 @@ public final class UpPorts {
     return (int) ((number - loaded) % KEPT_EVENTS);
   }
 
-  /** For writing: without the events and the names. */
+  /** For writing or for a dry run: without the events and the names. */
   synchronized UpPorts copy() {
     var copy = new UpPorts(levels);
     copy.bySwitch = bySwitch;

@@ -3,6 +3,7 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -55,6 +56,24 @@ final class Driver {
           machine.takeId(1);
           machine.begin(level);
         });
+  }
+
+  /**
+   * Both tenants also have a router to the external network public, through hv-1, and a port vm.
+   */
+  Driver addWayOut() {
+    accept("put external_network public {cidr: '203.0.113.0/24', switches: ['hv-1']}");
+    for (String tenant : List.of("acme", "bolt")) {
+      accept(
+          "put router " + tenant + "/edge {external_network: 'public'}",
+          "patch subnet " + tenant + "/web {router: 'edge'}",
+          "put port " + tenant + "/vm {subnet: 'web', switch: 'hv-2'}");
+    }
+    return this;
+  }
+
+  static Driver withWayOut() {
+    return withTenants().addWayOut();
   }
 
   static Driver withTenants() {
@@ -162,6 +181,11 @@ final class Driver {
   JsonNode get(String resource) {
     ResourceName name = OperationParser.change(body("delete " + resource)).getFirst().target();
     return Json.MAPPER.readTree(machine.get(Caller.OPERATOR, name).toJson());
+  }
+
+  Resource saved(String resource) {
+    return machine.resource(
+        Caller.OPERATOR, OperationParser.change(body("delete " + resource)).getFirst().target());
   }
 
   String field(String resource, String field) {

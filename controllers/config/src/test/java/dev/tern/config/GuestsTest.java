@@ -38,7 +38,9 @@ class GuestsTest {
     assertThat(driver.refuse(put + ", ip: '203.0.113.2'}")).contains("taken by router bolt/edge");
     assertThat(driver.refuse(put + ", ip: '203.0.113.9'}")).contains("the pool of public");
     assertThat(driver.refuse("delete external_network public")).contains("still refers to it");
-    driver.accept("patch router bolt/edge {external_network: null}", put + ", port: 'vm'}");
+    driver.accept("patch router bolt/edge {external_network: null}");
+    driver.settle();
+    driver.accept(put + ", port: 'vm'}");
     assertThat(driver.field("floating_ip acme/f", "ip")).isEqualTo("203.0.113.2");
   }
 

@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import static dev.tern.config.Caller.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -81,9 +82,13 @@ class IdempotencyTest {
     for (int i = 0; driver.machine.rememberedBytes() < 16 << 20; i++) {
       Driver.accepted(driver.send(acme, "k" + i, "patch security_group acme/wide"));
     }
-    for (String other : List.of("put network acme/n", "patch port acme/a", "delete port acme/b")) {
+    for (String other : List.of("put network acme/n", "patch port acme/a")) {
       assertThat(Driver.refused(driver.send(acme, "other", other))).startsWith("429");
     }
+    Result gone = driver.send(acme, "gone", "delete port acme/b");
+    assertThat(Driver.refused(gone)).startsWith("404");
+    driver.accept("put port acme/b {subnet: 'web'}");
+    assertThat(driver.send(acme, "gone", "delete port acme/b")).isEqualTo(gone);
     for (String revocation :
         List.of(
             "put security_group acme/wide {rules: []}",
@@ -92,6 +97,13 @@ class IdempotencyTest {
       Result first = Driver.accepted(driver.send(acme, revocation, revocation));
       assertThat(driver.send(acme, revocation, revocation)).isEqualTo(first);
     }
+    String refused = "delete port acme/" + "n".repeat(128);
+    for (int i = 0; driver.machine.rememberedBytes() < 25 << 20; i++) {
+      if (Driver.refused(driver.send(acme, "r" + i, refused)).startsWith("429")) {
+        return;
+      }
+    }
+    fail("refusals have no bound");
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.model.Addresses;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,11 +80,11 @@ class WorkOfAChangeTest {
 
   @Test
   void replacingGroupsThatManyLargeOnesReferTo() {
-    String[] small = ops(600, i -> "put security_group acme/s" + i);
+    String[] small = ops(1_000, i -> "put security_group acme/s" + i);
     driver.accept(small);
-    String rules = list(600, i -> "{direction: 'ingress', remote_group: 's" + i + "'}");
-    driver.accept(ops(330, i -> "put security_group acme/big" + i + " {rules: [" + rules + "]}"));
-    Driver.accepted(quickly(both(ops(600, i -> "delete security_group acme/s" + i), small)));
+    String rules = list(1_000, i -> "{direction: 'ingress', remote_group: 's" + i + "'}");
+    driver.accept(ops(199, i -> "put security_group acme/big" + i + " {rules: [" + rules + "]}"));
+    Driver.accepted(quickly(both(ops(1_000, i -> "delete security_group acme/s" + i), small)));
   }
 
   @Test
@@ -130,5 +131,30 @@ class WorkOfAChangeTest {
       driver.accept(ops(1_000, i -> "delete port acme/p" + i));
     }
     Driver.accepted(quickly(both(ops(4_000, i -> "delete switch s" + i), switches)));
+  }
+
+  @Test
+  void shortOperationsOnTheLargeGroupsOfManyTenants() {
+    String rules = list(1_000, i -> "{direction: 'ingress', protocol: 'tcp', port_min: " + i + "}");
+    Fields full =
+        OperationParser.change(Driver.body("put security_group t/g {rules: [" + rules + "]}"))
+            .getFirst()
+            .fields();
+    driver.apply(new Command.LimitRules(Long.MAX_VALUE));
+    for (int tenant = 0; tenant < 5; tenant++) {
+      String name = "t" + tenant;
+      driver.accept("put tenant " + name);
+      List<Operation> puts =
+          OperationParser.change(
+              Driver.body(ops(201, i -> "put security_group " + name + "/g" + i)));
+      Driver.accepted(
+          driver.submit(
+              Caller.OPERATOR,
+              new Change(puts.stream().map(op -> op.withFields(full)).toList(), null)));
+    }
+    IntFunction<String> patch =
+        i -> "patch security_group t" + i % 5 + "/g" + i / 5 + " {description: 'x'}";
+    assertThat(Driver.refused(quickly(ops(1_001, patch)))).startsWith("413");
+    driver.accept(ops(1_000, patch));
   }
 }

@@ -65,7 +65,8 @@ class RuleImpactTest {
         var records =
             run.records().stream().filter(it -> it.tenant() != Resource.SYSTEM_TENANT).toList();
         RuleImpact impact =
-            RuleImpact.of(new DryRun(run.answer(), run.before(), records, List.of(), List.of()));
+            RuleImpact.of(
+                new DryRun(run.answer(), run.before(), records, List.of(), List.of(), List.of()));
         if (run.records().stream().map(ConfigRecord::key).distinct().count() > 2) {
           limit(machine, impact.added() + impact.removed() - 1);
           assertThatThrownBy(() -> dryRun(machine, change), change.toJson())

@@ -2,6 +2,7 @@ package dev.tern.model;
 
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 
 /**
  * A resource as bytes: kind, tenant, key, name and revision, then the fields that its kind began
@@ -13,9 +14,17 @@ public final class ResourceCodec {
   private ResourceCodec() {}
 
   public static void write(ByteBuf out, Resource resource) {
+    write(out, resource, resource.revision());
+  }
+
+  public static Resource withRevision(Resource resource, long revision) {
+    return read(Unpooled.wrappedBuffer(Wire.toBytes(out -> write(out, resource, revision))));
+  }
+
+  private static void write(ByteBuf out, Resource resource, long revision) {
     writeIdentity(out, resource.kind(), resource.tenant(), resource.key());
     Wire.writeString(out, resource.name());
-    Wire.writeVarLong(out, resource.revision());
+    Wire.writeVarLong(out, revision);
     resource.writeFields(out);
   }
 

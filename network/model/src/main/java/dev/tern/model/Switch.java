@@ -39,6 +39,10 @@ public record Switch(
   }
 
   public Switch tombstone(long deletedAt) {
+    return tombstone(deletedAt, adoptFrom);
+  }
+
+  public Switch tombstone(long deletedAt, long adoptFrom) {
     return new Switch(
         key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true, ovsdb);
   }

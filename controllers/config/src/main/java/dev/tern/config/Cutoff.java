@@ -1,0 +1,65 @@
+package dev.tern.config;
+
+import dev.tern.model.Addresses;
+import dev.tern.model.Kind;
+import dev.tern.model.Port;
+import dev.tern.model.Port.Binding;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A port that is running, and whose guest a change would take off the network. One that is
+ * migrating counts as running at both ends, since its guest may be at either.
+ *
+ * @param reason follows "the port is up, and"
+ */
+public record Cutoff(String tenant, String name, String reason) {
+  /**
+   * Why the change cuts the port off, or null.
+   *
+   * @param now null if it is deleted
+   * @param store holds the change's end state
+   */
+  static @Nullable String reason(Port old, @Nullable Port now, Store store, UpPorts up) {
+    Binding was = old.binding();
+    Binding to = old.migratingTo();
+    if (was == null || (to == null && !up.isTaken(was))) {
+      return null;
+    }
+    if (now == null) {
+      return "would be deleted";
+    }
+    Binding is = now.binding();
+    if (is == null) {
+      return "would be unbound";
+    } else if (!now.enabled() && (old.enabled() || to == null)) {
+      return "would be disabled";
+    } else if (is.switchKey() != was.switchKey()
+        && !(to != null && to.switchKey() == is.switchKey())) {
+      return "would move to another switch";
+    } else if (to != null
+        && now.bindings().stream().noneMatch(at -> at.switchKey() == to.switchKey())
+        && (up.isTaken(to) || !store.has(Kind.SWITCH, to.switchKey()))) {
+      return "would lose the switch that it is migrating to";
+    } else if (!Objects.equals(old.ifaceId(), now.ifaceId())) {
+      return "would get another iface_id";
+    } else if (old.ip() != now.ip()) {
+      return "would get the address " + Addresses.ip(now.ip());
+    }
+    return old.mac() == now.mac() ? null : "would get another MAC address";
+  }
+
+  /** The 409 that lists them. There must be one at least. */
+  public static Problem problem(List<Cutoff> found) {
+    Cutoff first = found.getFirst();
+    return new Problem(
+        Problem.Code.RUNNING,
+        "port " + first.tenant + "/" + first.name + " is up, and " + first.reason,
+        Problem.NO_OP,
+        null,
+        null,
+        null,
+        found);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.confirm.Succession;
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Switch;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DeletedSwitchesTest {
+  private static final String ADOPT = "patch switch hv-1 {adopt_from: '00000000000000aa'}";
+
+  private final Driver driver = Driver.withTenants();
+
+  private List<Switch> tombstones() {
+    return driver.machine.capture().resources().stream()
+        .filter(each -> each instanceof Switch node && node.deleted())
+        .map(Switch.class::cast)
+        .toList();
+  }
+
+  @Test
+  void oneIsAdoptedByItsName() {
+    int key = driver.saved("switch hv-1").key();
+    driver.accept("delete switch hv-1");
+    String[] both = {ADOPT, ADOPT.replace("hv-1", "hv-2"), "put tenant acme"};
+    assertThat(
+            driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(both))).alsoDeleted())
+        .isEmpty();
+    assertThat(tombstones()).extracting(Switch::adoptFrom).containsExactly(0L);
+    assertThat(driver.accept(both).switches()).contains(key);
+    assertThat(tombstones()).extracting(Switch::adoptFrom).containsExactly(0xaaL);
+    assertThat(driver.lastGroup.records()).contains(new ConfigRecord.Put(tombstones().getFirst()));
+    assertThat(driver.refuse("patch switch hv-1 {tunnel_ip: '172.16.0.9'}")).startsWith("404");
+    assertThat(driver.refuse(ADOPT.replace("hv-1", "hv-9"))).startsWith("404");
+  }
+
+  @Test
+  void anAdoptionReplaysThoughTheReplayHasDroppedTheSwitch() {
+    ConfigMachine replay = driver.copy().machine;
+    for (String op : List.of("delete switch hv-1", "put tenant other", ADOPT)) {
+      driver.accept(op);
+      Driver.accepted(replay.replay(driver.lastGroup.changes()).results().getFirst());
+    }
+  }
+
+  @Test
+  void oneThatWasEmptiedDoesNotComeBackWithARestore() {
+    driver.accept("delete switch hv-1");
+    driver.settle();
+    driver.machine.found(2);
+    assertThat(tombstones()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"hv-1", "renamed"})
+  void earlierChangesWaitForABridgeUnderItsNewDatapathId(String name) {
+    driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-1'}");
+    int old = driver.saved("switch hv-1").key();
+    driver.accept("delete port acme/vm");
+    if (name.equals("hv-1")) {
+      driver.accept("patch switch hv-1 {datapath_id: '00000000000000aa', address: 'tcp:h:9'}");
+    } else {
+      driver.accept("delete switch hv-1");
+      driver.accept(
+          "put switch renamed {address: 'tcp:h:1', datapath_id: '00000000000000aa', tunnel_ip: '172.16.0.1'}");
+    }
+    assertThat(driver.machine.appliedLog().successions())
+        .containsExactly(
+            new Succession(
+                driver.saved("switch " + name).key(),
+                driver.machine.position().group(),
+                List.of(old),
+                List.of(driver.saved("tenant acme").key())));
+    assertThat(tombstones()).hasSize(1);
+    driver.settle(old);
+    assertThat(driver.machine.appliedLog().successions()).isEmpty();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.model.ConfigRecord;
+import dev.tern.model.Resource;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class GatewaysTest {
+  private final Driver driver = Driver.withWayOut();
+
+  private static String[] ops(int count, IntFunction<String> each) {
+    return IntStream.range(0, count).mapToObj(each).toArray(String[]::new);
+  }
+
+  private void addSpare() {
+    driver.accept(
+        "patch external_network public {switches: ['hv-1', 'hv-2'], down_switches: ['hv-2']}");
+  }
+
+  @Test
+  void aFailoverIsNeverTooLarge() {
+    addSpare();
+    driver.apply(new Command.LimitRules(100));
+    assertThat(driver.refuse("patch external_network public {down_switches: ['hv-1'], mtu: 1400}"))
+        .startsWith("413");
+    driver.accept("patch external_network public {down_switches: ['hv-1']}");
+    assertThat(driver.field("router acme/edge", "gateway_switch")).isEqualTo("hv-2");
+  }
+
+  @Test
+  void onlyWhatFindsNoSeatStaysBehind() {
+    driver.apply(new Command.LimitRules(Long.MAX_VALUE));
+    addSpare();
+    // With the two ports that it has, hv-2 is left with one seat.
+    for (int part = 0; part < 2; part++) {
+      String tenant = "crowd" + part;
+      driver.accept(
+          "put tenant " + tenant,
+          "put network " + tenant + "/net",
+          "put subnet " + tenant + "/s {network: 'net', cidr: '10.0.0.0/16'}");
+      driver.accept(
+          ops(
+              (Seats.COUNT - 3 + part) / 2,
+              i -> "put port " + tenant + "/p" + i + " {subnet: 's', switch: 'hv-2'}"));
+    }
+    driver.accept("patch external_network public {down_switches: ['hv-1']}");
+    assertThat(
+            Stream.of("acme", "bolt")
+                .map(tenant -> driver.field("router " + tenant + "/edge", "gateway_switch")))
+        .containsExactly("hv-2", "hv-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "patch port acme/vm {ip: '10.0.0.99'}",
+        "patch subnet acme/web {cidr: '10.7.0.0/24'}",
+        "patch port acme/vm {subnet: 'other'}"
+      })
+  void aFloatingIpGetsANewZoneWhenItsPortGetsAnotherAddress(String change) {
+    driver.accept(
+        "put floating_ip acme/f {external_network: 'public', port: 'vm'}",
+        "put subnet acme/other {network: 'net', router: 'edge', cidr: '10.9.0.0/24'}");
+    Resource before = driver.saved("floating_ip acme/f");
+    driver.accept(
+        "patch port acme/vm {enabled: false}", "patch subnet acme/web {cidr: '10.0.0.0/23'}");
+    assertThat(driver.saved("floating_ip acme/f")).isEqualTo(before);
+    driver.accept(change);
+    Resource after = driver.saved("floating_ip acme/f");
+    assertThat(after.bindings().getFirst().zone())
+        .isNotEqualTo(before.bindings().getFirst().zone());
+    assertThat(after.revision()).isEqualTo(before.revision());
+    assertThat(driver.lastGroup.records()).contains(new ConfigRecord.Put(after));
+  }
+
+  @Test
+  void floatingIpsCountAgainstTheirGateway() {
+    driver.accept(ops(100, i -> "put port acme/p" + i + " {subnet: 'web'}"));
+    driver.apply(
+        new Command.Allow(
+            new Budget(
+                0,
+                Integer.MAX_VALUE,
+                500,
+                Int2LongMaps.EMPTY_MAP,
+                0,
+                Long.MAX_VALUE,
+                false,
+                IntSet.of(),
+                new Budget.Notice("input-0", false, 0, List.of()))));
+    IntFunction<String> attach =
+        i -> "put floating_ip acme/f" + i + " {external_network: 'public', port: 'p" + i + "'}";
+    driver.accept(ops(70, attach));
+    assertThat(driver.send(Caller.OPERATOR, null, ops(30, i -> attach.apply(70 + i))))
+        .isInstanceOf(Result.Deferred.class);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.node.FeatureLevel;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ReleasedAddressesTest {
+  private static final String TAKE =
+      "put floating_ip bolt/f {external_network: 'public', ip: '203.0.113.77', port: 'vm'}";
+
+  private Driver driver = Driver.withWayOut();
+  private final int first = driver.saved("switch hv-1").key();
+
+  @BeforeEach
+  void acmeHasTheAddress() {
+    driver.accept(TAKE.replace("bolt", "acme"));
+  }
+
+  private void failOver() {
+    driver.accept(
+        "patch external_network public {switches: ['hv-1', 'hv-2'], down_switches: ['hv-1']}");
+  }
+
+  private void assertHeldBack() {
+    driver.reload();
+    assertThat(driver.refuse(TAKE)).startsWith("503").contains("another tenant had 203.0.113.77");
+    assertThatThrownBy(
+            () -> driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(TAKE))))
+        .hasMessageContaining("another tenant had");
+  }
+
+  @Test
+  void itPassesOnceItsGatewayHasConfirmed() {
+    driver.accept("delete floating_ip acme/f");
+    assertHeldBack();
+    driver.settle(driver.saved("switch hv-2").key());
+    driver.accept(TAKE);
+  }
+
+  @Test
+  void itWaitsForAGatewayThatItLeftEarlier() {
+    failOver();
+    driver.accept("delete floating_ip acme/f");
+    driver.settle(first);
+    assertHeldBack();
+    driver.settle();
+    driver.accept(TAKE);
+    driver.settle();
+    assertThat(driver.machine.awaitsSettling()).isFalse();
+  }
+
+  @Test
+  void itWaitsForADeletedGatewayUntilThatIsForgotten() {
+    failOver();
+    driver.accept("delete switch hv-1 {cascade: true}", "delete floating_ip acme/f");
+    driver.settle(first);
+    assertHeldBack();
+    driver.apply(new Command.Forget("hv-1"));
+    driver.settle();
+    driver.accept(TAKE);
+  }
+
+  @Test
+  void itWaitsForTheNewKeyOfAGatewayThatWasRegisteredAgain() {
+    driver.accept("delete floating_ip acme/f");
+    long released = driver.machine.position().group();
+    driver.accept(
+        "delete switch hv-1",
+        "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}");
+    driver.apply(new Command.Settle(released, List.of()));
+    assertHeldBack();
+  }
+
+  @Test
+  void itWaitsForAGatewayThatWentDownBeforeTheUpgrade() {
+    driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants().addWayOut();
+    acmeHasTheAddress();
+    failOver();
+    driver.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
+    driver.accept("delete floating_ip acme/f");
+    driver.settle(first);
+    assertHeldBack();
+  }
+
+  @Test
+  void itsOwnTenantNeedNotWait() {
+    driver.accept("delete floating_ip acme/f");
+    acmeHasTheAddress();
+  }
+
+  @Test
+  void itDoesNotPassWithinOneChange() {
+    assertThat(driver.refuse("delete floating_ip acme/f", TAKE))
+        .startsWith("409")
+        .contains("release it in an earlier change");
+  }
+
+  @Test
+  void aTenantIsNotToldThePool() {
+    Caller.Token acme = Caller.Token.of("acme");
+    driver.apply(new Command.IssueToken("acme", acme));
+    String outside = "patch floating_ip acme/f {ip: '198.51.100.1'}";
+    assertThat(Driver.refused(driver.send(acme, null, outside)))
+        .startsWith("400")
+        .doesNotContain("203.0.113");
+    assertThat(driver.refuse(outside)).contains("203.0.113.0/24");
+  }
+}

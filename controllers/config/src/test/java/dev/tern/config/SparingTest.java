@@ -1,0 +1,73 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.model.Port;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SparingTest {
+  private final Driver driver = Driver.withTenants();
+
+  @BeforeEach
+  void addPort() {
+    driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-1'}");
+  }
+
+  private void comeUp() {
+    Port.Binding at = driver.saved("port acme/vm").bindings().getFirst();
+    driver.apply(new Command.ReportUp(Map.of(at.switchKey(), IntSet.of(at.seat()))));
+  }
+
+  private Result spare(String key, String op) {
+    return driver.apply(
+        new Command.Sparing(
+            new Command.Submit(
+                Caller.OPERATOR, new Change(OperationParser.change(Driver.body(op)), key))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "patch subnet acme/web {cidr: '10.7.0.0/24'}",
+        "delete tenant acme {cascade: true}",
+        "delete switch hv-1 {cascade: true}",
+        "patch port acme/vm {enabled: false}"
+      })
+  void aPortThatCameUpJustBeforeIsSpared(String op) {
+    assertThat(driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(op))).cutsOff())
+        .isEmpty();
+    comeUp();
+    Result result = spare("key", op);
+    assertThat(Driver.refused(result)).startsWith("409 port acme/vm is up, and would");
+    assertThat(((Result.Refused) result).problem().cutsOff())
+        .isEqualTo(
+            driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(op))).cutsOff());
+    Driver.accepted(driver.send(Caller.OPERATOR, "key", op));
+  }
+
+  @Test
+  void aRetryGetsTheFirstAnswer() {
+    String op = "patch port acme/vm {ip: '10.0.0.99'}";
+    Result first = Driver.accepted(spare("key", op));
+    driver.accept("patch port acme/vm {ip: '10.0.0.98'}");
+    comeUp();
+    assertThat(spare("key", op)).isEqualTo(first);
+  }
+
+  @Test
+  void aMigratingPortRunsAtBothEnds() {
+    driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    assertThat(Driver.refused(spare(null, "delete switch hv-1 {cascade: true}")))
+        .endsWith("would be unbound");
+    assertThat(Driver.refused(spare(null, "delete switch hv-2 {cascade: true}")))
+        .endsWith("that it is migrating to");
+    Driver.accepted(spare(null, "patch port acme/vm {migrating_to: null}"));
+    driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    Driver.accepted(spare(null, "patch port acme/vm {switch: 'hv-2'}"));
+  }
+}

@@ -1,0 +1,20 @@
+# Connections to a floating IP reached the tenant that had it before
+
+Status: fixed
+
+**Found by** the tester of packets.
+
+**How it showed** A gateway was cut off from the controllers. Its tenant gave an address up, and another took it. The old gateway still
+answered for it, and got 13 of 20 connections.
+
+**Cause** Ofports and seats wait for their release to be confirmed. Outside addresses did not.
+
+**Fix** From feature level 6, `ReleasedAddresses` notes each address that leaves a gateway, also in a failover. Another tenant gets a 503
+until every such gateway has confirmed, or is forgotten. Waiting for all of the network's gateways would miss one that was taken off the
+list, and would let a dead one hold back addresses that it never had. When the level rises, each gateway that is down counts as holding all
+its network's addresses.
+
+**Test** `ReleasedAddressesTest`. It fails without the fix.
+
+**Cost** A section in the snapshot. An address cannot pass between tenants within one change (409). An allocation that falls on a held
+address is a 503 too, since the choice must not depend on how far switches are.
