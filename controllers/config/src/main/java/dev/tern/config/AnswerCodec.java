@@ -40,6 +40,11 @@ final class AnswerCodec {
     };
   }
 
+  /** The group that an answer gives, or 0 if it is not that of a saved change. */
+  static long groupOf(ByteBuf in) {
+    return in.readByte() == ACCEPTED ? Wire.readVarLong(in) : 0;
+  }
+
   private static Result readAccepted(ByteBuf in, List<Operation> ops) {
     return new Result.Accepted(
         Wire.readVarLong(in),

@@ -155,11 +155,12 @@ final class Answers {
     for (int slot = table.first(tag); slot != TaggedIndex.END; slot = table.next(tag, slot)) {
       ByteBuf entry = entry(table.value(slot));
       if (entry.readLong() == high && entry.readLong() == low) {
-        if (entry.readLong() != body) {
-          throw new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another change");
+        boolean same = entry.readLong() == body;
+        Wire.readVarInt(entry);
+        Wire.readVarInt(entry);
+        if (!same) {
+          throw reused(AnswerCodec.groupOf(entry));
         }
-        Wire.readVarInt(entry);
-        Wire.readVarInt(entry);
         return AnswerCodec.read(entry, ops);
       }
     }
@@ -264,6 +265,12 @@ final class Answers {
             ? excess < mostBytes * 3 / 2
             : tenantsExcess < mostBytes * 3 / 4
                 && bytesByTenant.get(caller.key()) < MOST_BYTES_PER_TENANT * 3 / 2);
+  }
+
+  /** It gives the group of the key's first change, if that was saved. */
+  private static Refusal reused(long group) {
+    var refusal = new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another change");
+    return group == 0 ? refusal : new Refusal(refusal.problem().with("group", group));
   }
 
   static Refusal full() {

@@ -53,13 +53,10 @@ public record Cutoff(String tenant, String name, String reason) {
   /** The 409 that lists them. There must be one at least. */
   public static Problem problem(List<Cutoff> found) {
     Cutoff first = found.getFirst();
-    return new Problem(
-        Problem.Code.RUNNING,
-        "port " + first.tenant + "/" + first.name + " is up, and " + first.reason,
-        Problem.NO_OP,
-        null,
-        null,
-        null,
-        found);
+    return new Refusal(
+            Problem.Code.RUNNING,
+            "port " + first.tenant + "/" + first.name + " is up, and " + first.reason)
+        .problem()
+        .with("cuts_off", found);
   }
 }

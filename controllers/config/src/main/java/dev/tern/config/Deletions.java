@@ -67,16 +67,17 @@ final class Deletions implements Section {
   }
 
   @Override
-  public Consumer<ByteBuf> capture() {
+  public List<Consumer<ByteBuf>> capture() {
     SharedTable<Void> frozen = copy().revisions;
-    return out -> {
-      Map<Long, Long> sorted = new TreeMap<>();
-      frozen.forEachNumber(sorted::put);
-      Wire.writeList(
-          out,
-          sorted.entrySet(),
-          (to, each) -> to.writeLong(each.getKey()).writeLong(each.getValue()));
-    };
+    return List.of(
+        out -> {
+          Map<Long, Long> sorted = new TreeMap<>();
+          frozen.forEachNumber(sorted::put);
+          Wire.writeList(
+              out,
+              sorted.entrySet(),
+              (to, each) -> to.writeLong(each.getKey()).writeLong(each.getValue()));
+        });
   }
 
   @Override

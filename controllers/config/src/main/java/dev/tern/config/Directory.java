@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.tern.model.Resource;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -23,19 +24,32 @@ final class Directory<H extends Holder> {
   }
 
   private final Maker<H> maker;
+  private final ToLongFunction<String> hash;
   private SharedTable<H> byKey = SharedTable.ofObjects();
   private SharedTable<H> byName = SharedTable.ofObjects();
+
+  /**
+   * The keys of the names whose hash another name had when they came. It is nearly always empty.
+   */
+  private TreePMap<String, Integer> crowdedOut = TreePMap.empty();
+
   private TreePMap<String, Resource> inOrder = TreePMap.empty();
   private @Nullable H last;
   private @Nullable H earlier;
 
   Directory(Maker<H> maker) {
+    this(maker, Directory::hash);
+  }
+
+  Directory(Maker<H> maker, ToLongFunction<String> hash) {
     this.maker = maker;
+    this.hash = hash;
   }
 
   /** Both must be written under new editions from now on. */
   Directory<H> copy() {
-    var copy = new Directory<>(maker);
+    var copy = new Directory<>(maker, hash);
+    copy.crowdedOut = crowdedOut;
     copy.byKey = byKey;
     copy.byName = byName;
     copy.inOrder = inOrder;
@@ -56,8 +70,12 @@ final class Directory<H extends Holder> {
     if (isCalled(holder, name)) {
       return holder;
     }
-    holder = guess(hash(name));
-    return isCalled(holder, name) ? remember(holder) : null;
+    holder = guess(hash.applyAsLong(name));
+    if (isCalled(holder, name)) {
+      return remember(holder);
+    }
+    Integer key = crowdedOut.get(name);
+    return key == null ? null : find(key.intValue());
   }
 
   /** The holder whose name has the same hash. It reads nothing of the holder. */
@@ -88,7 +106,7 @@ final class Directory<H extends Holder> {
   }
 
   int size() {
-    return byName.size();
+    return byName.size() + crowdedOut.size();
   }
 
   /** In the order of keys. */
@@ -103,8 +121,8 @@ final class Directory<H extends Holder> {
     }
     H copy = maker.make(key, holder, edition);
     byKey = byKey.with(edition, key, copy);
-    if (copy.owner != null) {
-      byName = byName.with(edition, hash(copy.owner.name()), copy);
+    if (copy.owner != null && !crowdedOut.containsKey(copy.owner.name())) {
+      byName = byName.with(edition, hash.applyAsLong(copy.owner.name()), copy);
     }
     earlier = last == holder ? earlier : last;
     last = copy;
@@ -115,11 +133,11 @@ final class Directory<H extends Holder> {
   void add(Resource owner, long edition) {
     H holder = toWrite(owner.key(), edition);
     holder.owner = owner;
-    int before = byName.size();
-    byName = byName.with(edition, hash(owner.name()), holder);
-    if (byName.size() == before) {
-      // The odds are below one in 10^13, and the next start draws another seed.
-      throw new IllegalStateException("another name has the hash of " + owner.name());
+    long hashOfName = hash.applyAsLong(owner.name());
+    if (guess(hashOfName) == null) {
+      byName = byName.with(edition, hashOfName, holder);
+    } else {
+      crowdedOut = crowdedOut.plus(owner.name(), owner.key());
     }
   }
 
@@ -131,7 +149,11 @@ final class Directory<H extends Holder> {
   void remove(Resource owner, long edition) {
     H holder = toWrite(owner.key(), edition);
     holder.owner = null;
-    byName = byName.with(edition, hash(owner.name()), null);
+    if (crowdedOut.containsKey(owner.name())) {
+      crowdedOut = crowdedOut.minus(owner.name());
+    } else {
+      byName = byName.with(edition, hash.applyAsLong(owner.name()), null);
+    }
     inOrder = inOrder.minus(owner.name());
     dropIfUnused(holder, edition);
   }

@@ -21,7 +21,6 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -36,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * block: tombstones | block: successions, from version 2 on
  * block: feature levels, seats, the ports that are up and later kinds' keys, from version 3 on
  * block: where the history began, and when each switch's ports were reported, from version 4 on
- * count | sections, each an id and a block, from version 5 on
+ * count | sections, each an id and a block, from version 5 on. An id may repeat
  * count | blocks of resources
  * clocks | count | pages of answers, each a time and a block
  * </pre>
@@ -98,7 +97,7 @@ public final class Image {
   private final UpPorts upPorts;
   private final Consumer<ByteBuf> tokens;
   private final Answers.Captured answers;
-  private final Map<Integer, Consumer<ByteBuf>> sections = new TreeMap<>();
+  private final List<Map.Entry<Integer, Consumer<ByteBuf>>> sections = new ArrayList<>();
 
   Image(State state) {
     position = state.position;
@@ -121,7 +120,7 @@ public final class Image {
         .forEach(
             (id, section) -> {
               if (section.since() <= version) {
-                sections.put(id, section.capture());
+                section.capture().forEach(block -> sections.add(Map.entry(id, block)));
               }
             });
   }
@@ -215,7 +214,7 @@ public final class Image {
     }
     if (version >= 5) {
       out.writeInt(sections.size());
-      for (var section : sections.entrySet()) {
+      for (var section : sections) {
         out.writeInt(section.getKey());
         writeBlock(out, Wire.toBytes(section.getValue()));
       }
@@ -349,6 +348,7 @@ public final class Image {
     }
     state.answers.restore(answers);
     stored.join();
+    state.store.weighLoadedNotes();
     return state;
   }
 

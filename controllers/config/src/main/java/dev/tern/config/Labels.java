@@ -66,12 +66,16 @@ public record Labels(SortedMap<String, @Nullable String> values) {
     return new Labels(merged);
   }
 
-  void checkSize() {
+  int length() {
     int length = 0;
     for (var label : values.entrySet()) {
       length += label.getKey().length() + Objects.toString(label.getValue(), "").length();
     }
-    if (values.size() > Limits.LABELS || length > Limits.LABELS_LENGTH) {
+    return length;
+  }
+
+  void checkSize() {
+    if (values.size() > Limits.LABELS || length() > Limits.LABELS_LENGTH) {
       throw new Refusal(
           Problem.Code.TOO_LARGE,
           "a resource has at most "

@@ -3,8 +3,8 @@ package dev.tern.config;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -13,11 +13,11 @@ import java.util.stream.Stream;
  * may read it.
  */
 public final class Leavers {
-  private final ReleasedOfports released;
+  private final List<ReleasedOfports> released;
   private final List<Switch> deleted;
 
   Leavers(State state) {
-    released = state.numbers.ofports.copy();
+    released = state.numbers.released().stream().map(ReleasedOfports::copy).toList();
     deleted = state.tombstones.switches();
   }
 
@@ -27,7 +27,9 @@ public final class Leavers {
    */
   public Stream<Switch> of(
       Catalog catalog, long group, List<Integer> tenants, List<Integer> switchKeys) {
-    LongSet left = released.leftBy(Set.copyOf(tenants), group);
+    Map<Long, Set<Integer>> left = ReleasedOfports.departures(group, released);
+    Set<Integer> wanted = Set.copyOf(tenants);
+    left.values().removeIf(gone -> gone.stream().noneMatch(wanted::contains));
     Stream<Resource> live =
         left.isEmpty() ? Stream.of() : catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH);
     Set<Integer> keys = Set.copyOf(switchKeys);
@@ -35,6 +37,6 @@ public final class Leavers {
         .filter(
             node ->
                 keys.contains(node.key())
-                    || left.contains(ReleasedOfports.slot(node.datapathId(), 0)));
+                    || left.containsKey(ReleasedOfports.slot(node.datapathId(), 0)));
   }
 }

@@ -20,6 +20,14 @@ public final class Limits {
   public static final int DESCRIPTION_LENGTH = 255;
   public static final int LABELS = 32;
   public static final int LABELS_LENGTH = 1_024;
+
+  /**
+   * The characters of a tenant's labels and descriptions, and more for each label. From level 6 on.
+   */
+  public static final int NOTES_PER_TENANT = 32_000_000;
+
+  public static final int MORE_PER_LABEL = 64;
+
   public static final int GROUPS_PER_PORT = 16;
   public static final int RULES_PER_GROUP = 1_000;
   public static final int ROUTES_PER_ROUTER = 1_000;

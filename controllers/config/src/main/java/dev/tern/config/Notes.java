@@ -1,11 +1,14 @@
 package dev.tern.config;
 
 import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The fields of one resource that no rule depends on: its labels, its description and a port's
@@ -13,6 +16,9 @@ import java.util.function.Supplier;
  * without any costs nothing.
  */
 record Notes(Kind kind, int key, Fields fields) {
+  /** An image has them in several blocks, since no buffer holds over 2 GB. */
+  static final int PER_BLOCK = 16_384;
+
   /** Those that a live draft has now, without any that are empty or false. */
   static Fields of(Draft draft) {
     Schema<?> schema = Schema.of(draft.name.kind());
@@ -31,10 +37,43 @@ record Notes(Kind kind, int key, Fields fields) {
     return notes.getOr(PortSchema.LOCKED, true) ? notes : notes.with(PortSchema.LOCKED, null);
   }
 
-  /** Throws the {@link Refusal} for the first that are too large. */
-  static void check(List<Draft> drafts) {
+  /** What they count against {@link Limits#NOTES_PER_TENANT}. */
+  static int weight(Kind kind, Fields notes) {
+    if (notes.isEmpty() || !kind.inTenant()) {
+      return 0;
+    }
+    Labels labels = notes.getOr(Schema.of(kind).labels, Labels.NONE);
+    return labels.length()
+        + Limits.MORE_PER_LABEL * labels.values().size()
+        + notes.getOr(Schema.of(kind).description, "").length();
+  }
+
+  /**
+   * Throws a {@link Refusal} if some are too large, or if a tenant's would grow past their limit.
+   */
+  static void check(List<Draft> drafts, Store store, int level) {
+    var growth = new SmallMap();
     for (int i = 0; i < drafts.size(); i++) {
-      var _ = drafts.get(i).live ? of(drafts.get(i)) : null;
+      Draft draft = drafts.get(i);
+      if (draft.before != null) {
+        growth.addTo(draft.before.tenant(), -weight(draft.name.kind(), store.notes(draft.before)));
+      }
+      if (draft.after != null) {
+        growth.addTo(draft.after.tenant(), weight(draft.name.kind(), of(draft)));
+      }
+    }
+    for (int i = 0; level >= FeatureLevel.MENDED && i < growth.size(); i++) {
+      int tenant = (int) growth.key(i);
+      if (growth.value(i) > 0
+          && store.weightOfNotes(tenant) + growth.value(i) > Limits.NOTES_PER_TENANT) {
+        throw new Refusal(
+            Problem.Code.TOO_LARGE,
+            "the labels and descriptions of tenant "
+                + store.name(Kind.TENANT, tenant)
+                + " would count as over "
+                + Limits.NOTES_PER_TENANT
+                + " characters");
+      }
     }
   }
 
@@ -43,10 +82,10 @@ record Notes(Kind kind, int key, Fields fields) {
     for (int i = 0; i < drafts.size(); i++) {
       Draft draft = drafts.get(i);
       if (draft.replaced && draft.before != null) {
-        store.note(draft.name.kind(), draft.before.key(), Fields.EMPTY);
+        store.note(draft.before, Fields.EMPTY);
       }
-      if (draft.live) {
-        store.note(draft.name.kind(), draft.key, of(draft));
+      if (draft.after != null) {
+        store.note(draft.after, of(draft));
       }
     }
   }
@@ -54,21 +93,34 @@ record Notes(Kind kind, int key, Fields fields) {
   static Section of(Store store) {
     return new Section() {
       @Override
-      public Consumer<ByteBuf> capture() {
+      public List<Consumer<ByteBuf>> capture() {
+        int count = store.countNotes();
         Supplier<List<Notes>> frozen = store.freezeNotes();
-        return out ->
-            Wire.writeList(
-                out,
-                frozen.get(),
-                (to, notes) ->
-                    notes.fields.encode(to.writeByte(notes.kind.id()).writeInt(notes.key)));
+        List<Notes> all = new ArrayList<>();
+        return IntStream.range(0, Math.max(1, Math.ceilDiv(count, PER_BLOCK)))
+            .<Consumer<ByteBuf>>mapToObj(
+                block ->
+                    out -> {
+                      synchronized (all) {
+                        if (all.isEmpty()) {
+                          all.addAll(frozen.get());
+                        }
+                      }
+                      Wire.writeList(
+                          out,
+                          all.subList(block * PER_BLOCK, Math.min(count, (block + 1) * PER_BLOCK)),
+                          (to, notes) ->
+                              notes.fields.encode(
+                                  to.writeByte(notes.kind.id()).writeInt(notes.key)));
+                    })
+            .toList();
       }
 
       @Override
       public void read(ByteBuf in) {
         for (int left = Wire.readCount(in); left > 0; left--) {
           Kind kind = Kind.read(in);
-          store.note(kind, in.readInt(), Fields.decode(in, Schema.of(kind).fields));
+          store.load(new Notes(kind, in.readInt(), Fields.decode(in, Schema.of(kind).fields)));
         }
       }
     };

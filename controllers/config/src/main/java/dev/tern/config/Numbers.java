@@ -88,6 +88,14 @@ final class Numbers {
     seats.afterRestore(identities);
   }
 
+  /**
+   * Who has left a switch shows in both. Among the ofports alone, an equal number of another
+   * tenant's can hide it.
+   */
+  List<ReleasedOfports> released() {
+    return List.of(ofports, seats.released);
+  }
+
   void settleKeys(long group) {
     spaces.values().forEach(space -> space.settle(group));
   }

@@ -76,7 +76,9 @@ final class OpenGroup implements Transaction.Effects {
               change.ops(),
               ticket,
               new Result.Refused(
-                  (logged != null && logged.reserveIsFull && refusal.problem().cutsOff().isEmpty()
+                  (logged != null
+                              && logged.reserveIsFull
+                              && refusal.problem().code() != Problem.Code.RUNNING
                           ? Answers.full()
                           : refusal)
                       .problem()));
@@ -199,16 +201,19 @@ final class OpenGroup implements Transaction.Effects {
     long group = state.position.group() + 1;
     heirs.forEach(heir -> state.numbers.addresses.registeredAgain(heir.node.datapathId(), group));
     for (ReleasedOfports released :
-        heirs.isEmpty()
-            ? List.<ReleasedOfports>of()
-            : List.of(state.numbers.ofports, state.numbers.seats.released)) {
+        heirs.isEmpty() ? List.<ReleasedOfports>of() : state.numbers.released()) {
       released.registeredAgain(heirs.stream().mapToLong(heir -> heir.node.datapathId()), group);
     }
     findHeirsOfBridges();
     if (heirs.isEmpty()) {
       return;
     }
-    Map<Long, Set<Integer>> left = state.numbers.ofports.departures();
+    Map<Long, Set<Integer>> left =
+        ReleasedOfports.departures(
+            0,
+            state.levels.current() < FeatureLevel.MENDED
+                ? List.of(state.numbers.ofports)
+                : state.numbers.released());
     for (Heir heir : heirs) {
 
       Set<Integer> gone =

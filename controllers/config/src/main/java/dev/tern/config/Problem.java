@@ -1,8 +1,8 @@
 package dev.tern.config;
 
 import dev.tern.node.Json;
-import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -15,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param field the path of the field at fault, such as {@code rules[2].port_min}
  * @param missing a name that stands for nothing, until {@link Catalog#explain} has looked for the
  *     nearest one
- * @param cutsOff for {@link Code#RUNNING}
+ * @param more further members of its JSON. No problem that is kept for a retry has any
  */
 public record Problem(
     Code code,
@@ -24,7 +24,7 @@ public record Problem(
     @Nullable String subject,
     @Nullable String field,
     @Nullable ResourceName missing,
-    List<Cutoff> cutsOff) {
+    Map<String, Object> more) {
   public static final int NO_OP = -1;
 
   public Problem(
@@ -34,7 +34,7 @@ public record Problem(
       @Nullable String subject,
       @Nullable String field,
       @Nullable ResourceName missing) {
-    this(code, reason, op, subject, field, missing, List.of());
+    this(code, reason, op, subject, field, missing, Map.of());
   }
 
   public Problem(
@@ -95,6 +95,10 @@ public record Problem(
     return !temporary() && code != Code.INTERNAL && code != Code.RUNNING && missing == null;
   }
 
+  Problem with(String member, Object value) {
+    return new Problem(code, reason, op, subject, field, missing, Map.of(member, value));
+  }
+
   Problem explained(String hint) {
     return new Problem(code, reason + hint, op, subject, field);
   }
@@ -120,9 +124,7 @@ public record Problem(
     if (field != null) {
       json.put("field", field);
     }
-    if (!cutsOff.isEmpty()) {
-      json.set("cuts_off", Json.MAPPER.valueToTree(cutsOff));
-    }
+    more.forEach((name, value) -> json.set(name, Json.MAPPER.valueToTree(value)));
     return json.put("cause", reason);
   }
 }

@@ -140,13 +140,15 @@ final class ReleasedAddresses implements Section {
   }
 
   @Override
-  public Consumer<ByteBuf> capture() {
+  public List<Consumer<ByteBuf>> capture() {
     var frozen = byDatapath;
-    return out ->
-        frozen.forEach(
-            (datapath, held) ->
-                held.forEach(
-                    (place, group) -> out.writeLong(datapath).writeLong(place).writeLong(group)));
+    return List.of(
+        out ->
+            frozen.forEach(
+                (datapath, held) ->
+                    held.forEach(
+                        (place, group) ->
+                            out.writeLong(datapath).writeLong(place).writeLong(group))));
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -114,16 +115,20 @@ final class ReleasedOfports {
   /** Oldest first. */
   private List<Held> unsettled() {
     List<Held> all = new ArrayList<>();
-    held.forEach(all::add);
+    forEachUnsettled(all::add);
+    all.sort(Comparator.comparingLong(Held::place));
+    return all;
+  }
+
+  private void forEachUnsettled(Consumer<Held> action) {
+    held.forEach(action);
     releases.forEach(
         settledUntil,
         (release, place) -> {
           if (held(release.slot) == null) {
-            all.add(new Held(release, place));
+            action.accept(new Held(release, place));
           }
         });
-    all.sort(Comparator.comparingLong(Held::place));
-    return all;
   }
 
   void checkSettled(long slot, int taker) {
@@ -177,25 +182,19 @@ final class ReleasedOfports {
     }
   }
 
-  /** The tenants that have left each datapath unconfirmed, by the datapath's slot 0. */
-  Map<Long, Set<Integer>> departures() {
+  /** The tenants that have left each datapath from the group on, unconfirmed, by its slot 0. */
+  static Map<Long, Set<Integer>> departures(long group, List<ReleasedOfports> tables) {
     Map<Long, Set<Integer>> left = new HashMap<>();
-    for (Held each : unsettled()) {
-      left.computeIfAbsent(each.release.slot & ~OFPORT_BITS, _ -> new HashSet<>())
-          .add(each.release.tenant);
+    for (ReleasedOfports table : tables) {
+      table.forEachUnsettled(
+          each -> {
+            if (each.release.group >= group) {
+              left.computeIfAbsent(each.release.slot & ~OFPORT_BITS, _ -> new HashSet<>())
+                  .add(each.release.tenant);
+            }
+          });
     }
     return left;
-  }
-
-  /**
-   * The slot 0 of each datapath that one of the tenants has left, from the group on, unconfirmed.
-   */
-  LongSet leftBy(Set<Integer> tenants, long group) {
-    return LongOpenHashSet.toSet(
-        unsettled().stream()
-            .map(Held::release)
-            .filter(release -> release.group >= group && tenants.contains(release.tenant))
-            .mapToLong(release -> release.slot & ~OFPORT_BITS));
   }
 
   boolean awaitsSettling() {

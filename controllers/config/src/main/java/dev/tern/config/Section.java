@@ -2,6 +2,7 @@ package dev.tern.config;
 
 import dev.tern.node.FeatureLevel;
 import io.netty.buffer.ByteBuf;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A part of the {@link State} that an {@link Image} stores under an id, from version 5 on. */
@@ -11,9 +12,12 @@ interface Section {
     return FeatureLevel.GUESTS;
   }
 
-  /** Runs under the machine's lock. What it returns runs later, on another thread. */
-  Consumer<ByteBuf> capture();
+  /**
+   * Runs under the machine's lock. What it returns runs later, on another thread: each writes a
+   * block.
+   */
+  List<Consumer<ByteBuf>> capture();
 
-  /** Reads what was captured, into a new state. An older image has nothing to read. */
+  /** Reads one block that was captured, into a new state. An older image has nothing to read. */
   void read(ByteBuf in);
 }

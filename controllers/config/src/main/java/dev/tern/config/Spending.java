@@ -141,21 +141,22 @@ final class Spending implements Section {
   }
 
   @Override
-  public Consumer<ByteBuf> capture() {
+  public List<Consumer<ByteBuf>> capture() {
     Budget latest = budget;
     long number = lastNumber;
     List<Footprint> footprints = List.copyOf(since);
-    return out -> {
-      if (latest != null) {
-        Wire.writeList(
-            out.writeLong(number),
-            footprints,
-            (to, each) ->
-                Budget.writeRules(
-                    to.writeLong(each.number()).writeInt(each.resources()), each.bySwitch()));
-        latest.write(out);
-      }
-    };
+    return List.of(
+        out -> {
+          if (latest != null) {
+            Wire.writeList(
+                out.writeLong(number),
+                footprints,
+                (to, each) ->
+                    Budget.writeRules(
+                        to.writeLong(each.number()).writeInt(each.resources()), each.bySwitch()));
+            latest.write(out);
+          }
+        });
   }
 
   @Override

@@ -106,7 +106,7 @@ final class State {
   }
 
   Departures departures(List<Integer> switchKeys) {
-    Map<Long, Set<Integer>> left = numbers.ofports.departures();
+    Map<Long, Set<Integer>> left = ReleasedOfports.departures(0, numbers.released());
     Map<Integer, Set<Integer>> byKey = new HashMap<>();
     for (Switch node : switches(new IntOpenHashSet(switchKeys))) {
       byKey.put(

@@ -51,6 +51,9 @@ final class Store implements Resources {
   /** By {@link #id}, and of {@link #recordsEdition}. */
   private SharedTable<Notes> notes = SharedTable.ofObjects();
 
+  /** By tenant, the {@link Notes#weight} of its notes. */
+  private SharedTable<Void> weights = SharedTable.ofNumbers();
+
   /** By {@link Unique#index}, for those that are neither in a tenant nor on a switch. */
   private final Claims[] claims;
 
@@ -88,6 +91,7 @@ final class Store implements Resources {
     switches = other.switches.copy();
     tenantByKey = new ArrayList<>(other.tenantByKey);
     notes = other.notes;
+    weights = other.weights;
     claims = Arrays.stream(other.claims).map(Claims::copy).toArray(Claims[]::new);
     references = other.references.copy();
   }
@@ -118,12 +122,44 @@ final class Store implements Resources {
   }
 
   /** Neither {@link #add} nor {@link #remove} touches a resource's notes. */
-  void note(Kind kind, int key, Fields fields) {
-    if (!fields.isEmpty()) {
-      notes = notes.with(recordsEdition, id(kind, key), new Notes(kind, key, fields));
-    } else if (notes.size() > 0 && notes.get(id(kind, key)) != null) {
-      notes = notes.with(recordsEdition, id(kind, key), null);
+  void note(Resource resource, Fields fields) {
+    Fields old = notes(resource);
+    if (!fields.isEmpty() || !old.isEmpty()) {
+      Kind kind = resource.kind();
+      notes =
+          notes.with(
+              recordsEdition,
+              id(resource),
+              fields.isEmpty() ? null : new Notes(kind, resource.key(), fields));
+      weigh(resource.tenant(), Notes.weight(kind, fields) - Notes.weight(kind, old));
     }
+  }
+
+  /** {@link #weighLoadedNotes} must follow, once the resources are there too. */
+  void load(Notes loaded) {
+    notes = notes.with(recordsEdition, id(loaded.kind(), loaded.key()), loaded);
+  }
+
+  void weighLoadedNotes() {
+    notes.forEach(
+        each ->
+            weigh(
+                holdingsWith(each.kind(), each.key()).key,
+                Notes.weight(each.kind(), each.fields())));
+  }
+
+  private void weigh(int tenant, int more) {
+    if (more != 0) {
+      weights = weights.withNumber(edition, tenant, weightOfNotes(tenant) + more);
+    }
+  }
+
+  long weightOfNotes(int tenant) {
+    return weights.number(tenant);
+  }
+
+  int countNotes() {
+    return notes.size();
   }
 
   /** A kind's place in memory, after the kinds that it refers to. It is never stored. */

@@ -147,7 +147,7 @@ final class Transaction {
         throw Answers.full();
       }
       tab.write(rewrites.bySwitch());
-      Notes.check(drafts.all());
+      Notes.check(drafts.all(), store, levels.current());
       writing = true;
       Notes.save(drafts.all(), store);
       return taken;

@@ -2,11 +2,16 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.confirm.Departures;
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Switch;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -102,5 +107,23 @@ class GatewaysTest {
     driver.accept(ops(70, attach));
     assertThat(driver.send(Caller.OPERATOR, null, ops(30, i -> attach.apply(70 + i))))
         .isInstanceOf(Result.Deferred.class);
+  }
+
+  @Test
+  void aSeatAndAnEqualOfportDoNotHideEachOthersRelease() {
+    Port.Binding at = driver.saved("router acme/edge").bindings().getFirst();
+    driver.accept("patch port bolt/vm {switch: 'hv-1', ofport: " + at.seat() + "}");
+    driver.settle();
+    driver.accept("patch router acme/edge {external_network: null}");
+    long left = driver.machine.position().group();
+    driver.accept("delete port bolt/vm");
+    int acme = driver.saved("tenant acme").key();
+    assertThat(driver.machine.departures(List.of(at.switchKey())))
+        .isEqualTo(
+            new Departures(
+                left + 1, Map.of(at.switchKey(), Set.of(acme, driver.saved("tenant bolt").key()))));
+    assertThat(driver.machine.leavers().of(driver.catalog(), left, List.of(acme), List.of()))
+        .extracting(Switch::name)
+        .containsExactly("hv-1");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class IdempotencyTest {
@@ -129,5 +130,21 @@ class IdempotencyTest {
       driver.settle();
       driver.now += 1_000;
     }
+  }
+
+  @Test
+  void aReusedKeyTellsWhetherItsFirstChangeWasSaved() {
+    long group = Driver.accepted(driver.send(OPERATOR, "saved", CREATE)).group();
+    Driver.refused(driver.send(OPERATOR, "refused", "delete subnet acme/web"));
+    assertThat(
+            Stream.of("saved", "refused")
+                .map(
+                    key ->
+                        ((Result.Refused) driver.send(OPERATOR, key, "put tenant other"))
+                            .problem()
+                            .toJson()
+                            .path("group")
+                            .asLong(0)))
+        .containsExactly(group, 0L);
   }
 }

@@ -124,4 +124,46 @@ class NotesTest {
     assertThat(driver.refuse("put security_group acme/g {add_rules: []}"))
         .endsWith("only in a patch");
   }
+
+  private static String[] labelled(int from, int count) {
+    String labels =
+        IntStream.range(0, 32)
+            .mapToObj(k -> "k%02d: '%s'".formatted(k, "v".repeat(29)))
+            .collect(Collectors.joining(","));
+    return IntStream.range(from, from + count)
+        .mapToObj(i -> "put port acme/p" + i + " {subnet: 'web', labels: {" + labels + "}}")
+        .toArray(String[]::new);
+  }
+
+  @Test
+  void aTenantsNotesAreBoundedTogether() {
+    Driver full = Driver.withTenants();
+    int fit =
+        Limits.NOTES_PER_TENANT / (Limits.LABELS_LENGTH + Limits.LABELS * Limits.MORE_PER_LABEL);
+    full.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");
+    full.accept(labelled(0, fit / 2));
+    full.accept(labelled(fit / 2, fit - fit / 2));
+    for (Driver member : List.of(full.copy(), full)) {
+      assertThat(member.refuse(labelled(fit, 1))).startsWith("413").contains("tenant acme");
+      member.accept("patch network bolt/net {labels: {a: 'b'}}");
+      member.accept("delete port acme/p0", labelled(fit, 1)[0]);
+      member.accept("patch port acme/p1 {labels: null}");
+      member.accept(labelled(0, 1));
+    }
+  }
+
+  @Test
+  void anImageHasThemInSeveralBlocks() {
+    Driver many = Driver.withTenants();
+    many.accept("patch subnet acme/web {cidr: '10.0.0.0/16'}");
+    many.accept(
+        IntStream.rangeClosed(0, Notes.PER_BLOCK)
+            .mapToObj(i -> "put port acme/p" + i + " {subnet: 'web', description: 'd" + i + "'}")
+            .toArray(String[]::new));
+    assertThat(Notes.of(many.machine.store()).capture()).hasSize(2);
+    Driver loaded = many.copy();
+    assertThat(loaded.image()).isEqualTo(many.image());
+    assertThat(loaded.field("port acme/p" + Notes.PER_BLOCK, "description"))
+        .isEqualTo("d" + Notes.PER_BLOCK);
+  }
 }

@@ -44,7 +44,7 @@ class SparingTest {
     comeUp();
     Result result = spare("key", op);
     assertThat(Driver.refused(result)).startsWith("409 port acme/vm is up, and would");
-    assertThat(((Result.Refused) result).problem().cutsOff())
+    assertThat(((Result.Refused) result).problem().more().get("cuts_off"))
         .isEqualTo(
             driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(op))).cutsOff());
     Driver.accepted(driver.send(Caller.OPERATOR, "key", op));
