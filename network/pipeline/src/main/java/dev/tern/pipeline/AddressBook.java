@@ -16,7 +16,7 @@ import java.util.List;
 /**
  * Who has an address, and the ARP replies made from that. One rule for each port serves ARP,
  * routing and remote security groups: it loads the MAC, and offers each of the port's groups to the
- * allow rules, which match nothing unless a port is being filtered.
+ * allow rules, which match nothing unless a port is being filtered. Network 0 is the outside.
  */
 final class AddressBook {
   /** An address's own port comes before all that share it. */
@@ -36,6 +36,9 @@ final class AddressBook {
             Register.ADDRESS.copyFrom(MatchField.ARP_TPA),
             Table.ADDRESSES.call(),
             Table.ARP_REPLY.call()),
+        // Only an appliance can send a probe, and an answer would make it give up its own address.
+        Table.ARP.rule(1, Packets.ARP.with(MatchField.ARP_SPA, 0)),
+        Table.ADDRESSES.rule(Register.NETWORK.is(0), Register.IDENTITY.set(Packets.EXIT_MAC)),
         Table.ARP_REPLY.rule(2, Register.DIFFERENT.is(1)),
         Table.ARP_REPLY.rule(1, Register.MAC.is(0)),
         Table.ARP_REPLY.rule(

@@ -3,6 +3,9 @@ package dev.tern.pipeline;
 import static dev.tern.openflow.CtState.INVALID;
 import static dev.tern.openflow.CtState.REPLY;
 import static dev.tern.openflow.CtState.TRACKED;
+import static dev.tern.openflow.MatchField.IP_DST;
+import static dev.tern.openflow.MatchField.IP_SRC;
+import static dev.tern.openflow.MatchField.TCP_DST;
 import static dev.tern.pipeline.Packets.IP;
 import static dev.tern.pipeline.Register.ALLOWED;
 import static dev.tern.pipeline.Register.DIFFERENT;
@@ -30,19 +33,28 @@ import java.util.List;
  * what follows from that.
  *
  * <p>A connection's mark holds the port's key, and whether the tracker has it back to front. Its
- * label holds the identity of the remote port, or 0 if that is a guess. A connection with another
- * mark counts for nothing.
+ * label holds the identity of the remote port or of the outside, or 0 if that is a guess. A
+ * connection with another mark counts for nothing.
  *
  * <p>The user-space tracker holds fragments back, and may hand them out among the packets of any
- * other zone. So every visit to the tracker ends in {@link Table#TRACKED}, which checks the zone.
+ * later visit, with that visit's registers. So every visit ends in {@link Table#TRACKED}, which
+ * checks the zone. A packet that has been judged also carries a stamp in its frame, which a
+ * fragment that is left over from a first visit lacks.
  */
 final class Connections {
   /** What a rule must match to read the tracker's addresses and ports. */
   static final Match VALID = IP.withCtState(TRACKED, INVALID);
 
+  static final Match NOT_VALID = Match.ANY.withCtState(TRACKED | INVALID, 0);
+
+  static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
+
+  /** The label of a connection that passes through an appliance. It is no port's identity. */
+  static final long IN_TRANSIT = Packets.BROADCAST;
+
+  private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
-  private static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
   private static final Action TRACK = Action.track(ZONE.slice(), Table.TRACKED.id());
 
   private Connections() {}
@@ -50,7 +62,9 @@ final class Connections {
   static List<Rule> base() {
     Match unfiltered = FILTERED.is(0);
     Match fragment = IP.with(Fragment.YES);
-    Match invalid = Match.ANY.withCtState(TRACKED | INVALID, 0);
+    Match translating = Register.TRANSLATING.is(1);
+    Match lateSyn = NOT_VALID.and(Packets.TCP_SYN);
+    int aboveZone = ZONE.slice().bits();
     Match allowed = IP.and(ALLOWED.is(1));
     var rules =
         new ArrayList<>(
@@ -67,17 +81,27 @@ final class Connections {
                     RIGHT.set(0),
                     LEFT.copyFrom(ZONE),
                     RIGHT.copyFrom(MatchField.CT_ZONE),
+                    Action.move(JUDGED.slice(), LEFT.bits(aboveZone, 1)),
+                    Action.move(STAMP, RIGHT.bits(aboveZone, 1)),
+                    Action.set(STAMP, 0),
                     Table.COMPARE.call(),
                     Table.CONNECTION.call()),
-                Table.CONNECTION.rule(7, DIFFERENT.is(1)),
-                Table.CONNECTION.rule(6, invalid.and(Register.TRANSLATING.is(1))),
-                Table.CONNECTION.rule(5, Register.TRANSLATING.is(1), Table.TRANSLATED.call()),
-                Table.CONNECTION.rule(4, invalid.and(unfiltered), Table.PASSED.call()),
-                Table.CONNECTION.rule(2, invalid),
+                Table.CONNECTION.rule(9, DIFFERENT.is(1)),
+                Table.CONNECTION.rule(8, lateSyn.and(translating), Table.TRANSLATED.call()),
+                Table.CONNECTION.rule(7, NOT_VALID.and(translating)),
+                Table.CONNECTION.rule(6, translating, Table.TRANSLATED.call()),
+                // It has the claim of a whole packet, which no fragment may have.
+                Table.CONNECTION.rule(5, fragment.and(Register.FRAGMENTED.is(0))),
+                Table.CONNECTION.rule(4, NOT_VALID.and(unfiltered), Table.PASSED.call()),
+                // A client that has crashed opens anew. The server's answer clears the old entry.
+                byHeaders(lateSyn.and(INBOUND.is(0)), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
+                byHeaders(lateSyn.and(INBOUND.is(1)), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),
+                Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
                 // Only a first fragment has ports. The tracker holds the others until it comes.
-                Table.VERDICT.rule(1, allowed.with(Fragment.YES), JUDGED.set(1), TRACK),
+                Table.VERDICT.rule(
+                    1, allowed.with(Fragment.YES), JUDGED.set(1), Action.set(STAMP, 1), TRACK),
                 Table.VERDICT.rule(allowed, Table.PASSED.call())));
     for (int inbound = 0; inbound <= 1; inbound++) {
       for (int reply = 0; reply <= 1; reply++) {
@@ -90,6 +114,26 @@ final class Connections {
   }
 
   /**
+   * Judges a TCP handshake's segment that the tracker calls invalid, and remembers nothing of it.
+   *
+   * @param ingress 1 if the remote end is the opener
+   */
+  static Rule byHeaders(
+      Match match, int ingress, MatchField remote, MatchField service, VouchedRole claim) {
+    return Table.CONNECTION.rule(
+        3,
+        match,
+        claim.make(),
+        Register.INGRESS.set(ingress),
+        Register.PROTOCOL.set(Packets.TCP),
+        Register.ADDRESS.copyFrom(remote),
+        Register.SERVICE_PORT.copyFrom(service),
+        Table.DIGITS.call(),
+        Table.GROUPS.call(),
+        Table.VERDICT.call());
+  }
+
+  /**
    * The switch caches the rest of the way for each state of the registers, so the port is erased.
    */
   private static Rule store(Match match) {
@@ -97,6 +141,7 @@ final class Connections {
         2,
         match,
         JUDGED.set(1),
+        Action.set(STAMP, 1),
         Register.SERVICE_PORT.set(0),
         Register.DIGIT.set(0),
         Register.TALLY.set(0),
@@ -144,6 +189,7 @@ final class Connections {
             Table.REMOTE.call(),
             Table.ROLE.call()),
         Table.REMOTE.rule(1, Match.ANY.with(LABEL, 0)),
+        Table.REMOTE.rule(1, Match.ANY.with(LABEL, IN_TRANSIT), DIFFERENT.set(1)),
         Table.REMOTE.rule(
             INBOUND.is(1), Register.SURE.set(1), Table.COMPARE.call(), UNKNOWN.copyFrom(DIFFERENT)),
         Table.REMOTE.rule(

@@ -4,9 +4,7 @@ import dev.tern.model.FloatingIp;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.openflow.Rule;
 import dev.tern.universal.UniversalRule;
-import java.util.ArrayList;
 import java.util.List;
 
 /** A floating IP has rules only on its gateway, and only while it has a port. */
@@ -35,9 +33,8 @@ record FloatingIpRecipe(FloatingIp floating) implements Recipe {
     Port.Binding at = floating.bindings().getFirst();
     var port = (PortRecipe.Address) facts.getFirst();
     var subnet = (SubnetRecipe.Segment) facts.getLast();
-    List<Rule> rules = new ArrayList<>(WayOut.gateway(floating, floating.outlet(), at));
-    rules.addAll(WayOut.floating(floating, at, port.ip(), subnet.network()));
-    return Pipeline.local(floating.tenant(), site, rules);
+    return Pipeline.local(
+        floating.tenant(), site, WayOut.floating(floating, at, port.ip(), subnet));
   }
 
   @Override

@@ -30,6 +30,12 @@ final class Gateways {
             move(MatchField.ICMP_TYPE.all(), SecurityGroups.ICMP_TYPE),
             move(MatchField.ICMP_CODE.all(), SecurityGroups.ICMP_CODE),
             Table.PING.call()),
+        Table.GATEWAY.rule(
+            1,
+            later,
+            set(SecurityGroups.ICMP_TYPE, Packets.ECHO_REQUEST),
+            set(SecurityGroups.ICMP_CODE, 0),
+            Table.PING.call()),
         ping(1, later),
         ping(
             0,

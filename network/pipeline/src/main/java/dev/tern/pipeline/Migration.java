@@ -1,8 +1,8 @@
 package dev.tern.pipeline;
 
+import dev.tern.model.AddressPair;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -10,15 +10,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A port on two switches. All others go on sending to the first, which delivers each packet and
  * also relays it to the second. It relays for a while after the end too, so no sender has to be up
- * to date at any moment. A relayed frame is addressed to the seat, and is never relayed again.
+ * to date at any moment. A sender that is ahead, or a whole migration behind, may pick another of
+ * the port's switches, so each relays to wherever else the VM may be. A relayed frame is addressed
+ * to the seat, and is never relayed again.
  *
  * <p>Until the VM has moved, the second switch sees only one half of each connection, and its
  * tracker would take the rest for invalid. So there, only the VM's own packets make it remember a
- * TCP connection. Its SYN-ACK passes as a reply that the receiver's switch must prove.
+ * TCP connection. Its SYN-ACK, if the ingress rules allow the connection, passes as a reply that
+ * the receiver's switch must prove.
  */
 final class Migration {
   private static final long RELAY_MACS = Packets.GATEWAY_MAC | 0x01_0000;
@@ -28,49 +32,63 @@ final class Migration {
 
   static List<Rule> base() {
     Match arriving = Register.ARRIVING.is(1);
-    int synAck = Packets.SYN | Packets.ACK;
     return List.of(
         Table.VERDICT.rule(
             3,
             arriving
                 .and(Register.INBOUND.is(1))
-                .and(Register.ALLOWED.is(1))
+                .and(Register.STORE.is(1))
                 .and(Register.PROTOCOL.is(Packets.TCP)),
-            Table.PASSED.call()),
-        Table.CONNECTION.rule(
-            3,
+            Register.STORE.set(0),
+            Table.VERDICT.call()),
+        Connections.byHeaders(
             arriving
                 .and(Register.INBOUND.is(0))
-                .and(Packets.IP)
-                .withCtState(CtState.TRACKED | CtState.INVALID, 0)
-                .with(MatchField.IP_PROTO, Packets.TCP)
-                .with(MatchField.TCP_FLAGS, synAck, synAck),
-            VouchedRole.UNPROVEN_REPLY.make(),
-            Table.PASSED.call()));
+                .and(Connections.NOT_VALID)
+                .and(Packets.TCP_SYN_ACK),
+            1,
+            MatchField.IP_DST,
+            MatchField.TCP_SRC,
+            VouchedRole.UNPROVEN_REPLY));
   }
 
-  /** The rules that a migration adds on the switch of one of the port's bindings. */
-  static List<Rule> local(Port port, Port.Binding here, int network) {
+  /**
+   * The rules that a migration adds on the switch of one of the port's bindings.
+   *
+   * @param shared the port's {@link SharedAddresses}
+   */
+  static List<Rule> local(Port port, Port.Binding here, int network, List<AddressPair> shared) {
     Port.Binding home = Objects.requireNonNull(port.binding());
     Port.Binding second = port.migratingTo();
     Match toPort = Switching.to(network, port.mac());
-    if (here.equals(port.migratedFrom())) {
-      return List.of(rule(toPort.and(Packets.FROM_TUNNEL), relay(home)));
-    }
     List<Action> arrival = Switching.arrival(port, here);
     List<Rule> rules = new ArrayList<>(2);
-    if (here.equals(second)) {
-      rules.add(rule(toPort.and(Packets.FROM_TUNNEL), arrival));
-    } else if (second != null) {
-      rules.add(rule(toPort, after(new Action.Clone(relay(second)), arrival)));
+    if (here.equals(home)) {
+      if (second != null) {
+        rules.add(rule(toPort, relayingTo(second, arrival)));
+      }
+    } else {
+      List<Action> actions =
+          here.equals(second) ? relayingTo(home, arrival) : relayingTo(second, relay(home));
+      rules.add(rule(toPort.and(Packets.FROM_TUNNEL), actions));
+      for (AddressPair pair : shared) {
+        rules.add(
+            rule(
+                SharedAddresses.toSlot(network, pair).and(Packets.FROM_TUNNEL),
+                SharedAddresses.offer(port, here)));
+      }
     }
-    if (here.equals(second) || port.migratedFrom() != null) {
+    if (!here.equals(port.migratedFrom())) {
       rules.add(
           rule(
               Switching.to(network, RELAY_MACS | here.seat()),
               after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
     }
     return rules;
+  }
+
+  private static List<Action> relayingTo(Port.@Nullable Binding other, List<Action> rest) {
+    return other == null ? rest : after(new Action.Clone(relay(other)), rest);
   }
 
   private static List<Action> relay(Port.Binding to) {

@@ -2,6 +2,7 @@ package dev.tern.pipeline;
 
 import dev.tern.model.Addresses;
 import dev.tern.model.Cidr;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 
@@ -13,7 +14,10 @@ public final class Packets {
   /** The MAC of every gateway, so that a VM's ARP cache survives any move of its subnet. */
   public static final long GATEWAY_MAC = Addresses.RESERVED_MACS;
 
-  /** Stands for a router's way out, on the network that has the router's key. */
+  /**
+   * Stands for a router's way out, on the network that has the router's key. It is also the
+   * identity of whoever is outside.
+   */
   static final long EXIT_MAC = GATEWAY_MAC | 0x02_0000;
 
   public static final long BROADCAST = 0xffff_ffff_ffffL;
@@ -24,7 +28,10 @@ public final class Packets {
   public static final int TCP = 6;
   public static final int UDP = 17;
   public static final int DHCP_SERVER = 67;
+  public static final int GENEVE = 6081;
+  public static final int FIN = 0x01;
   public static final int SYN = 0x02;
+  public static final int RST = 0x04;
   public static final int ACK = 0x10;
   public static final int ARP_REQUEST = 1;
   public static final int ARP_REPLY = 2;
@@ -34,8 +41,15 @@ public final class Packets {
   /** The width of a VNI, and so of a network's key. */
   static final int NETWORK_BITS = 24;
 
+  /** Of a MAC. */
+  static final int MULTICAST_BIT = 40;
+
   static final Match IP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_IP);
   static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
+
+  static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
+  static final Match TCP_SYN = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN, SYN | ACK | FIN | RST);
+  static final Match TCP_SYN_ACK = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN | ACK, SYN | ACK);
 
   static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
 

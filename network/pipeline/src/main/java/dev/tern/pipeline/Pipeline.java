@@ -42,7 +42,8 @@ public final class Pipeline {
                   Dhcp.base(),
                   SharedAddresses.base(),
                   Migration.base(),
-                  WayOut.base())
+                  WayOut.base(),
+                  Translations.base())
               .flatMap(List::stream));
 
   public static final Recipe NO_RULES =

@@ -38,6 +38,8 @@ public enum Register {
   ARRIVING(MatchField.REG4.slice(13, 1), "The port is migrating to this switch"),
   TRANSLATING(MatchField.REG4.slice(14, 1), "The packet is crossing a gateway"),
   LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
+  LOOKING(MatchField.REG4.slice(16, 1), "The gateway asks who has an address, and routes nothing"),
+  FORWARDED(MatchField.REG4.slice(17, 1), "The port sends it from a range among its pairs"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   SERVICE_PORT(
@@ -53,6 +55,7 @@ public enum Register {
   HUSHED(Question.HUSHED, "One of the agent's tables has flagged it"),
   QUESTION(Question.CODE, "Why it goes to the agent"),
   TOO_LARGE(MatchField.REG9.slice(12, 1), "It exceeds the MTU"),
+  FROM_OUTSIDE(MatchField.REG9.slice(13, 1), "It has come in through this switch's gateway"),
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
@@ -132,9 +135,10 @@ public enum Register {
     return Action.set(FILTERED.slice.field(), flags);
   }
 
-  /** Begins a packet's turn at a gateway, and clears the filter's flags. */
+  /** Begins a packet's turn at a gateway, and clears the filter's flags and its group. */
   static Action beginTranslating(boolean leaving) {
-    return Action.set(TRANSLATING.slice.field(), TRANSLATING.flag(true) | LEAVING.flag(leaving));
+    long flags = TRANSLATING.flag(true) | LEAVING.flag(leaving);
+    return Action.set(MatchField.XREG2, flags << Integer.SIZE);
   }
 
   private long flag(boolean on) {

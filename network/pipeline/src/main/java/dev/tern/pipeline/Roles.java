@@ -79,9 +79,9 @@ final class Roles {
   private static List<Rule> outbound() {
     Match out = IP.and(INBOUND.is(0));
     Match theirs = out.and(THEY_OPENED);
+    Match sure = out.and(WE_OPENED).and(SURE.is(1));
     Match syn =
-        out.with(MatchField.IP_PROTO, Packets.TCP)
-            .with(Fragment.NO)
+        out.and(Packets.WHOLE_TCP)
             .with(MatchField.TCP_FLAGS, Packets.SYN, Packets.SYN | Packets.ACK);
     Action opener = VouchedRole.OPENER.make();
     Action ifUnknown = STORE.copyFrom(UNKNOWN);
@@ -91,7 +91,15 @@ final class Roles {
             5, theirs.and(Register.DIFFERENT.is(0)), VouchedRole.REPLY.make(), JUDGE, VERDICT),
         // The opener's address leads to another port now, to which this switch vouches for nothing.
         Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
-        Table.ROLE.rule(3, out.and(WE_OPENED).and(SURE.is(1)), opener, JUDGE, VERDICT),
+        // An appliance passes on to one port what it had from another, and will hear from both.
+        Table.ROLE.rule(
+            4,
+            sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)),
+            JUDGE,
+            STORE.set(1),
+            IDENTITY.set(Connections.IN_TRANSIT),
+            VERDICT),
+        Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
         // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
         Table.ROLE.rule(

@@ -30,7 +30,7 @@ record RouterRecipe(Router router) implements Recipe {
   @Override
   public List<UniversalRule> localRules(Site site, List<Fact> facts) {
     return Pipeline.local(
-        router.tenant(), site, WayOut.gateway(router, outlet(), router.bindings().getFirst()));
+        router.tenant(), site, WayOut.router(router, outlet(), router.bindings().getFirst()));
   }
 
   private Outlet outlet() {
@@ -49,7 +49,7 @@ record RouterRecipe(Router router) implements Recipe {
 
   @Override
   public int mostLocal() {
-    return 5;
+    return 7;
   }
 
   @Override

@@ -66,22 +66,26 @@ final class SharedAddresses {
   /** The slot is the priority of the address's rule, since all its ports have the same one. */
   static List<UniversalRule> span(Port port, Port.Binding binding, int network, AddressPair pair) {
     int ip = pair.range().base();
-    long slotMac = SLOT_PREFIX | (long) pair.slot() << Integer.SIZE | Packets.unsigned(ip);
     return List.of(
         UniversalRule.shared(
             port.tenant(),
             Table.ADDRESSES.rule(
                 pair.slot(), AddressBook.address(network, ip), Register.IDENTITY.set(mac(pair)))),
-        Switching.located(
-            port.tenant(),
-            0,
-            Switching.to(network, slotMac),
-            binding,
-            List.of(
-                Register.choose(port, binding),
-                Register.IDENTITY.set(port.mac()),
-                Table.STANDBY.call(),
-                Table.SHARER.call())));
+        Switching.located(port.tenant(), 0, toSlot(network, pair), binding, offer(port, binding)));
+  }
+
+  static Match toSlot(int network, AddressPair pair) {
+    long ip = Packets.unsigned(pair.range().base());
+    return Switching.to(network, SLOT_PREFIX | (long) pair.slot() << Integer.SIZE | ip);
+  }
+
+  /** What becomes of the port's copy of a frame, on one of its switches. */
+  static List<Action> offer(Port port, Port.Binding binding) {
+    return List.of(
+        Register.choose(port, binding),
+        Register.IDENTITY.set(port.mac()),
+        Table.STANDBY.call(),
+        Table.SHARER.call());
   }
 
   static List<Rule> local(Port port, Port.Binding binding, List<AddressPair> shared) {

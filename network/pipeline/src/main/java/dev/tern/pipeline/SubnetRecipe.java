@@ -1,14 +1,19 @@
 package dev.tern.pipeline;
 
 import dev.tern.model.Cidr;
+import dev.tern.model.Resource;
 import dev.tern.model.Subnet;
 import dev.tern.universal.UniversalRule;
 import java.util.List;
 
 /** Without a router a subnet has no rules, and nothing answers at its gateway. */
 record SubnetRecipe(Subnet subnet) implements Recipe {
-  record Segment(int network, Cidr cidr, int gatewayIp, boolean routed, Subnet.Dhcp dhcp)
-      implements Fact {}
+  record Segment(int network, Cidr cidr, int gatewayIp, int router, Subnet.Dhcp dhcp)
+      implements Fact {
+    boolean routed() {
+      return router != Resource.NO_KEY;
+    }
+  }
 
   @Override
   public Fact offers() {
@@ -16,7 +21,7 @@ record SubnetRecipe(Subnet subnet) implements Recipe {
         subnet.network(),
         subnet.cidr(),
         subnet.gatewayIp(),
-        subnet.routed(),
+        subnet.router(),
         subnet.dhcpOrDefault());
   }
 

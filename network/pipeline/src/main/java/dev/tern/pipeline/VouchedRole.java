@@ -2,6 +2,7 @@ package dev.tern.pipeline;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
+import dev.tern.openflow.Slice;
 
 /**
  * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
@@ -21,6 +22,11 @@ enum VouchedRole {
 
   VouchedRole(int code) {
     this.code = code;
+  }
+
+  /** The bit that tells {@link #OPENER} from {@link #EITHER} and {@link #REPLY}. */
+  static Slice opener() {
+    return Register.CLAIM.bits(0, 1);
   }
 
   Match made() {

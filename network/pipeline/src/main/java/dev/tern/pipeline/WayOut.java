@@ -15,6 +15,7 @@ import dev.tern.model.Resource;
 import dev.tern.model.Router;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
+import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -23,15 +24,20 @@ import dev.tern.universal.Seat;
 import dev.tern.universal.UniversalRule;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Source NAT and floating IPs, on the tenant's gateway switch. Ports filter these packets like any
  * others. Each outside address is translated in a zone of its own, so tenants whose inside
- * addresses are the same never meet. Its MAC follows from the address, and so moves with it.
+ * addresses are the same never meet. Its MAC follows from the address, and so moves with it. {@link
+ * Translations} has what that zone remembers.
  */
 final class WayOut {
   private static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
   private static final int ETHERNET_HEADER = 14;
+
+  /** OpenFlow's number for no port at all. */
+  private static final long NO_PORT = 0xffff_ffffL;
 
   /** What never leaves: among it, the physical network's own metadata service. */
   private static final List<Cidr> LOCAL =
@@ -41,14 +47,7 @@ final class WayOut {
 
   static List<Rule> base() {
     Match exit = IP.and(ADDRESS.is(0)).and(Register.TRANSLATING.is(0));
-    Match in = IP.and(LEAVING.is(0));
-    Match unproven = IP.and(LEAVING.is(1)).and(VouchedRole.UNPROVEN_REPLY.made());
-    Action known =
-        new Action.Ct(
-            false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
     Action destination = ADDRESS.copyFrom(MatchField.IP_DST);
-    Action reply = VouchedRole.REPLY.make();
-    Action either = VouchedRole.EITHER.make();
     var rules =
         new ArrayList<>(
             List.of(
@@ -67,34 +66,23 @@ final class WayOut {
                 Table.ENTRANCE.rule(
                     Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REPLY),
                     Asking.ask(Question.NEIGHBOUR_FOUND)),
-                Table.ENTRANCE.rule(
-                    IP,
-                    Register.beginTranslating(/* leaving= */ false),
-                    Register.NETWORK.set(0),
-                    Register.IDENTITY.set(0),
-                    Table.TRANSLATE.call()),
-                Table.TRANSLATE.rule(2, unproven, known),
-                Table.TRANSLATE.rule(IP, known),
-                Table.TRANSLATED.rule(3, unproven.withCtState(0, CtState.REPLY)),
-                Table.TRANSLATED.rule(
-                    2,
-                    in.and(ROUTER.is(0)).withCtState(CtState.REPLY, 0),
-                    reply,
-                    destination,
-                    Table.HOP.call()),
-                Table.TRANSLATED.rule(
-                    1, in.withCtState(CtState.REPLY, 0), reply, Table.ROUTE.call()),
-                Table.TRANSLATED.rule(in.and(ROUTER.is(0)), either, destination, Table.HOP.call()),
                 Table.REWRITE.rule(
                     1,
                     Register.TRANSLATING.is(1),
+                    Register.IDENTITY.set(0),
                     Table.ADDRESSES.call(),
                     Register.MAC.copyTo(MatchField.ETH_DST),
                     Table.SIZE.call()),
                 new Rule(Table.SIZE.id(), 0, Match.ANY, measure(Network.DEFAULT_MTU)),
                 Table.SIZED.rule(1, Register.TOO_LARGE.is(1), Asking.ask(Question.TOO_LARGE)),
+                // It may go back the way that it came: into the tunnel, or to its own sender.
                 Table.SIZED.rule(
-                    LEAVING.is(0), Action.CT_CLEAR, Register.TURNED.set(1), Table.LOCATE.call()),
+                    LEAVING.is(0),
+                    Action.CT_CLEAR,
+                    Register.LEFT.set(NO_PORT),
+                    Register.LEFT.copyTo(MatchField.IN_PORT),
+                    Register.FROM_OUTSIDE.set(1),
+                    Table.LOCATE.call()),
                 // The next hop may be another address of this very switch.
                 Table.SIZED.rule(LEAVING.is(1), Action.CT_CLEAR, Table.OUTSIDE.call()),
                 Table.OUTSIDE.rule(
@@ -107,18 +95,55 @@ final class WayOut {
                     Match.ANY, Register.MAC.copyTo(MatchField.ETH_DST), Table.DELIVER.call()),
                 Asking.resume(Question.NEIGHBOUR_WANTED, Match.ANY, Table.OUTSIDE.call()),
                 Asking.resume(
-                    Question.TOO_LARGE, Match.ANY, Register.TOO_LARGE.set(0), Table.SIZED.call()),
+                    Question.TOO_LARGE,
+                    Register.TRANSLATING.is(1),
+                    Register.TOO_LARGE.set(0),
+                    Table.SIZED.call()),
                 Asking.resume(
                     Question.ERROR,
-                    in,
-                    either,
+                    IP.and(Register.TRANSLATING.is(1)).and(LEAVING.is(0)),
+                    VouchedRole.EITHER.make(),
                     Register.beginTranslating(/* leaving= */ true),
-                    Table.TRANSLATE.call()),
+                    Table.DEPART.call()),
                 Asking.resume(
                     Question.ERROR, IP.and(LEAVING.is(1)), destination, Table.OUTSIDE.call())));
     LOCAL.forEach(
         range -> rules.add(Table.NEXT_HOP.rule(2, Packets.within(exit, MatchField.IP_DST, range))));
+    rules.addAll(tunnelsBarred());
+    rules.addAll(fragmentsKeptTogether());
     return rules;
+  }
+
+  /**
+   * A switch believes whatever reaches its tunnel's port, and the external network may lead there.
+   * A match cannot see a first fragment's ports, but the tracker has them.
+   */
+  private static List<Rule> tunnelsBarred() {
+    Match udp = IP.and(LEAVING.is(1)).with(MatchField.IP_PROTO, Packets.UDP);
+    Match fragment =
+        udp.with(Fragment.FIRST).and(Connections.VALID).with(MatchField.CT_NW_PROTO, Packets.UDP);
+    return Stream.of(
+            udp.with(MatchField.UDP_DST, Packets.GENEVE),
+            fragment.withCtState(0, CtState.REPLY).with(MatchField.CT_TP_DST, Packets.GENEVE),
+            fragment.withCtState(CtState.REPLY, 0).with(MatchField.CT_TP_SRC, Packets.GENEVE))
+        .map(match -> Table.TRANSLATED.rule(Translations.REFUSAL_PRIORITY + 1, match))
+        .toList();
+  }
+
+  /**
+   * The user-space tracker joins only fragments that have come the same way. The agent may have cut
+   * some of a datagram's, so for a port of this switch the others go through the agent too.
+   */
+  private static List<Rule> fragmentsKeptTogether() {
+    return List.of(
+        Table.FILTER.rule(
+            5,
+            IP.with(Fragment.YES)
+                .and(Register.FROM_OUTSIDE.is(1))
+                .and(Register.FILTERED.is(1))
+                .and(Register.QUESTION.is(0)),
+            Asking.ask(Question.TOO_LARGE)),
+        Asking.resume(Question.TOO_LARGE, Register.TRANSLATING.is(0), Table.FILTER.call()));
   }
 
   /** A router's last route, which has no next hop, and where that leads. */
@@ -133,73 +158,85 @@ final class WayOut {
             Switching.to(router.key(), Packets.EXIT_MAC),
             at,
             List.of(
+                ROUTER.set(router.key()),
                 Register.choose(router, at),
                 Register.beginTranslating(/* leaving= */ true),
                 Register.LABEL_MARK.set(Seat.mark(outlet.label())),
                 Table.FLOATING.call(),
-                Table.TRANSLATE.call())));
+                Table.DEPART.call())));
+  }
+
+  /** What a router has on its gateway. Its floating IPs use its entrance and its next hops. */
+  static List<Rule> router(Router router, Outlet outlet, Port.Binding at) {
+    Match own = IP.and(ROUTER.is(router.key()));
+    List<Rule> rules = address(router, outlet, at, router.key());
+    rules.add(
+        Table.ENTRANCE.rule(
+            own.and(Register.LABEL_MARK.is(Seat.mark(outlet.label()))),
+            Register.beginTranslating(/* leaving= */ false),
+            Register.QUESTION.set(0),
+            Table.TRANSLATE.call()));
+    rules.add(
+        Table.ON_LINK.rule(
+            Packets.within(own, MatchField.IP_DST, outlet.cidr()),
+            ADDRESS.copyFrom(MatchField.IP_DST)));
+    rules.add(Translations.replies(zone(at)));
+    return rules;
+  }
+
+  /** What a floating IP has there, for a port with this address. */
+  static List<Rule> floating(
+      FloatingIp floating, Port.Binding at, int ip, SubnetRecipe.Segment subnet) {
+    Outlet outlet = floating.outlet();
+    List<Rule> rules = address(floating, outlet, at, subnet.router());
+    rules.add(
+        Table.FLOATING.rule(
+            IP.and(Register.LABEL_MARK.is(Seat.mark(outlet.label())))
+                .with(Routing.SOURCE_NETWORK, subnet.network())
+                .with(MatchField.IP_SRC, unsigned(ip)),
+            Register.choose(floating, at)));
+    rules.addAll(Translations.floating(zone(at), outlet.ip(), ip));
+    return rules;
   }
 
   /**
    * What a gateway has for any outside address. The zone is the priority of the address's rule, so
    * an address that passes to another tenant never has two rules with one key.
    */
-  static List<Rule> gateway(Resource owner, Outlet outlet, Port.Binding at) {
+  private static List<Rule> address(Resource owner, Outlet outlet, Port.Binding at, int router) {
     long mark = Seat.mark(outlet.label());
     long ip = unsigned(outlet.ip());
-    Match zone = Register.SEAT.is(at.seat()).and(Register.ZONE.is(at.zone()));
-    Match out = IP.and(zone).and(LEAVING.is(1));
-    Match translated = out.with(MatchField.IP_SRC, ip);
-    return List.of(
-        Table.OUTSIDE.rule(
-            at.zone(),
-            Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
-            Register.choose(owner, at),
-            ROUTER.set(owner instanceof Router ? owner.key() : 0),
-            Register.IDENTITY.set(OUTSIDE_MACS | ip),
-            Table.ENTRANCE.call()),
-        Table.TRANSLATE.rule(1, out, translate(/* source= */ true, outlet.ip())),
-        leave(
-            1,
-            Packets.within(translated, MatchField.IP_DST, outlet.cidr()),
-            ADDRESS.copyFrom(MatchField.IP_DST),
-            outlet),
-        leave(0, translated, ADDRESS.set(unsigned(outlet.gatewayIp())), outlet),
-        Table.DELIVER.rule(zone, Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call()));
+    List<Action> leave = new ArrayList<>();
+    leave.add(ADDRESS.set(unsigned(outlet.gatewayIp())));
+    leave.add(Table.ON_LINK.call());
+    leave.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | ip));
+    leave.add(Register.LABEL_MARK.set(mark));
+    leave.addAll(measure(outlet.mtu()));
+    return new ArrayList<>(
+        List.of(
+            Table.OUTSIDE.rule(
+                at.zone(),
+                Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
+                Register.choose(owner, at),
+                ROUTER.set(router),
+                Register.IDENTITY.set(OUTSIDE_MACS | ip),
+                Table.ENTRANCE.call()),
+            Translations.outward(zone(at), outlet.ip()),
+            new Rule(
+                Table.TRANSLATED.id(),
+                0,
+                IP.and(zone(at)).and(LEAVING.is(1)).with(MatchField.IP_SRC, ip),
+                leave),
+            Table.DELIVER.rule(
+                zone(at), Register.LABEL_MARK.set(mark), Table.TO_INTERFACE.call())));
   }
 
-  /** What it has besides for a floating IP. */
-  static List<Rule> floating(FloatingIp floating, Port.Binding at, int ip, int network) {
-    Match zone = Register.ZONE.is(at.zone());
-    return List.of(
-        Table.FLOATING.rule(
-            IP.and(Register.LABEL_MARK.is(Seat.mark(floating.outlet().label())))
-                .with(Routing.SOURCE_NETWORK, network)
-                .with(MatchField.IP_SRC, unsigned(ip)),
-            Register.choose(floating, at)),
-        Table.TRANSLATE.rule(
-            1, IP.and(zone).and(LEAVING.is(0)), translate(/* source= */ false, ip)),
-        Table.NEXT_HOP.rule(
-            zone.and(ADDRESS.is(unsigned(ip))),
-            Register.NETWORK.set(network),
-            Table.REWRITE.call()));
+  private static Match zone(Port.Binding at) {
+    return Register.SEAT.is(at.seat()).and(Register.ZONE.is(at.zone()));
   }
 
   static Rule size(Network network) {
     return new Rule(Table.SIZE.id(), 1, Register.NETWORK.is(network.key()), measure(network.mtu()));
-  }
-
-  private static Action translate(boolean source, int ip) {
-    return Action.commit(Register.ZONE.slice(), Table.TRACKED.id(), new Action.Nat(source, ip));
-  }
-
-  private static Rule leave(int priority, Match match, Action nextHop, Outlet outlet) {
-    List<Action> actions = new ArrayList<>();
-    actions.add(nextHop);
-    actions.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | unsigned(outlet.ip())));
-    actions.add(Register.LABEL_MARK.set(Seat.mark(outlet.label())));
-    actions.addAll(measure(outlet.mtu()));
-    return new Rule(Table.TRANSLATED.id(), priority, match, actions);
   }
 
   private static List<Action> measure(int mtu) {

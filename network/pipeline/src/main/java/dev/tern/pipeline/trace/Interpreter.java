@@ -2,7 +2,6 @@ package dev.tern.pipeline.trace;
 
 import dev.tern.model.Resource;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.CtState;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -51,28 +50,9 @@ final class Interpreter {
   /** All that happened to one packet. It was dropped if there is no exit. */
   record Walk(List<Visit> visits, @Nullable Exit exit) {}
 
-  private record Connection(
-      int switchKey,
-      long zone,
-      long protocol,
-      long source,
-      long sourcePort,
-      long target,
-      long port) {
-    Connection reversed() {
-      return new Connection(switchKey, zone, protocol, target, port, source, sourcePort);
-    }
-  }
-
-  private record Memory(long mark, long label) {}
-
   private final Map<UniversalRule, @Nullable Cause> rules = new LinkedHashMap<>();
   private final Map<Integer, Map<Integer, List<Entry>>> tablesOfSwitch = new HashMap<>();
-  private final Map<Connection, Memory> memories = new HashMap<>();
-
-  /** By what a reply looks like before it is translated, what it looks like afterwards. */
-  private final Map<Connection, Connection> translations = new HashMap<>();
-
+  private final TrackedFlows tracker = new TrackedFlows();
   private final Map<Long, Integer> switchOfTunnelIp = new HashMap<>();
   private List<Visit> visits = new ArrayList<>();
   private @Nullable Exit exit;
@@ -196,65 +176,8 @@ final class Interpreter {
     }
   }
 
-  private void translate(Connection own, Action.Nat nat, Packet packet) {
-    Connection known = translations.get(own);
-    int state = CtState.NEW;
-    if (known != null) {
-      state = CtState.ESTABLISHED | CtState.REPLY;
-      packet.set(MatchField.IP_SRC, known.source).set(MatchField.IP_DST, known.target);
-    } else if (nat.address() != 0) {
-      packet.set(nat.source() ? MatchField.IP_SRC : MatchField.IP_DST, nat.address());
-      translations.put(
-          new Connection(
-              own.switchKey,
-              own.zone,
-              own.protocol,
-              packet.get(MatchField.IP_DST),
-              own.port,
-              packet.get(MatchField.IP_SRC),
-              own.sourcePort),
-          own.reversed());
-    }
-    packet.set(MatchField.CT_STATE, CtState.TRACKED | state).set(MatchField.CT_ZONE, own.zone);
-  }
-
   private void track(int switchKey, Action.Ct ct, Packet packet) {
-    var own =
-        new Connection(
-            switchKey,
-            packet.get(Objects.requireNonNull(ct.zoneField())),
-            packet.get(MatchField.IP_PROTO),
-            packet.get(MatchField.IP_SRC),
-            packet.get(Packet.SOURCE_PORT),
-            packet.get(MatchField.IP_DST),
-            packet.get(Packet.DESTINATION_PORT));
-    if (!ct.exec().isEmpty() && ct.exec().getFirst() instanceof Action.Nat nat) {
-      translate(own, nat, packet);
-      lookUp(switchKey, ct.table(), packet);
-      return;
-    }
-    boolean reply = memories.containsKey(own.reversed());
-    Connection first = reply ? own.reversed() : own;
-    if (ct.commit()) {
-      ct.exec().forEach(action -> run(switchKey, action, packet));
-      memories.put(
-          first, new Memory(packet.get(MatchField.CT_MARK), packet.get(MatchField.CT_LABEL)));
-    }
-    Memory memory = memories.getOrDefault(first, new Memory(0, 0));
-    int unknown = packet.needsConnection() ? CtState.INVALID : CtState.NEW;
-    int state = reply ? CtState.ESTABLISHED | CtState.REPLY : unknown;
-    packet
-        .set(MatchField.CT_STATE, CtState.TRACKED | state)
-        .set(MatchField.CT_ZONE, own.zone())
-        .set(MatchField.CT_MARK, memory.mark())
-        .set(MatchField.CT_LABEL, memory.label())
-        .set(MatchField.CT_NW_PROTO, first.protocol())
-        .set(MatchField.CT_NW_SRC, first.source())
-        .set(
-            MatchField.CT_TP_SRC,
-            first.protocol() == Packets.ICMP ? Packets.ECHO_REQUEST : first.sourcePort())
-        .set(MatchField.CT_NW_DST, first.target())
-        .set(MatchField.CT_TP_DST, first.port());
+    tracker.visit(switchKey, ct, packet, action -> run(switchKey, action, packet));
     lookUp(switchKey, ct.table(), packet);
   }
 }

@@ -52,6 +52,10 @@ record Narrator(Names names, Port sender) {
       case NEXT_HOP -> "the next hop " + address(packet) + " is on no subnet of " + router(packet);
       case ADDRESSES -> resolving(packet) ? NOBODY + address(packet) + on(packet) : null;
       case LOCATE -> NOBODY + mac(packet.get(MatchField.ETH_DST)) + on(packet);
+      case ENTRANCE -> address(packet) + " leads to a subnet with no way out to that network";
+      case INWARD -> "only replies come in at the address of " + router(packet);
+      case SOURCE ->
+          address(packet) + " lies inside " + router(packet) + ", and cannot come from outside";
       case VERDICT, ECHO -> refusal(visit);
       default -> null;
     };
@@ -72,6 +76,11 @@ record Narrator(Names names, Port sender) {
   private @Nullable String dropRule(Visit visit) {
     return switch (visit.table()) {
       case NEXT_HOP -> ip((int) visit.packet().get(MatchField.IP_DST)) + " is never sent outside";
+      case TRANSLATED ->
+          visit.packet().get(MatchField.UDP_DST) == Packets.GENEVE
+              ? "nothing is sent outside to UDP port " + Packets.GENEVE + ", which tunnels use"
+              : null;
+      case ARP -> "probes from 0.0.0.0 are not answered";
       case HOP -> "its TTL runs out at " + router(visit.packet());
       case ROLE -> "its connection was opened the other way round";
       case CONNECTION ->

@@ -107,7 +107,7 @@ public final class Tracer {
         return left(exit, new Story().replyFromOutside(from, exit));
       }
       Port to = names.portAt(exit.switchKey(), exit.seat());
-      if (to.equals(from)) {
+      if (exit.packet().get(Register.INBOUND) == 0) {
         String answer =
             packet.get(MatchField.ETH_TYPE) == Packets.ETH_TYPE_ARP
                 ? "the switch answers with " + Addresses.mac(exit.packet().get(MatchField.ARP_SHA))
@@ -166,7 +166,9 @@ public final class Tracer {
       var narrator = new Narrator(names, from);
       Walk walk = interpreter.send(switchKey, seat, packet);
       for (Visit visit : walk.visits()) {
-        if (ARITHMETIC.contains(visit.table()) || isEmptySlot(visit)) {
+        if (ARITHMETIC.contains(visit.table())
+            || isEmptySlot(visit)
+            || visit.packet().get(Register.LOOKING) == 1) {
           continue;
         }
         String doom = walk.exit() == null ? narrator.failure(visit) : null;

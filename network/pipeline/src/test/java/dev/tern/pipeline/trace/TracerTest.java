@@ -8,6 +8,7 @@ import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.pipeline.Saved;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -108,6 +109,35 @@ class TracerTest {
     assertThat(trace("a", Probe.Protocol.valueOf("253"), "10.0.2.100", 64).reason())
         .isEqualTo(
             "no ingress rule of the groups of port b (gre) allows protocol 253 from 10.0.1.2");
+  }
+
+  @ParameterizedTest(name = "with the ports on {0}")
+  @CsvSource({"hv-0", "hv-1"})
+  void followsAPacketOutThroughTheGatewayAndInAgain(String switchName) {
+    saved.accept(Saved.putSwitches(2));
+    saved.accept(
+        """
+        [{'op':'put','kind':'external_network','name':'public','cidr':'203.0.113.0/24','switches':['hv-0']},
+         {'op':'patch','kind':'router','tenant':'t','name':'r','routes':[],'external_network':'public',
+          'external_ip':'203.0.113.10'},
+         {'op':'patch','kind':'port','tenant':'t','name':'a','switch':'%1$s'},
+         {'op':'patch','kind':'port','tenant':'t','name':'b','switch':'%1$s'},
+         {'op':'put','kind':'floating_ip','tenant':'t','name':'f','external_network':'public',
+          'ip':'203.0.113.30','port':'b'}]
+        """
+            .formatted(switchName));
+    for (Probe.Protocol protocol : List.of(Probe.Protocol.ICMP, Probe.Protocol.TCP)) {
+      for (String from : List.of("a", "b")) {
+        Trace trace = trace(from, protocol, "203.0.113.30", 64);
+        assertThat(trace.verdict()).isEqualTo(Trace.DELIVERED);
+        assertThat(trace.port()).isEqualTo("b");
+        assertThat(trace.reply().port()).isEqualTo(from);
+      }
+      assertThat(trace("a", protocol, "203.0.113.10", 64).reason())
+          .isEqualTo("only replies come in at the address of router r");
+    }
+    assertThat(trace("a", Probe.Protocol.UDP, "198.51.100.7", 6081, 64).reason())
+        .isEqualTo("nothing is sent outside to UDP port 6081, which tunnels use");
   }
 
   private Trace trace(String from, Probe.Protocol protocol, String to, int ttl) {

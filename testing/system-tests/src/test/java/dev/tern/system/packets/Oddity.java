@@ -52,9 +52,9 @@ public enum Oddity {
     return this == SHORTER_THAN_IT_SAYS && Rack.KERNEL;
   }
 
-  /** Whether it still claims to be IPv4. */
+  /** Whether it still claims to be untagged IPv4. */
   boolean ipv4() {
-    return this != IPV6 && this != MPLS;
+    return this != VLAN_TAG && this != IPV6 && this != MPLS;
   }
 
   /** Whether it still claims to be TCP. */

@@ -1,5 +1,6 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.stacks.Outside.FAR;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
@@ -8,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Fault;
 import dev.tern.node.Pause;
-import dev.tern.system.Fabric;
 import dev.tern.system.OnRequest;
 import dev.tern.system.Rack;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,12 +33,12 @@ import tools.jackson.databind.JsonNode;
 /** What a stock guest needs: an address, a way out, live migration, and addresses that move. */
 @RealStacks
 class GuestsTest {
-  private static final String OUTSIDE = "wan";
-  private static final String UPSTREAM = "203.0.113.1";
-  private static final String FAR = "198.51.100.7";
   private static final String SHARED = "10.0.1.100";
+  private static final String RELAYING = "clone(set_field:02:74:72:01";
 
   @RegisterExtension static final Site site = new Site();
+
+  private static final Outside outside = new Outside(site);
 
   /** It lies in the source tree's target folder, which a kernel's guest can read. */
   private static Path files;
@@ -44,24 +46,7 @@ class GuestsTest {
   @BeforeAll
   static void addOutside() throws IOException {
     files = Files.createDirectories(Path.of("target/guests").toAbsolutePath());
-    List<String> gateways = List.of("hv-1", "hv-2");
-    site.rack().call("add_outside", OUTSIDE, "out", gateways);
-    site.rack().call("configure", OUTSIDE, "52:54:00:ff:00:01", UPSTREAM + "/24", "203.0.113.254");
-    outside("ip address add " + FAR + "/32 dev eth0");
-    gateways.forEach(
-        name ->
-            site.rack()
-                .vsctl(
-                    name,
-                    List.of(
-                        "add-port",
-                        "br-int",
-                        "out",
-                        "--",
-                        "set",
-                        "interface",
-                        "out",
-                        Fabric.labelled("uplink/public"))));
+    outside.build();
   }
 
   @BeforeEach
@@ -143,18 +128,19 @@ class GuestsTest {
   @Test
   void twinTenantsReachTheOutsideAndGetOnlyTheirOwnReplies() {
     site.tenant("blue");
-    openWayOut("['hv-1']");
-    connect("blue", "203.0.113.20");
+    outside.open("['hv-1']");
+    outside.connect("blue", "203.0.113.20");
     Vm red = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
     Vm blue = site.vm("blue", "vm", "10.0.1.2", "hv-1", ALL_OUT);
     assertThat(red.pings(FAR, 56)).isTrue();
-    Connection reds = out(red, "tcp", "203.0.113.10");
+    Connection reds = outside.from(red, "tcp", "203.0.113.10");
     assertThat(reds.ways()).allMatch(way -> way.carries(300_000));
     assertThat(blue.overheard()).isEmpty();
-    assertThat(out(blue, "tcp", "203.0.113.20").ways()).allMatch(way -> way.carries(300_000));
+    assertThat(outside.from(blue, "tcp", "203.0.113.20").ways())
+        .allMatch(way -> way.carries(300_000));
     assertThat(reds.ways()).allMatch(way -> way.carries(100));
-    assertThat(out(red, "udp", "203.0.113.10").ways()).allMatch(way -> way.carries(100));
-    assertThat(enter(red, "203.0.113.10", 22, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(outside.from(red, "udp", "203.0.113.10").ways()).allMatch(way -> way.carries(100));
+    assertThat(outside.enter(red, "203.0.113.10", 22, Site.SILENCE_SECONDS)).isEmpty();
     assertThat(
             site.client()
                 .get("/v1/tenants/red/ports/vm/trace?to=" + FAR)
@@ -169,14 +155,14 @@ class GuestsTest {
   @ParameterizedTest
   @ValueSource(strings = {"hv-0", "hv-1"})
   void aFloatingIpLetsInWhatTheGroupsAllowAndMovesToAnotherPort(String switchName) {
-    openWayOut("['hv-1']");
+    outside.open("['hv-1']");
     Vm first = site.vm("red", "first", "10.0.1.2", switchName, in("tcp", 22), ALL_OUT);
     Vm second = site.vm("red", "second", "10.0.2.2", "hv-2", in("tcp", 22), ALL_OUT);
-    floatTo("first");
-    Connection open = enter(first, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
+    outside.floatTo("first");
+    Connection open = outside.enter(first, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
     assertThat(open.ways()).allMatch(way -> way.carries(300_000));
-    assertThat(enter(first, "203.0.113.30", 23, Site.SILENCE_SECONDS)).isEmpty();
-    assertThat(out(first, "udp", "203.0.113.30").ways()).allMatch(way -> way.carries(100));
+    assertThat(outside.enter(first, "203.0.113.30", 23, Site.SILENCE_SECONDS)).isEmpty();
+    assertThat(outside.from(first, "udp", "203.0.113.30").ways()).allMatch(way -> way.carries(100));
     assertThat(
             site.rack()
                 .call(
@@ -191,46 +177,43 @@ class GuestsTest {
                     Site.PATIENCE_SECONDS)
                 .isNull())
         .isFalse();
-    floatTo("second");
+    outside.floatTo("second");
     assertThat(Connection.leaking(open.ways())).isEmpty();
-    assertThat(enter(second, "203.0.113.30", 22, Site.PATIENCE_SECONDS)).isPresent();
+    assertThat(outside.enter(second, "203.0.113.30", 22, Site.PATIENCE_SECONDS)).isPresent();
   }
 
   @Test
   void whoeverSendsTooMuchAcrossAGatewayIsToldOrHasItCutUp() {
-    openWayOut("['hv-1'],'mtu':1300");
+    outside.open("['hv-1'],'mtu':1300");
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
-    floatTo("vm");
-    assertThat(out(vm, "tcp", "203.0.113.30").forwards().carries(100_000)).isTrue();
+    outside.floatTo("vm");
+    assertThat(outside.from(vm, "tcp", "203.0.113.30").forwards().carries(100_000)).isTrue();
     assertThat(vm.run("ip route get " + FAR)).contains("mtu 1300");
 
-    openWayOut("['hv-1']");
+    outside.open("['hv-1']");
     vm.run("ip link set eth0 mtu 1500"); // Its segment size now hides the limit from the other end.
     assertThat(
-            enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS)
+            outside
+                .enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS)
                 .orElseThrow()
                 .forwards()
                 .carries(100_000))
         .isTrue();
-    assertThat(outside("ip route get 203.0.113.30")).contains("mtu 1450");
+    assertThat(outside.run("ip route get 203.0.113.30")).contains("mtu 1450");
 
-    outside("ip route flush cache");
+    outside.run("ip route flush cache");
     vm.run("ip link set eth0 mtu 1450");
-    assertThat(
-            site.rack()
-                .call("ping", OUTSIDE, "203.0.113.30", 3000, Site.PATIENCE_SECONDS)
-                .asBoolean())
-        .isTrue();
+    assertThat(outside.pings("203.0.113.30", 3000, Site.PATIENCE_SECONDS)).isTrue();
   }
 
   @Test
   void aGatewayThatFallsSilentIsReplaced() {
-    openWayOut("['hv-1','hv-2']");
+    outside.open("['hv-1','hv-2']");
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 22), ALL_OUT);
-    floatTo("vm");
-    Connection open = enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
+    outside.floatTo("vm");
+    Connection open = outside.enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
     assertThat(vm.pings(FAR, 56)).isTrue();
-    String dead = gateway();
+    String dead = outside.gateway();
     try {
       JsonNode pings =
           vm.pingDuring(
@@ -241,7 +224,7 @@ class GuestsTest {
                 Site.await(
                     "another takes over",
                     () ->
-                        !gateway().equals(dead)
+                        !outside.gateway().equals(dead)
                             && site.rack().call("ping", vm.device(), FAR, 56, 0.2).asBoolean());
               });
       System.out.println("the outside was out of reach for " + pings.get("gap") + " s");
@@ -287,7 +270,7 @@ class GuestsTest {
               Site.PATIENCE_SECONDS,
               () -> {
                 vm.port().save("'migrating_to':'hv-2'");
-                awaitRule("hv-1", "clone(set_field:02:74:72:01");
+                awaitRule("hv-1", RELAYING);
                 awaitRule("hv-2", "dl_dst=02:74:72:01");
                 talk.run();
                 vm.switchOver();
@@ -300,9 +283,7 @@ class GuestsTest {
                 }
                 talk.run();
                 vm.port().save("'switch':'hv-2'");
-                Site.await(
-                    "the source has let go",
-                    () -> !rules("hv-1").contains("clone(set_field:02:74:72:01"));
+                Site.await("the source has let go", () -> !rules("hv-1").contains(RELAYING));
                 talk.run();
                 site.rack().call("hold_controllers", "hv-0", false);
                 Site.await("all know", () -> !vm.port().read().has("migrated_from"));
@@ -344,6 +325,70 @@ class GuestsTest {
     assertThat(pings(client, "192.168.5.5")).isFalse();
     appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
     assertThat(client.pings("192.168.5.5", 56)).isTrue();
+  }
+
+  @ParameterizedTest(name = "to {0}")
+  @ValueSource(strings = {"10.0.1.3", "10.0.2.3"})
+  void repliesComeBackThroughAnAppliance(String serverIp) {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm server = site.vm("red", "server", serverIp, "hv-2", in("tcp", 22));
+    Vm appliance =
+        site.vm("red", "appliance", "10.0.1.9", "hv-1", in("tcp", 22), Rules.out("tcp", 22));
+    appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    appliance.run(
+        "sysctl -qw net.ipv4.ip_forward=1 net.ipv4.conf.all.send_redirects=0 net.ipv4.conf.eth0.send_redirects=0"
+            + " net.ipv4.conf.all.rp_filter=0 net.ipv4.conf.eth0.rp_filter=0");
+    client.run("ip route add " + serverIp + " via 10.0.1.9");
+    if (serverIp.startsWith("10.0.1.")) {
+      server.run("ip route add 10.0.1.2 via 10.0.1.9");
+    } else {
+      site.install(
+          "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'10.0.1.2/32','nexthop':'10.0.1.9'}]}");
+    }
+    Connection open = client.connect("tcp", server, 22);
+    assertThat(open.ways()).allMatch(way -> way.carries(10_000));
+    appliance.port().allow(Rules.out("tcp", 22));
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+  }
+
+  @Test
+  void anApplianceFindsItsOwnAddressFree() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0");
+    vm.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    Port port = vm.port();
+    vm.overheard();
+    vm.inject(
+        new Datagram(
+                Kind.ARP_REQUEST,
+                new End(port.mac(), "0.0.0.0", 0),
+                port.end(0).withMac(Datagram.BROADCAST),
+                0)
+            .bytes());
+    assertThat(vm.overheard()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "and on to {0}")
+  @ValueSource(strings = {"hv-1", "hv-0"})
+  void aSenderThatLagsAWholeMigrationBehindLosesNothing(String next) {
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1"));
+    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}],'migrating_to':'hv-2'");
+    vm.run("ip address add " + SHARED + "/24 dev eth0");
+    vm.prepare("hv-2");
+    vm.switchOver();
+    site.rack().call("hold_controllers", "hv-0", true);
+    try {
+      vm.port().save("'switch':'hv-2'");
+      Site.await("the source has let go", () -> !rules("hv-1").contains(RELAYING));
+      site.forgetCachedVerdicts();
+      assertThat(List.of(vm.port().ip(), SHARED)).allMatch(ip -> client.pings(ip, 56));
+      vm.port().save("'migrating_to':'%s'".formatted(next));
+      awaitRule("hv-1", RELAYING);
+      awaitRule("hv-2", RELAYING);
+      assertThat(List.of(vm.port().ip(), SHARED)).allMatch(ip -> client.pings(ip, 56));
+    } finally {
+      site.rack().call("hold_controllers", "hv-0", false);
+    }
   }
 
   @Test
@@ -431,6 +476,7 @@ class GuestsTest {
     Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", echo.formatted("ingress", 13));
     assertThat(pings(client, server.port().ip())).isFalse();
     assertThat(client.pings("10.0.1.1", 56)).isTrue();
+    assertThat(client.pings("10.0.1.1", 3000)).isTrue();
     server.port().allow(echo.formatted("ingress", 8));
     assertThat(client.pings(server)).isTrue();
     assertThat(client.pings(server.port().ip(), 3000)).isTrue();
@@ -509,64 +555,6 @@ class GuestsTest {
     Path script = Files.writeString(files.resolve("print"), "#!/bin/sh\nenv >&2\n");
     return Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"))
         .toString();
-  }
-
-  private static void openWayOut(String switches) {
-    site.install(
-        "{'op':'put','kind':'external_network','name':'public','cidr':'203.0.113.0/24','down_switches':[],'switches':%s}"
-            .formatted(switches));
-    connect("red", "203.0.113.10");
-    outside("ip route flush cache");
-  }
-
-  private static void connect(String tenant, String ip) {
-    site.install(
-        "{'op':'patch','kind':'router','tenant':'%s','name':'r','external_network':'public','external_ip':'%s'}"
-            .formatted(tenant, ip));
-  }
-
-  private static void floatTo(String port) {
-    site.install(
-        "{'op':'put','kind':'floating_ip','tenant':'red','name':'f','external_network':'public','ip':'203.0.113.30','port':'%s'}"
-            .formatted(port));
-  }
-
-  private static String gateway() {
-    return site.client().get("/v1/tenants/red/routers/r").get("gateway_switch").asString();
-  }
-
-  /** A connection to the far host, which answers datagrams only from the address that is given. */
-  private static Connection out(Vm vm, String protocol, String seenAs) {
-    return connection(
-            protocol,
-            vm.device(),
-            seenAs,
-            40_000,
-            OUTSIDE,
-            protocol.equals("udp") ? UPSTREAM : FAR,
-            443,
-            Site.PATIENCE_SECONDS)
-        .orElseThrow();
-  }
-
-  private static Optional<Connection> enter(Vm vm, String ip, int service, double seconds) {
-    return connection("tcp", OUTSIDE, UPSTREAM, 0, vm.device(), ip, service, seconds);
-  }
-
-  private static Optional<Connection> connection(Object... arguments) {
-    JsonNode ends = site.rack().call("connect", arguments);
-    return ends.isNull()
-        ? Optional.empty()
-        : Optional.of(
-            new Connection(
-                site.rack(),
-                List.of(arguments).toString(),
-                ends.get(0).asInt(),
-                ends.get(1).asInt()));
-  }
-
-  private static String outside(String command) {
-    return site.rack().run(OUTSIDE, List.of(command.split(" ")));
   }
 
   private static boolean pings(Vm vm, String ip) {

@@ -144,11 +144,7 @@ class OddPacketTest {
     victim.overheard();
     forger.inject(forgeries);
     forger.inject(forgeries);
-    assertThat(victim.overheard()).noneMatch(OddPacketTest::isIp);
-  }
-
-  private static boolean isIp(String frame) {
-    return frame.startsWith("0800", 24);
+    assertThat(victim.overheard()).noneMatch(Frames::isIp);
   }
 
   private Datagram packet(Kind kind, Vm from, Vm to, int service) {

@@ -8,9 +8,7 @@ import dev.tern.node.Pause;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
-import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,9 +21,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 class SwitchCachesTest {
   /** For so long the user-space datapath waits for a datagram's other fragments. */
   private static final Duration FRAGMENT_LIFE = Duration.ofSeconds(15);
-
-  private static final int IP_AT = 14;
-  private static final int UDP_AT = IP_AT + 20;
 
   @RegisterExtension static final Site site = new Site();
 
@@ -79,14 +74,43 @@ class SwitchCachesTest {
 
   /** One of the two fragments of a datagram from UDP port 53. */
   private static byte[] half(boolean first, Vm from, Vm to, int port) {
-    int payload = 1_200;
     var whole = new Datagram(Kind.UDP, from.port().end(53), to.port().end(port), Datagram.TTL);
-    var frame = ByteBuffer.wrap(Arrays.copyOf(whole.bytes(), UDP_AT + payload));
-    frame.putShort(IP_AT + 2, (short) (UDP_AT - IP_AT + payload));
-    frame.putShort(IP_AT + 6, (short) (first ? 0x2000 : payload / 8));
-    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, (2 * payload) << 16); // No checksum.
-    int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();
-    return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
+    return Frames.fragments(whole, 2, 1_200)[first ? 0 : 1];
+  }
+
+  /** The user-space tracker hands out 32 fragments at a time, and the rest at its next visit. */
+  @Test
+  void fragmentsThatAreLeftOverFromAVisitToTheTrackerPassNoClosedGroup() {
+    var udp = new Datagram(Kind.UDP, client.port().end(9), server.port().end(53), Datagram.TTL);
+    client.port().allow();
+    server.port().patch("'filtered':false");
+    client.inject(Frames.fragments(udp, 40, 400));
+    assertThat(server.overheard()).isEmpty();
+
+    client.port().patch("'filtered':false");
+    server.port().patch("'filtered':true").allow();
+    client.inject(Frames.fragments(udp, 40, 400));
+    assertThat(server.overheard()).isEmpty();
+  }
+
+  /** Its new sequence numbers are outside the window that the tracker remembers. */
+  @Test
+  void aCrashedClientsSynFromTheSamePortIsJudgedLikeAnyOther() {
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", Rules.in("tcp", 2049));
+    Connection old = client.connect("tcp", 700, far, 2049);
+    assertThat(old.backwards().carries(100)).isTrue();
+    byte[] syn =
+        new Datagram(Kind.SYN, client.port().end(700), far.port().end(2049), Datagram.TTL).bytes();
+    far.overheard();
+    client.overheard();
+    client.inject(syn);
+    assertThat(far.overheard()).contains(HexFormat.of().formatHex(syn));
+    assertThat(client.overheard()).as("the answer that draws a reset").anyMatch(Frames::isIp);
+
+    far.port().allow();
+    far.overheard();
+    client.inject(syn);
+    assertThat(far.overheard()).isEmpty();
   }
 
   @Test

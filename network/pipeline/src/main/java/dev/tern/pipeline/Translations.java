@@ -1,0 +1,128 @@
+package dev.tern.pipeline;
+
+import static dev.tern.pipeline.Packets.IP;
+import static dev.tern.pipeline.Register.ADDRESS;
+import static dev.tern.pipeline.Register.IDENTITY;
+import static dev.tern.pipeline.Register.LEAVING;
+import static dev.tern.pipeline.Register.NETWORK;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
+import dev.tern.openflow.Fragment;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a gateway remembers of a translated connection, and the {@link VouchedRole} that follows.
+ *
+ * <p>The label holds the identity of the port that last sent, so a port that gets its address gets
+ * none of its replies. The mark holds what that port's switch has said of the opener, because the
+ * tracker's own direction tells only who spoke first after a failover. An entry that earlier rules
+ * made has neither, and goes by that direction.
+ */
+final class Translations {
+  /** Of the rules in {@link Table#TRANSLATED} that stop a packet from leaving. */
+  static final int REFUSAL_PRIORITY = 1;
+
+  /** It is never cleared: a switch that has forgotten the connection may claim the opposite. */
+  private static final Slice OPENED_OUTSIDE = MatchField.CT_MARK.slice(0, 1);
+
+  private static final Slice OPENED_INSIDE = MatchField.CT_MARK.slice(1, 1);
+  private static final Match IN = IP.and(LEAVING.is(0));
+  private static final Match OUT = IP.and(LEAVING.is(1));
+  private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
+
+  private Translations() {}
+
+  static List<Rule> base() {
+    Match unproven = OUT.and(VouchedRole.UNPROVEN_REPLY.made());
+    Action known =
+        new Action.Ct(
+            false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
+    Action inward = Table.INWARD.call();
+    Action reply = VouchedRole.REPLY.make();
+    return List.of(
+        Table.REWRITE.rule(2, Register.LOOKING.is(1), Table.ADDRESSES.call()),
+        Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, Table.TRANSLATE.call())),
+        // No tracker makes an entry for a SYN-ACK.
+        Table.TRANSLATE.rule(
+            4, unproven.and(Packets.TCP_SYN_ACK), commit(Action.Nat.KNOWN, NOTE_OUTSIDE_OPENER)),
+        Table.TRANSLATE.rule(3, unproven, known),
+        Table.TRANSLATE.rule(IP, known),
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY, unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY, OUT.and(VouchedRole.OPENER.made()).with(OPENED_OUTSIDE, 1)),
+        Table.TRANSLATED.rule(3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
+        Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
+        Table.TRANSLATED.rule(1, IN.withCtState(CtState.REPLY, 0), reply, inward),
+        Table.TRANSLATED.rule(IN, VouchedRole.EITHER.make(), inward),
+        Table.SOURCE.rule(
+            IP.and(NETWORK.is(0)), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()),
+        Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
+        Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()));
+  }
+
+  /** Gives what leaves through a zone its outside address. */
+  static Rule outward(Match zone, int outside) {
+    return Table.TRANSLATE.rule(
+        1,
+        OUT.and(zone),
+        commit(
+            new Action.Nat(/* source= */ true, outside),
+            Action.move(VouchedRole.opener(), OPENED_INSIDE),
+            Action.move(IDENTITY.slice(), Connections.LABEL)));
+  }
+
+  /** A router's own address takes in only replies. */
+  static Rule replies(Match zone) {
+    return Table.INWARD.rule(
+        IP.and(zone).withCtState(CtState.REPLY, 0),
+        lookingUp(
+            MatchField.IP_DST,
+            NETWORK.set(0),
+            Register.LEFT.copyFrom(IDENTITY),
+            Register.RIGHT.copyFrom(Connections.LABEL),
+            Table.COMPARE.call(),
+            Table.SENDER.call()));
+  }
+
+  /** A floating IP's zone serves one port, and so needs no label. */
+  static List<Rule> floating(Match zone, int outside, int inside) {
+    return List.of(
+        Table.TRANSLATE.rule(
+            2,
+            OUT.and(zone).and(VouchedRole.REPLY.made()).with(Fragment.NO),
+            commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER)),
+        Table.TRANSLATE.rule(1, IN.and(zone), commit(new Action.Nat(/* source= */ false, inside))),
+        Table.INWARD.rule(
+            IP.and(zone).with(MatchField.IP_DST, Packets.unsigned(inside)),
+            lookingUp(MatchField.IP_SRC, Table.SOURCE.call())));
+  }
+
+  /**
+   * Loads the network of an address among the router's subnets, or 0, and who has it. The identity
+   * is never 0: the router stands for nobody.
+   */
+  private static Action[] lookingUp(MatchField address, Action... then) {
+    var actions =
+        new ArrayList<>(
+            List.of(
+                ADDRESS.copyFrom(address),
+                NETWORK.set(0),
+                IDENTITY.set(Packets.GATEWAY_MAC),
+                Register.LOOKING.set(1),
+                Table.NEXT_HOP.call(),
+                Register.LOOKING.set(0)));
+    actions.addAll(List.of(then));
+    return actions.toArray(Action[]::new);
+  }
+
+  private static Action commit(Action... exec) {
+    return Action.commit(Register.ZONE.slice(), Table.TRACKED.id(), exec);
+  }
+}

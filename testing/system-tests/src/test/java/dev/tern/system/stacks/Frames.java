@@ -1,0 +1,39 @@
+package dev.tern.system.stacks;
+
+import dev.tern.system.packets.Datagram;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Fragments to send, and questions about frames that were overheard. */
+final class Frames {
+  private static final int IP_AT = 14;
+  private static final int UDP_AT = IP_AT + 20;
+
+  private Frames() {}
+
+  /** A UDP datagram with no checksum, in so many fragments with so many bytes each. */
+  static byte[][] fragments(Datagram udp, int count, int payload) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> fragment(udp, index, count, payload))
+        .toArray(byte[][]::new);
+  }
+
+  private static byte[] fragment(Datagram udp, int index, int count, int payload) {
+    var frame = ByteBuffer.wrap(Arrays.copyOf(udp.bytes(), UDP_AT + payload));
+    frame.putShort(IP_AT + 2, (short) (UDP_AT - IP_AT + payload));
+    frame.putShort(IP_AT + 6, (short) ((index < count - 1 ? 0x2000 : 0) | index * payload / 8));
+    frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, (count * payload) << 16);
+    int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();
+    return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
+  }
+
+  /** Of an IP frame: whether it is UDP, and no later fragment. */
+  static boolean hasUdpHeader(String frame) {
+    return frame.startsWith("000", 41) && frame.startsWith("11", 46);
+  }
+
+  static boolean isIp(String frame) {
+    return frame.startsWith("0800", 24);
+  }
+}

@@ -1,0 +1,236 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.stacks.Outside.FAR;
+import static dev.tern.system.stacks.Outside.FLOATING;
+import static dev.tern.system.stacks.Outside.ROUTER;
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static dev.tern.system.stacks.Rules.PINGS_IN;
+import static dev.tern.system.stacks.Rules.in;
+import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
+import static dev.tern.system.stacks.Site.SILENCE_SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import dev.tern.system.packets.Oddity;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What crosses a gateway, and what must not, as ports come and go, migrate and lose rules. */
+@RealStacks
+class GatewayTest {
+  private static final String GATEWAY_MAC = "02:74:72:00:00:00";
+  private static final String SSH = in("tcp", 22);
+
+  @RegisterExtension static final Site site = new Site();
+
+  private static final Outside outside = new Outside(site);
+
+  @BeforeAll
+  static void addOutside() {
+    outside.build();
+  }
+
+  @BeforeEach
+  void makeTenant() {
+    site.tenant("red");
+    outside.open("['hv-1']");
+  }
+
+  @Test
+  void aTaggedFrameGoesNowhere() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Vm peer = site.vm("red", "peer", "10.0.1.3", "hv-1", ALL_IN);
+    for (End to : List.of(far(80), peer.port().end(80))) {
+      vm.inject(Oddity.VLAN_TAG.of(packet(Kind.SYN, vm.port().end(9), to)));
+    }
+    assertThat(outside.overheard()).isEmpty();
+    assertThat(peer.overheard()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "it speaks before the revocation: {0}")
+  @ValueSource(booleans = {true, false})
+  void aRevokedConnectionFromOutsideStopsAfterAMigration(boolean speaks) {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", SSH, ALL_OUT);
+    Connection open = session(vm);
+    vm.migrate("hv-2");
+    if (speaks) {
+      assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    }
+    vm.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(List.of(open.backwards()))).isEmpty();
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+  }
+
+  @Test
+  void aRevokedConnectionStopsThatWasOpenedInTheMiddleOfAMigration() {
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", SSH, ALL_OUT).bind("hv-0"));
+    arrive(vm, "hv-2");
+    Connection open = session(vm);
+    vm.port().bind("hv-2");
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    vm.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+  }
+
+  @Test
+  void aConnectionFromOutsideSurvivesAFailoverAndThenAMigration() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", SSH);
+    Connection open = session(vm);
+    outside.open("['hv-2']");
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    vm.migrate("hv-1");
+    assertThat(open.ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  void aNewPortGetsNoRepliesThatWereForItsAddressesLastHolder() {
+    Vm old = reachingOut("hv-0", ALL_OUT);
+    Connection flow = outside.from(old, "udp", ROUTER);
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    old.port().delete();
+    Vm heir = site.vm("red", "heir", "10.0.1.2", "hv-2", ALL_OUT);
+    flow.backwards().say(100);
+    assertThat(heir.overheard()).isEmpty();
+    assertThat(outside.from(heir, "udp", ROUTER).ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  void nothingComesInFromOneOfTheRoutersOwnAddresses() {
+    Vm web = site.vm("red", "web", "10.0.1.2", "hv-0", Rules.allInFrom("10.0.2.0/24"));
+    outside.floatTo("web");
+    outside.inject(packet(Kind.UDP, Outside.as("10.0.2.2", 9), Outside.floating(53)).bytes());
+    assertThat(web.overheard()).isEmpty();
+  }
+
+  @Test
+  void anAnswerToTheOutsideOpensNoPortInside() {
+    Vm web = site.vm("red", "web", "10.0.1.2", "hv-0", in("udp", 53));
+    Vm closed = site.vm("red", "closed", "10.0.1.3", "hv-2", ALL_OUT);
+    web.run("ip address flush dev eth0"); // So that it answers nothing.
+    outside.floatTo("web");
+    outside.inject(packet(Kind.UDP, Outside.as(FAR, 9), Outside.floating(53)).bytes());
+    assertThat(web.overheard()).hasSize(1);
+    web.inject(packet(Kind.UDP, web.port().end(53), far(9).withMac(closed.port().mac())).bytes());
+    assertThat(closed.overheard()).isEmpty();
+  }
+
+  @Test
+  void aMigratingPortAnswersOnlyWhatItsGroupsLetIn() {
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", SSH).bind("hv-0"));
+    arrive(vm, "hv-2");
+    session(vm);
+    outside.inject(packet(Kind.SYN, Outside.as(FAR, 9), Outside.floating(80)).bytes());
+    outside.overheard();
+    vm.inject(packet(Kind.SYN_ACK, vm.port().end(80), far(9)).bytes());
+    assertThat(outside.overheard()).isEmpty();
+  }
+
+  @Test
+  void aFloatingIpLetsNothingInOnceTheWayOutIsGone() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", PINGS_IN);
+    outside.floatTo("vm");
+    assertThat(outside.pings(FLOATING, 56, PATIENCE_SECONDS)).isTrue();
+    site.install(
+        "{'op':'patch','kind':'router','tenant':'red','name':'r','external_network':null}");
+    vm.overheard();
+    outside.pings(FLOATING, 56, SILENCE_SECONDS);
+    assertThat(vm.overheard()).noneMatch(Frames::isIp);
+  }
+
+  @Test
+  void nothingLeavesForATunnelsPort() {
+    Vm vm = reachingOut("hv-0", ALL_IN, ALL_OUT);
+    Datagram toTunnel = packet(Kind.UDP, vm.port().end(9), far(6081));
+    vm.inject(toTunnel.bytes());
+    vm.inject(Frames.fragments(toTunnel, 2, 1_200));
+    outside.floatTo("vm");
+    outside.inject(packet(Kind.UDP, Outside.as(FAR, 6081), Outside.floating(9)).bytes());
+    vm.inject(toTunnel.bytes());
+    vm.inject(Frames.fragments(toTunnel, 2, 1_200));
+    assertThat(outside.overheard()).noneMatch(Frames::hasUdpHeader);
+
+    vm.inject(Frames.fragments(packet(Kind.UDP, vm.port().end(9), far(6082)), 2, 1_200));
+    assertThat(outside.overheard()).anyMatch(Frames::hasUdpHeader);
+  }
+
+  @Test
+  void aGuestOnItsGatewayReachesItsOwnFloatingIp() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-1", PINGS_IN, ALL_OUT);
+    outside.floatTo("vm");
+    assertThat(vm.pings(FLOATING, 56)).isTrue();
+  }
+
+  @Test
+  void aGuestOnItsGatewayGetsFragmentsThatHaveToBeCut() {
+    site.vm("red", "vm", "10.0.1.2", "hv-1", PINGS_IN);
+    outside.floatTo("vm");
+    assertThat(outside.pings(FLOATING, 56, PATIENCE_SECONDS)).isTrue();
+    assertThat(List.of(1_600, 4_000))
+        .allMatch(bytes -> outside.pings(FLOATING, bytes, PATIENCE_SECONDS));
+  }
+
+  @Test
+  void otherGuestsReachAFloatingIpWhosePortIsAboutToMigrateToTheGateway() {
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-2", ALL_OUT);
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", PINGS_IN);
+    outside.floatTo("vm");
+    vm.port().patch("'migrating_to':'hv-1'");
+    assertThat(client.pings(FLOATING, 56)).isTrue();
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("same-ping-id-shut-out-by-source-nat")
+  void twoGuestsPingOneHostWithOneId() {
+    List<Vm> guests =
+        List.of(reachingOut("hv-0", ALL_OUT), site.vm("red", "twin", "10.0.1.3", "hv-2", ALL_OUT));
+    Runnable both =
+        () -> {
+          guests.forEach(vm -> vm.inject(packet(Kind.PING, vm.port().end(1), far(1)).bytes()));
+          assertThat(outside.overheard()).hasSize(2);
+        };
+    KnownBugs.demand(both);
+  }
+
+  /** A guest whose gateway knows its next hop, and nothing overheard outside. */
+  private static Vm reachingOut(String switchName, String... rules) {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", switchName, rules);
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    outside.overheard();
+    return vm;
+  }
+
+  /** A working connection from outside to a new floating IP of the guest. */
+  private static Connection session(Vm vm) {
+    outside.floatTo("vm");
+    Connection open = outside.enter(vm, FLOATING, 22, PATIENCE_SECONDS).orElseThrow();
+    assertThat(open.ways()).allMatch(way -> way.carries(100));
+    return open;
+  }
+
+  /** The first two steps of a live migration. */
+  private static void arrive(Vm vm, String destination) {
+    vm.port().patch("'migrating_to':'%s'".formatted(destination));
+    vm.prepare(destination);
+    vm.switchOver();
+  }
+
+  private static End far(int port) {
+    return new End(GATEWAY_MAC, FAR, port);
+  }
+
+  private static Datagram packet(Kind kind, End from, End to) {
+    return new Datagram(kind, from, to, Datagram.TTL);
+  }
+}
