@@ -23,7 +23,13 @@ final class Tier {
     final Shard shard;
     final List<Voice> voices = new ArrayList<>(2);
 
-    /** Those whose word holds, as of the last {@link Tier#refresh}. */
+    /**
+     * Those that may be on this history, as of the last {@link Tier#refresh}. A member that is
+     * behind cannot tell, and still shows what they say of the switches.
+     */
+    final List<Voice> plausible = new ArrayList<>(2);
+
+    /** Those of them that are known to be, so that their confirmations count. */
     final List<Voice> valid = new ArrayList<>(2);
 
     private Replicas(Shard shard) {
@@ -90,11 +96,15 @@ final class Tier {
 
   /** Call after each frame about the shard, and when its replicas or their validity change. */
   void refresh(Replicas replicas, AppliedLog log, Chains chains) {
+    replicas.plausible.clear();
     replicas.valid.clear();
     for (Voice voice : replicas.voices) {
-      if (voice.lineage.review(voice.view.progress(), log, chains)
-          && voice.view.holdsFor(log.cluster(), log.group())) {
-        replicas.valid.add(voice);
+      boolean proved = voice.lineage.review(voice.view.progress(), log, chains);
+      if (!voice.lineage.refuted() && voice.view.holdsFor(log.cluster(), log.group())) {
+        replicas.plausible.add(voice);
+        if (proved) {
+          replicas.valid.add(voice);
+        }
       }
     }
     anyThrough = replicas.best(ReplicaView::anyThrough, anyThrough);

@@ -132,18 +132,23 @@ final class Tiers {
 
   /** Returns whether more of the replicas count than before. */
   private boolean refresh(Tier tier, Replicas replicas) {
-    int valid = replicas.valid.size();
+    int before = replicas.plausible.size() + replicas.valid.size();
     tier.refresh(replicas, log, chains);
+    boolean more = replicas.plausible.size() + replicas.valid.size() > before;
     for (Voice voice : replicas.voices) {
-      if (replicas.valid.size() > valid) {
+      if (more) {
         voice.view().lagging().forEach(entry -> switchChanged(entry.key()));
       }
-      if (ours(voice.view()) && !voice.lineage().refuted() && !replicas.valid.contains(voice)) {
-        nextValid =
-            Math.min(nextValid, Math.max(voice.view().forgotAt(), voice.lineage().claimed()));
-      }
+      awaitGroup(voice.view().forgotAt());
+      awaitGroup(voice.lineage().claimed());
     }
-    return replicas.valid.size() > valid;
+    return more;
+  }
+
+  private void awaitGroup(long group) {
+    if (group > log.group()) {
+      nextValid = Math.min(nextValid, group);
+    }
   }
 
   private boolean ours(ReplicaView view) {
@@ -220,7 +225,9 @@ final class Tiers {
       int key = toReview.popInt();
       boolean accused = false;
       for (Tier tier : tiers) {
-        accused |= tier.owner(key).any(view -> view.accuses(key));
+        for (Voice voice : tier.owner(key).plausible) {
+          accused |= voice.view().accuses(key);
+        }
       }
       spoiled.review(key, accused);
     }
@@ -455,7 +462,7 @@ final class Tiers {
     for (Tier tier : tiers) {
       var indexes = new BitSet();
       for (Replicas each : tier.shards) {
-        indexes.set(each.shard.index(), each.any(this::current));
+        indexes.set(each.shard.index(), heard(each).anyMatch(voice -> current(voice.view())));
       }
       covered.add(new Shards(tier.count(), indexes));
     }
@@ -525,7 +532,7 @@ final class Tiers {
 
   /** The replicas whose word is about the present. */
   private static Stream<Voice> heard(Replicas replicas) {
-    return replicas.valid.stream().filter(voice -> voice.view().fresh());
+    return replicas.plausible.stream().filter(voice -> voice.view().fresh());
   }
 
   private void forEachShard(Consumer<Replicas> action) {

@@ -326,7 +326,8 @@ class InstallsTest {
 
   @Test
   void aReplicaThatIsOnlyAheadOfThisMemberIsNoEvidence() {
-    new Replica(0, 1).says(ofChain(24, 111, 25));
+    new Replica(0, 1).lags(3).says(ofChain(24, 111, 25));
+    assertThat(status().lagging()).extracting(LaggingSwitch::key).containsExactly(3);
     assertThat(divergencesAt(25)).isEmpty();
     installs.applied(24, 111);
     log = new AppliedLog(CLUSTER, 24, List.of());
