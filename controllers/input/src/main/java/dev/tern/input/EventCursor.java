@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param awaited earlier changes that were not installed when last looked at
  */
 record EventCursor(long cluster, Place next, List<Awaited> awaited) {
-  /** Of those that have had no event, and again of those that have had one. */
+  /** Of those that have had no event, of those that have had one, and of runs of such. */
   static final int MOST_AWAITED = 200;
 
   private static final Pattern HEAD =
@@ -91,7 +91,7 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
       if (end == text.length()
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
-          && runs <= 1
+          && runs <= MOST_AWAITED
           && runs == cursor.owed(Debt.UNTIL).size()) {
         return cursor;
       }

@@ -4,6 +4,7 @@ import dev.tern.input.EventCursor.Awaited;
 import dev.tern.input.EventCursor.Debt;
 import dev.tern.input.EventCursor.Place;
 import dev.tern.input.GroupHistory.Entry;
+import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -56,15 +57,15 @@ final class EventFeed {
       SavedChange change, long appliedNanos, CompletableFuture<Boolean> installed) {}
 
   private final Source source;
-  private final boolean tellsTwice;
+  private final int level;
   private volatile @Nullable Long secondLookAt;
 
   /**
-   * @param tellsTwice whether every input controller can read a cursor that is owed second events
+   * @param level the feature level, which tells what cursors every input controller can read
    */
-  EventFeed(Source source, boolean tellsTwice) {
+  EventFeed(Source source, int level) {
     this.source = source;
-    this.tellsTwice = tellsTwice;
+    this.level = level;
   }
 
   /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
@@ -78,12 +79,14 @@ final class EventFeed {
       }
     }
     Place next = scan(cursor.next(), candidates.size() + limit, candidates);
-    var second = new SecondEvents(cursor);
+    var second =
+        new SecondEvents(
+            cursor, source, level >= FeatureLevel.MENDED ? EventCursor.MOST_AWAITED : 1);
     List<CompletableFuture<Boolean>> asked = new ArrayList<>();
     Long last = secondLookAt;
     if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
       secondLookAt = nowNanos;
-      asked.addAll(second.ask(source));
+      asked.addAll(second.ask());
     }
     candidates.forEach(candidate -> asked.add(candidate.installed));
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
@@ -129,7 +132,7 @@ final class EventFeed {
       boolean installed = candidate.installed.join();
       boolean due = installed || nowNanos - candidate.appliedNanos >= PATIENCE_NANOS;
       if (due && page.take(new Event(place.group(), candidate.change, installed))) {
-        if (!installed && tellsTwice) {
+        if (!installed && level >= FeatureLevel.GUESTS) {
           second.add(place);
         }
       } else if (place.compareTo(last.next()) >= 0

@@ -77,7 +77,7 @@ record EventRoutes(
         new EventFeed(
             new EventFeed.Source(
                 history, wanted, waits::installed, waits.installs()::installedThrough),
-            configuration.levels().current() >= FeatureLevel.GUESTS);
+            configuration.levels().current());
     var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
     var watch = new AtomicReference<>(followers.watch(reader, poll::over));
     return configuration

@@ -4,6 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.EventCursor.Place;
+import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +31,7 @@ class EventFeedTest {
   private final long start = System.nanoTime();
   private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
   private int created;
+  private int level = FeatureLevel.TOP;
 
   private void addGroup(int changes) {
     groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
@@ -35,7 +39,7 @@ class EventFeedTest {
 
   private List<String> look(int limit, long nowNanos) {
     EventFeed.Page page =
-        new EventFeed(source, true).look(EventCursor.parse(cursor), limit, nowNanos).join();
+        new EventFeed(source, level).look(EventCursor.parse(cursor), limit, nowNanos).join();
     cursor = page.cursor().toString();
     return page.events().stream()
         .map(
@@ -117,6 +121,44 @@ class EventFeedTest {
         .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
     assertThat(told).filteredOn(event -> event.endsWith("late")).doesNotHaveDuplicates();
     assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  /** Gives what is told when so many changes are late, and every so often one is not. */
+  private List<String> toldAfterAFault(int changes, int everyNth) {
+    IntStream.rangeClosed(1, changes).filter(n -> n % everyNth != 0).forEach(held::add);
+    List<String> told = new ArrayList<>();
+    while (created < changes) {
+      addGroup(10);
+      told.addAll(look(1000, later()));
+    }
+    held.clear();
+    while (!EventCursor.parse(cursor).awaited().isEmpty()) {
+      told.addAll(look(1000, later()));
+    }
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    return told;
+  }
+
+  @Test
+  void aFaultThatHoldsUpThousandsOfChangesGetsNoneToldTwice() {
+    assertThat(toldAfterAFault(3000, 20)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  @KnownBug("scattered-late-changes-told-twice")
+  void norDoesOneThatHoldsUpEveryOtherChange() {
+    List<String> told = toldAfterAFault(1000, 2);
+    KnownBugs.demand(() -> assertThat(told).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void inAnUpgradeACursorHasOneRunWhichIsAllThatAnOlderMemberReads() {
+    level = FeatureLevel.GUESTS;
+    IntStream.rangeClosed(1, 500).forEach(n -> held.add(2 * n));
+    addGroup(1000);
+    look(1000, later());
+    assertThat(EventCursor.parse(cursor).owed(EventCursor.Debt.FROM)).hasSize(1);
   }
 
   private static long later() {
