@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause** The trial ran before the log had looked the key up.
 
-**Fix** If the trial finds a guest, `EarlierAnswers` asks the log for the key's answer. It sends the change inside a temporary refusal, which every release answers without applying or keeping anything.
+**Fix** From feature level 6 on, the log judges `spare_running` after it has looked the key up. Below that, if the trial finds a guest, `EarlierAnswers` asks the log for the key's answer. It sends the change inside a temporary refusal, which every release answers without applying or keeping anything.
 
-**Test** `PortsUpTest.aRetryGetsItsFirstAnswerThoughThePortHasComeUpSince`, which failed without the fix.
+**Test** `PortsUpTest.aRetryGetsItsFirstAnswerThoughThePortHasComeUpSince`, which failed without the fix. `SubmitterTest` covers the look-up at level 5.

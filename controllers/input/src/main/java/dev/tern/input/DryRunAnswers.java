@@ -3,11 +3,11 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Catalog;
+import dev.tern.config.Cutoff;
 import dev.tern.config.DryRun;
 import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
-import dev.tern.config.UpPorts;
 import dev.tern.config.View;
 import dev.tern.confirm.Adoption;
 import dev.tern.confirm.Installs;
@@ -46,11 +46,8 @@ record DryRunAnswers(
                     call,
                     workers.bulk(call),
                     () -> {
-                      UpPorts up = configuration.upPorts();
                       try {
-                        return up.switches().isEmpty()
-                            ? List.of()
-                            : Cutoff.of(configuration.dryRun(call, ops), up);
+                        return configuration.dryRun(call, ops).cutsOff();
                       } catch (Refusal refusal) {
                         if (refusal.problem().temporary()) {
                           throw refusal;
@@ -123,7 +120,7 @@ record DryRunAnswers(
     return Responses.object(
         json -> {
           counts.accept(json.writeObjectPropertyStart("dry_run"));
-          List<Cutoff> cut = Cutoff.of(run, configuration.upPorts());
+          List<Cutoff> cut = run.cutsOff();
           if (!cut.isEmpty()) {
             json.writePOJOProperty("cuts_off", cut);
           }

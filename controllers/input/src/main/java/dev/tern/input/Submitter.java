@@ -6,6 +6,7 @@ import dev.tern.config.Change;
 import dev.tern.config.Command;
 import dev.tern.config.Problem;
 import dev.tern.config.Result;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,10 +24,18 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */
   CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
-    Command command = command(call, change);
+    Command command =
+        call.flag("spare_running") && logSpares(configuration)
+            ? new Command.Sparing(command(call, change))
+            : command(call, change);
     byte[] bytes = command.encode();
     return gate.pass(configuration.prepare(command, bytes, wide))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
+  }
+
+  /** Whether the log can judge {@code spare_running} in the same step as it saves. */
+  static boolean logSpares(Configuration configuration) {
+    return configuration.levels().current() >= FeatureLevel.MENDED;
   }
 
   static Command command(Call call, Change change) {
@@ -38,10 +47,11 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
   }
 
   private static Change changeIn(Command command) {
-    return (command instanceof Command.Conditional conditional
-            ? conditional.submit()
-            : (Command.Submit) command)
-        .change();
+    return switch (command) {
+      case Command.Sparing sparing -> changeIn(sparing.change());
+      case Command.Conditional conditional -> conditional.submit().change();
+      default -> ((Command.Submit) command).change();
+    };
   }
 
   /** A change that lacks only word of the switches' progress gets that word and a second try. */

@@ -14,6 +14,7 @@ import dev.tern.config.Problem;
 import dev.tern.config.Result;
 import dev.tern.consensus.Outcome;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.model.Kind;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Tuning;
 import dev.tern.node.http.Conditions;
@@ -63,13 +64,20 @@ class SubmitterTest {
     return machine.apply(timeMillis, List.of(command)).results().getFirst();
   }
 
-  private Result send(String key, String... ops) {
+  private Change change(String key, String... ops) {
     var asked = OperationParser.change(CheckedApi.body(ops).replace('\'', '"').getBytes(UTF_8));
+    return new Change(machine.levels().fit(asked), key);
+  }
+
+  private Call call() {
     var none = new Conditions(null, null);
     var request = new Request("POST", "/", Map.of(), null, none, null, null, 0, 0, null, null);
-    var call = new Call(request, caller, machine.accessOf(caller), Map.of(), null);
+    return new Call(request, caller, machine.accessOf(caller), Map.of(), null);
+  }
+
+  private Result send(String key, String... ops) {
     return new Submitter(configuration, null, workers, save -> save.apply(0))
-        .submit(call, new Change(machine.levels().fit(asked), key), false)
+        .submit(call(), change(key, ops), false)
         .join();
   }
 
@@ -142,5 +150,18 @@ class SubmitterTest {
       timeMillis += 1000;
       apply(new Command.RaiseLevel(FeatureLevel.TOP).encode());
     }
+  }
+
+  @Test
+  void belowTheLevelAtWhichTheLogSparesGuestsAKeyIsLookedUpAndStaysUnused() {
+    machine.takeId(1);
+    var _ = machine.begin(FeatureLevel.GUESTS);
+    var earlier = new EarlierAnswers(configuration, workers);
+    Change change = change("key", put("tenant", "t", ""));
+    assertThat(earlier.to(call(), change).join()).isEmpty();
+    assertThat(machine.count(Kind.TENANT)).isZero();
+    var first = (Result.Accepted) send("key", put("tenant", "t", ""));
+    var found = (Result.Accepted) earlier.to(call(), change).join().orElseThrow();
+    assertThat(found.group()).isEqualTo(first.group());
   }
 }

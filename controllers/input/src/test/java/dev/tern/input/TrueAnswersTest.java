@@ -171,4 +171,14 @@ class TrueAnswersTest {
     assertThat(strings(items, "/name")).containsExactly("goes");
     api.as(api.issueToken("moving")).get("/v1/tenants/moving/ports?migrating_to=hv-1").expect(403);
   }
+
+  @Test
+  void aDeleteWithAStaleRevisionDeletesNothing() {
+    api.addTenant("careful");
+    String path = "/v1/tenants/careful/networks/spare";
+    JsonNode read = api.send("PUT", path, "").ok().at("/resources/0/revision");
+    JsonNode now = api.send("PATCH", path, "{'mtu': 1400}").ok().at("/resources/0/revision");
+    api.send("DELETE", path, "{'revision': " + read + "}").expect(412);
+    api.send("DELETE", path, "{'revision': " + now + "}").ok();
+  }
 }

@@ -36,7 +36,10 @@ class PausedMemberTest {
   }
 
   private static Socket send(Node node, String token, String call, String body) throws IOException {
-    var socket = new Socket(node.host(), node.port());
+    return send(new Socket(node.host(), node.port()), token, call, body);
+  }
+
+  private static Socket send(Socket socket, String token, String call, String body) throws IOException {
     String request =
         "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(call, token, body.length(), body);
@@ -64,7 +67,7 @@ class PausedMemberTest {
   }
 
   @Test
-  void aRevokedTokenDoesNothing() throws IOException {
+  void aRevokedTokenDoesNothing() throws Exception {
     String operator = cluster.local().access().token();
     String members = "{\"members\": " + cluster.client().get("/v1/members").get("members") + "}";
     for (int turn = 0; turn < 5; turn++) {
@@ -72,13 +75,7 @@ class PausedMemberTest {
       String token = issued.get("token").asString();
       Node follower = cluster.select("follower").getFirst();
       Node leader = cluster.select("leader").getFirst();
-      assertThat(tokenAt(follower, token)).isEqualTo(200);
-
-      cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
-      String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
-      assertThat(status(send(leader, operator, revoke, ""))).isEqualTo(200);
-      List<Socket> late = new ArrayList<>();
-      for (String call :
+      List<String> calls =
           List.of(
               "POST /v1/tokens?role=operator&name=again",
               "POST /v1/switches/gone/forget",
@@ -86,10 +83,22 @@ class PausedMemberTest {
               "GET /v1/backup",
               "GET /v1/audit",
               "GET /v1/groups/1",
-              "GET /v1/groups")) {
-        late.add(send(follower, token, call, ""));
+              "GET /v1/groups",
+              "PUT /v1/members");
+      // Connections that are open already are read before the member has caught up.
+      List<Socket> late = new ArrayList<>();
+      while (late.size() < calls.size()) {
+        late.add(new Socket(follower.host(), follower.port()));
       }
-      late.add(send(follower, token, "PUT /v1/members", members));
+      assertThat(tokenAt(follower, token)).isEqualTo(200);
+
+      cluster.chaos().inflict(Fault.PAUSE, List.of(follower));
+      String revoke = "DELETE /v1/tokens/" + issued.get("id").asString();
+      assertThat(status(send(leader, operator, revoke, ""))).isEqualTo(200);
+      Thread.sleep(1000);
+      for (int i = 0; i < calls.size(); i++) {
+        send(late.get(i), token, calls.get(i), calls.get(i).startsWith("PUT") ? members : "");
+      }
       cluster.chaos().mend(List.of(follower));
       for (Socket socket : late) {
         assertThat(status(socket)).isIn(401, 403, 503);
