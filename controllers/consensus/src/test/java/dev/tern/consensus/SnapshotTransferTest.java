@@ -3,6 +3,7 @@ package dev.tern.consensus;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +96,26 @@ class SnapshotTransferTest {
     members.stop(leader);
     members.start(leader);
     assertThat(members.read("c")).isEqualTo(members.read("a"));
+  }
+
+  /** The five minutes that JRaft allows are cut to 5 s here, and the copy takes longer. */
+  @Test
+  void aCopyThatGoesOnIsNotGivenUp() throws Exception {
+    found("a", "b", "c");
+    members.stop("c");
+    members.wipe("c");
+    for (int i = 0; i < 600; i++) {
+      members.save("a", i + "x".repeat(300));
+    }
+    members.await("compaction", () -> logStart("a") > 550 && logStart("b") > 550);
+    members.slowDown(150_000);
+    members.stop("a", "b");
+    members.start("a", "b");
+    for (String name : List.of("a", "b")) {
+      members.part(name, "node", NodeImpl.class).getOptions().setRpcInstallSnapshotTimeout(5000);
+    }
+    members.start("c");
+    assertThat(members.read("c")).hasSize(600);
   }
 
   /** Asked for a snapshot with nothing new in it, JRaft drops the whole log instead. */

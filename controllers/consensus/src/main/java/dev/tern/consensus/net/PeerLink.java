@@ -4,6 +4,7 @@ import com.alipay.sofa.jraft.error.InvokeTimeoutException;
 import com.alipay.sofa.jraft.error.RemotingException;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
@@ -36,7 +37,17 @@ public final class PeerLink implements LinkHandler {
   /** How much longer an answer may take then: the largest entry at 0.6 Mbit/s. */
   public static final int CONGESTED_EXTRA_MILLIS = 120_000;
 
-  private record Call(InvokeCallback callback, long deadlineNanos, int bytes) {}
+  /**
+   * A request that is not answered yet.
+   *
+   * @param offersSnapshot if so, its time runs from the last piece that the peer asked for
+   */
+  private record Call(
+      InvokeCallback callback,
+      long sentNanos,
+      long timeoutNanos,
+      int bytes,
+      boolean offersSnapshot) {}
 
   private final Peers peers;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
@@ -46,6 +57,9 @@ public final class PeerLink implements LinkHandler {
   private long lastCall;
   private long congestedUntilNanos;
   private long frameAtTick;
+
+  /** When the peer last asked for a piece of a snapshot, over any link. */
+  private long fetchedNanos;
 
   /** Empty until the peer has said hello. */
   private String name = "";
@@ -63,7 +77,7 @@ public final class PeerLink implements LinkHandler {
 
   PeerLink(Peers peers) {
     this.peers = peers;
-    congestedUntilNanos = peers.loop.nanoTime();
+    congestedUntilNanos = fetchedNanos = peers.loop.nanoTime();
   }
 
   public String name() {
@@ -120,8 +134,14 @@ public final class PeerLink implements LinkHandler {
       return;
     }
     long number = ++lastCall;
-    long deadline = peers.loop.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
-    calls.put(number, new Call(callback, deadline, request.getSerializedSize()));
+    calls.put(
+        number,
+        new Call(
+            callback,
+            peers.loop.nanoTime(),
+            TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
+            request.getSerializedSize(),
+            request instanceof InstallSnapshotRequest));
     send(FrameType.CALL, out -> RaftMessages.write(out.writeLong(number), request));
   }
 
@@ -135,10 +155,15 @@ public final class PeerLink implements LinkHandler {
     }
     long extraNanos =
         congested(nowNanos) ? TimeUnit.MILLISECONDS.toNanos(CONGESTED_EXTRA_MILLIS) : 0;
-    for (var call : Map.copyOf(calls).entrySet()) {
-      if (nowNanos - call.getValue().deadlineNanos > extraNanos) {
-        calls.remove(call.getKey());
-        call.getValue().callback.complete(null, new InvokeTimeoutException(name + " is slow"));
+    for (var numbered : Map.copyOf(calls).entrySet()) {
+      Call call = numbered.getValue();
+      long waitedNanos = nowNanos - call.sentNanos;
+      if (call.offersSnapshot) {
+        waitedNanos = Math.min(waitedNanos, nowNanos - fetchedNanos);
+      }
+      if (waitedNanos > call.timeoutNanos + extraNanos) {
+        calls.remove(numbered.getKey());
+        call.callback.complete(null, new InvokeTimeoutException(name + " is slow"));
       }
     }
   }
@@ -197,6 +222,10 @@ public final class PeerLink implements LinkHandler {
       case CALL -> {
         long number = frame.readLong();
         Message request = RaftMessages.read(frame);
+        PeerLink offering = peers.link(name);
+        if (request instanceof GetFileRequest && offering != null) {
+          offering.fetchedNanos = peers.loop.nanoTime();
+        }
         // A joining member fetches the snapshot that the leader has offered it.
         if (hasSay || request instanceof GetFileRequest) {
           peers.listener.called(this, request, reply -> reply(number, reply));
