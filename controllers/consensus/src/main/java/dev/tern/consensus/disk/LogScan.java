@@ -2,6 +2,7 @@ package dev.tern.consensus.disk;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
+import dev.tern.consensus.gate.LogEnd;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,24 +21,36 @@ final class LogScan {
   /** Files that hold bytes which are not part of the good run, other than a torn last record. */
   final List<Path> damaged = new ArrayList<>();
 
+  /** The last entry of the good run. */
+  LogEnd end = LogEnd.EMPTY;
+
   /** What is wrong with the first of those. */
   @Nullable String damage;
 
   private final List<Segment> superseded = new ArrayList<>();
   private boolean torn;
 
-  LogScan(Path folder, long snapshotIndex) throws IOException {
+  LogScan(Path folder, LogEnd snapshot) throws IOException {
     List<Path> files = files(folder);
     for (Path file : files) {
       try {
         if (damage == null) {
-          add(file, snapshotIndex, file.equals(files.getLast()));
+          add(file, snapshot.index(), file.equals(files.getLast()));
         }
       } catch (DamagedException e) {
         damage = e.getMessage();
       }
       if (damage != null) {
         damaged.add(file);
+      }
+    }
+    LogEnd reached = EndMark.read(folder);
+    if (damage == null && !end.max(snapshot).reaches(reached)) {
+      damage =
+          "%s is damaged: it ends at entry %d, and once had entry %d"
+              .formatted(folder, end.max(snapshot).index(), reached.index());
+      if (!files.isEmpty()) {
+        damaged.add(files.getLast());
       }
     }
   }
@@ -59,11 +72,13 @@ final class LogScan {
       superseded.addAll(segments);
       segments.clear();
       configurations.clear();
+      end = LogEnd.EMPTY;
     }
     segments.add(segment);
     Segment.Tail tail =
         segment.scan(
             entry -> {
+              end = new LogEnd(entry.getId().getTerm(), entry.getId().getIndex());
               if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
                 configurations.add(entry);
               }

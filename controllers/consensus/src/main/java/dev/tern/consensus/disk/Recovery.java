@@ -118,7 +118,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
     Path newest = newestSnapshot(folder.resolve(SNAPSHOT_FOLDER));
     SnapshotMeta snapshot = newest == null ? SnapshotMeta.getDefaultInstance() : readMeta(newest);
     SnapshotFile state = newest == null ? null : SnapshotFile.check(newest, snapshot);
-    var log = new LogScan(folder.resolve(LOG_FOLDER), snapshot.getLastIncludedIndex());
+    var log = new LogScan(folder.resolve(LOG_FOLDER), DataFolder.endOf(snapshot));
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }

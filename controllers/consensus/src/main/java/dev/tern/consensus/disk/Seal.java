@@ -16,6 +16,7 @@ import java.util.zip.CRC32C;
  */
 enum Seal {
   SEGMENT("TLOG", "log segment", 1),
+  END("TEND", "mark of the log's end", 1),
   VOTE("TVOT", "vote file", 1),
   NOTE("TNOT", "boot note", 1),
   SNAPSHOT("TSNP", "snapshot or backup", 2);

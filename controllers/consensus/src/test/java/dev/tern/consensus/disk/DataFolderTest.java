@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataFolderTest {
   private static final int ENTRIES = 10;
@@ -164,8 +166,59 @@ class DataFolderTest {
     }
   }
 
+  /** The mark as it is while the next entry is being written. */
+  private void markAt(long index) throws IOException {
+    new EndMark(data.resolve("log"), new LogEnd(1, index)).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zeroed", "cut short", "deleted"})
+  void aLogThatHasLostItsEndIsDamaged(String how) throws IOException {
+    Forgetful.unmark(data);
+    Files.delete(NoteFile.pathOf(member));
+    Path last = segments().getLast();
+    byte[] whole = Files.readAllBytes(last);
+    byte[] kept = Arrays.copyOf(whole, 20 + 8 + ByteBuffer.wrap(whole).getInt(20));
+    switch (how) {
+      case "zeroed" -> Files.write(last, Arrays.copyOf(kept, whole.length));
+      case "cut short" -> Files.write(last, kept);
+      default -> Files.delete(last);
+    }
+    assertThatThrownBy(() -> open(true)).hasMessageContaining("once had entry 10");
+    try (var folder = open(false)) {
+      assertThat(folder.forgetful()).isTrue();
+    }
+    open(true).close();
+  }
+
+  @Test
+  void aLogThatWasEmptiedOrCutOnPurposeIsNotDamaged() throws IOException {
+    try (var folder = open(true)) {
+      folder.dropAfter(3);
+    }
+    try (var folder = open(true)) {
+      storage(folder).reset(20);
+    }
+    open(true).close();
+  }
+
+  /** A release that knows no mark has replaced the log's end by a shorter one of a later term. */
+  @Test
+  void aMarkThatWasLeftBehindOrDamagedSaysNothing() throws IOException {
+    try (var folder = open(true)) {
+      folder.saveVote(2, "b");
+      folder.dropAfter(3);
+      folder.append(List.of(entry(2, 4)));
+    }
+    markAt(ENTRIES);
+    open(true).close();
+    flip(data.resolve("log/end"), 10);
+    open(true).close();
+  }
+
   @Test
   void aTornLastRecordIsDroppedEvenWithoutPeers() throws IOException {
+    markAt(ENTRIES - 1);
     Path last = segments().getLast();
     Files.write(last, Arrays.copyOf(Files.readAllBytes(last), 80));
     try (var folder = open(true)) {
@@ -181,6 +234,7 @@ class DataFolderTest {
       large.setData(ByteBuffer.wrap("x".repeat(2000).getBytes(UTF_8)));
       folder.append(List.of(large));
     }
+    markAt(ENTRIES);
     byte[] bytes = Files.readAllBytes(segments().getLast());
     Arrays.fill(bytes, 512, 1024, (byte) 0);
     Files.write(segments().getLast(), bytes);

@@ -31,7 +31,8 @@ class FailedSyncTest {
   @BeforeEach
   void mount() throws Exception {
     assumeTrue(
-        succeeds(
+        Shell.succeeds(
+            root,
             """
             mkdir under disk && mount -t tmpfs -o size=24m tmpfs under && truncate -s 16m under/image &&
             mkfs.ext4 -q -b 4096 -O ^has_journal under/image && mount -o loop under/image disk"""),
@@ -40,7 +41,7 @@ class FailedSyncTest {
 
   @AfterEach
   void unmount() throws Exception {
-    var _ = succeeds("umount disk; umount -l under");
+    var _ = Shell.succeeds(root, "umount disk; umount -l under");
     Files.deleteIfExists(NoteFile.pathOf(member));
   }
 
@@ -52,9 +53,11 @@ class FailedSyncTest {
       folder.append(entry(1));
     }
     try (var folder = open()) {
-      run("sync -f disk && fallocate --dig-holes under/image && ! cat /dev/zero >under/filler");
+      Shell.run(
+          root,
+          "sync -f disk && fallocate --dig-holes under/image && ! cat /dev/zero >under/filler");
       assertThatThrownBy(() -> folder.append(entry(2))).isInstanceOf(IOException.class);
-      run("rm under/filler");
+      Shell.run(root, "rm under/filler");
     }
     long last;
     try (var restarted = open()) {
@@ -62,7 +65,7 @@ class FailedSyncTest {
       restarted.append(entry(last));
     }
 
-    run("umount disk && mount -o loop under/image disk");
+    Shell.run(root, "umount disk && mount -o loop under/image disk");
 
     try (var rebooted = open()) {
       assertThat(rebooted.log().end().index()).isEqualTo(last);
@@ -85,14 +88,5 @@ class FailedSyncTest {
     entry.setId(new LogId(index, 1));
     entry.setData(ByteBuffer.wrap(data));
     return List.of(entry);
-  }
-
-  private void run(String script) throws Exception {
-    assertThat(succeeds(script)).as(script).isTrue();
-  }
-
-  private boolean succeeds(String script) throws Exception {
-    var shell = new ProcessBuilder("sh", "-c", "PATH=$PATH:/usr/sbin; " + script);
-    return shell.directory(root.toFile()).redirectErrorStream(true).start().waitFor() == 0;
   }
 }

@@ -200,7 +200,9 @@ final class FolderDisk implements Disk {
     Files.write(NoteFile.pathOf(member), note);
     long sectors = (added.getLast().getData().getLong(0) * 0x9E3779B97F4A7C15L) >>> 20;
     for (var file : content().entrySet()) {
-      if (before.containsKey(file.getKey())) {
+      if (file.getKey().endsWith("end")) {
+        Files.write(file.getKey(), before.get(file.getKey()));
+      } else if (before.containsKey(file.getKey())) {
         byte[] bytes = file.getValue();
         byte[] old = Arrays.copyOf(before.get(file.getKey()), bytes.length);
         for (int at = 0; at < bytes.length; at += SECTOR_BYTES) {
@@ -273,7 +275,13 @@ final class FolderDisk implements Disk {
     if (!targets.isEmpty()) {
       var file = targets.get(random.nextInt(targets.size()));
       byte[] bytes = file.getValue();
-      bytes[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(8));
+      int at = random.nextInt(bytes.length);
+      int bit = 1 << random.nextInt(8);
+      if (file.getKey().toString().endsWith(".log") && bit > 8) {
+        Arrays.fill(bytes, at, bytes.length, (byte) 0);
+      } else {
+        bytes[at] ^= (byte) bit;
+      }
       Uncheck.run(() -> Files.write(file.getKey(), bytes));
     }
   }

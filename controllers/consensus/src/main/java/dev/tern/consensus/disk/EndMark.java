@@ -1,0 +1,92 @@
+package dev.tern.consensus.disk;
+
+import dev.tern.consensus.gate.LogEnd;
+import dev.tern.node.Pause;
+import io.netty.buffer.ByteBuf;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A file which says how far the log has reached, since a log that has lost its end looks like a
+ * shorter one. It rises only after the entries are on disk, and falls before they go, so a folder
+ * that does not reach it is damaged. No commit waits for its sync. One thread writes.
+ */
+final class EndMark implements Closeable {
+  static final String FILE = "end";
+
+  private static final Duration SYNC_AFTER = Duration.ofMillis(100);
+  private static final Logger LOG = LoggerFactory.getLogger(EndMark.class);
+
+  private final FileChannel file;
+  private final AtomicBoolean syncDue = new AtomicBoolean();
+  private LogEnd end;
+
+  /** Starts from entries that are on disk. */
+  EndMark(Path logFolder, LogEnd end) throws IOException {
+    this.end = end;
+    Durable.replace(logFolder.resolve(FILE), sealed(end));
+    file = FileChannel.open(logFolder.resolve(FILE), StandardOpenOption.WRITE);
+  }
+
+  /** A mark that is missing or damaged says nothing against the log. */
+  static LogEnd read(Path logFolder) throws IOException {
+    try {
+      Path path = logFolder.resolve(FILE);
+      ByteBuf in = Seal.END.unwrap(path, Files.readAllBytes(path));
+      return new LogEnd(in.readLong(), in.readLong());
+    } catch (NoSuchFileException | DamagedException e) {
+      return LogEnd.EMPTY;
+    }
+  }
+
+  private static byte[] sealed(LogEnd end) {
+    return Seal.END.wrap(out -> out.writeLong(end.term()).writeLong(end.index()));
+  }
+
+  void raise(LogEnd synced) throws IOException {
+    write(synced);
+    if (!syncDue.getAndSet(true)) {
+      Thread.startVirtualThread(this::syncSoon);
+    }
+  }
+
+  /** Returns once the mark on disk is no later than this. */
+  void lower(LogEnd kept) throws IOException {
+    if (!kept.reaches(end)) {
+      write(kept);
+      file.force(false);
+    }
+  }
+
+  private void write(LogEnd next) throws IOException {
+    end = next;
+    for (ByteBuffer bytes = ByteBuffer.wrap(sealed(next)); bytes.hasRemaining(); ) {
+      file.write(bytes, bytes.position());
+    }
+  }
+
+  private void syncSoon() {
+    Pause.sleep(SYNC_AFTER);
+    syncDue.set(false);
+    try {
+      file.force(false);
+    } catch (IOException e) {
+      LOG.debug("the mark of the log's end stays behind", e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}
