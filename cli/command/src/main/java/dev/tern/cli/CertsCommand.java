@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
     name = "certs",
     description = {
       "Make the certificates that a cluster file's nodes lack, in its tls folder.",
+      "A controller whose host or role has changed gets a new one for the same key.",
       "To give a node a new key, delete its NAME.pem first."
     })
 final class CertsCommand implements Runnable {
@@ -64,12 +65,7 @@ final class CertsCommand implements Runnable {
           clusterFile.file + " names no folder; add \"tls\": \"tls\"");
     }
     var authority = Authority.open(Path.of(folder));
-    var made = new LinkedHashSet<String>();
-    for (Member member : cluster.members()) {
-      if (authority.issueIfMissing(member, cluster.inputs().contains(member))) {
-        made.add(member.name());
-      }
-    }
+    var made = new LinkedHashSet<>(authority.issueFor(cluster));
     for (String name : switches) {
       if (cluster.members().stream().anyMatch(member -> member.name().equals(name))) {
         throw new IllegalArgumentException(name + " is a controller's name");

@@ -2,6 +2,7 @@ package dev.tern.launcher;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
 import dev.tern.node.Member;
 import java.io.IOException;
@@ -31,7 +32,8 @@ import org.bouncycastle.util.IPAddress;
  *
  * <p>A controller's certificate serves both ends of a link. A switch's serves only a listener and
  * names no host, so a hypervisor's key can neither dial a controller nor pass for one. Only an
- * input controller's is marked as such, and so may join the log.
+ * input controller's is marked as such, and so may join the log. Only a chassis controller's lets
+ * its holder in at a switch.
  *
  * <p>Renewing keeps every key and name, so old and new files work together in any mix. Replacing
  * the authority takes three steps, and the files of two neighbouring steps work together.
@@ -74,26 +76,68 @@ public final class Authority {
     return new Signer(claim.subject(), claim.publicKey(), Pem.key(keyFile)).sign(claim, OWN_LIFE);
   }
 
-  /** Writes a controller's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
-  public boolean issueIfMissing(Member controller, boolean input) {
-    int kind = IPAddress.isValid(controller.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
-    return issueIfMissing(
-        controller.name(),
-        input,
-        new GeneralName(kind, controller.host()),
-        KeyPurposeId.id_kp_serverAuth,
-        KeyPurposeId.id_kp_clientAuth);
+  /** Gives each controller the certificate that it needs, and returns the names that got one. */
+  public List<String> issueFor(ClusterFile cluster) {
+    List<String> made = new ArrayList<>();
+    for (Member member : cluster.members()) {
+      Role role = cluster.chassis().contains(member) ? Role.CHASSIS : Role.LOGICAL;
+      if (issue(member, cluster.inputs().contains(member) ? Role.INPUT : role)) {
+        made.add(member.name());
+      }
+    }
+    return made;
   }
 
-  /** The same for a switch. */
+  /**
+   * Writes a controller's {@code NAME.pem} and {@code NAME.key} if it has none, or signs its key
+   * again if its host or role has changed. Says whether it had to.
+   */
+  public boolean issue(Member controller, Role role) {
+    String name = controller.name();
+    int kind = IPAddress.isValid(controller.host()) ? GeneralName.iPAddress : GeneralName.dNSName;
+    // Java lets either purpose dial. OpenSSL, and so Open vSwitch, lets only the first.
+    KeyPurposeId dialing =
+        role == Role.CHASSIS ? KeyPurposeId.id_kp_clientAuth : KeyPurposeId.anyExtendedKeyUsage;
+    X500Name subject = subject(name, role == Role.INPUT);
+    List<Extension> uses =
+        uses(new GeneralName(kind, controller.host()), KeyPurposeId.id_kp_serverAuth, dialing);
+    if (issueIfMissing(name, subject, uses)) {
+      return true;
+    }
+    X509CertificateHolder old = read(name);
+    if (isSwitch(old)) {
+      throw new IllegalArgumentException(name + " is a switch's name in " + folder);
+    }
+    boolean fits =
+        old.getSubject().equals(subject)
+            && uses.stream().allMatch(use -> use.equals(old.getExtension(use.getExtnId())));
+    // One that a replacement of the authority has left out stays void.
+    if (fits || !Signer.of(key, trusted()).signed(old)) {
+      return false;
+    }
+    var claim = new Signer.Claim(subject, old.getSubjectPublicKeyInfo(), uses);
+    Pem.write(fileOf(name), List.of(signer(key).sign(claim, LIFE)));
+    return true;
+  }
+
+  /** Writes a switch's {@code NAME.pem} and {@code NAME.key}, and says whether it had to. */
   public boolean issueToSwitchIfMissing(String name) {
     // With no DNS name here, a client would match a host against the common name.
     var noHost = new GeneralName(GeneralName.dNSName, "switch.invalid");
-    return issueIfMissing(name, false, noHost, KeyPurposeId.id_kp_serverAuth);
+    return issueIfMissing(name, subject(name, false), uses(noHost, KeyPurposeId.id_kp_serverAuth));
   }
 
-  private boolean issueIfMissing(
-      String name, boolean input, GeneralName host, KeyPurposeId... uses) {
+  private static List<Extension> uses(GeneralName host, KeyPurposeId... purposes) {
+    return List.of(
+        Signer.extension(Extension.subjectAlternativeName, false, new GeneralNames(host)),
+        Signer.extension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(purposes)));
+  }
+
+  private static boolean isSwitch(X509CertificateHolder certificate) {
+    return ExtendedKeyUsage.fromExtensions(certificate.getExtensions()).size() == 1;
+  }
+
+  private boolean issueIfMissing(String name, X500Name subject, List<Extension> uses) {
     if (name.equals(NAME) || !name.matches("[\\p{L}\\p{N}_][\\p{L}\\p{M}\\p{N}_.-]*")) {
       throw new IllegalArgumentException("'" + name + "' cannot be the name of a certificate");
     }
@@ -102,15 +146,13 @@ public final class Authority {
     }
     Signer signer = signer(key);
     // The key first: the certificate's presence says that the pair is whole.
-    var claim =
-        new Signer.Claim(
-            subject(name, input),
-            Pem.newKey(folder.resolve(name + ".key")),
-            List.of(
-                Signer.extension(Extension.subjectAlternativeName, false, new GeneralNames(host)),
-                Signer.extension(Extension.extendedKeyUsage, true, new ExtendedKeyUsage(uses))));
+    var claim = new Signer.Claim(subject, Pem.newKey(folder.resolve(name + ".key")), uses);
     Pem.write(fileOf(name), List.of(signer.sign(claim, LIFE)));
     return true;
+  }
+
+  private X509CertificateHolder read(String name) {
+    return Pem.read(fileOf(name), X509CertificateHolder.class).getFirst();
   }
 
   private static X500Name subject(String name, boolean input) {
@@ -167,11 +209,9 @@ public final class Authority {
     Signer present = Signer.of(key, trusted());
     List<String> signed = new ArrayList<>();
     for (String name : holders()) {
-      X509CertificateHolder old = Pem.read(fileOf(name), X509CertificateHolder.class).getFirst();
+      X509CertificateHolder old = read(name);
       if ((present.signed(old) || signer.signed(old))
-          && (controllers.contains(name)
-              || !ExtendedKeyUsage.fromExtensions(old.getExtensions())
-                  .hasKeyPurposeId(KeyPurposeId.id_kp_clientAuth))) {
+          && (controllers.contains(name) || isSwitch(old))) {
         Pem.write(fileOf(name), List.of(signer.sign(Signer.Claim.of(old), LIFE)));
         signed.add(name);
       }

@@ -33,10 +33,7 @@ public final class Deployment {
   public static void write(Path file, ClusterFile cluster) {
     String tls = cluster.tls();
     if (tls != null) {
-      var authority = Authority.open(file.resolveSibling(tls));
-      for (Member member : cluster.members()) {
-        authority.issueIfMissing(member, cluster.inputs().contains(member));
-      }
+      Authority.open(file.resolveSibling(tls)).issueFor(cluster);
     }
     Folders.writeJson(file, cluster);
     try {

@@ -22,6 +22,8 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class AuthorityTest {
   @TempDir Path dir;
@@ -30,8 +32,8 @@ class AuthorityTest {
   @BeforeEach
   void issue() {
     authority = Authority.open(dir);
-    authority.issueIfMissing(new Member("by-name", "one.example", 8400), true);
-    authority.issueIfMissing(new Member("by-address", "192.0.2.7", 8400), false);
+    authority.issue(new Member("by-name", "one.example", 8400), Role.INPUT);
+    authority.issue(new Member("by-address", "192.0.2.7", 8400), Role.CHASSIS);
     authority.issueToSwitchIfMissing("one.example");
   }
 
@@ -51,11 +53,36 @@ class AuthorityTest {
   }
 
   @Test
+  void aControllerThatMovesGetsACertificateForItsNewHostAndTheSameKey() throws IOException {
+    String key = Files.readString(dir.resolve("by-name.key"));
+    assertThat(authority.issue(new Member("by-name", "two.example", 8400), Role.INPUT)).isTrue();
+    assertThat(shakeHands(files("by-address").client(), "two.example", files("by-name"))).isTrue();
+    assertThat(dir.resolve("by-name.key")).hasContent(key);
+    assertThatThrownBy(() -> authority.issue(new Member("one.example", "h", 1), Role.CHASSIS))
+        .hasMessageContaining("is a switch's name");
+  }
+
+  /** Open vSwitch checks nothing of a caller but what OpenSSL does. */
+  @ParameterizedTest
+  @EnumSource(names = {"INPUT", "LOGICAL", "CHASSIS"})
+  void onlyAChassisControllerIsLetInByOpenSsl(Role role) throws Exception {
+    // Earlier releases made this kind for all.
+    authority.issue(new Member("caller", "192.0.2.9", 8400), Role.CHASSIS);
+    authority.issue(new Member("caller", "192.0.2.9", 8400), role);
+    var verify =
+        new ProcessBuilder(
+            "openssl verify -CAfile ca.pem -purpose sslclient caller.pem".split(" "));
+    assertThat(verify.directory(dir.toFile()).start().waitFor() == 0)
+        .isEqualTo(role == Role.CHASSIS);
+    assertThat(shakeHands(files("caller").client(), "one.example", files("by-name"))).isTrue();
+  }
+
+  @Test
   void keysArePrivateAndNeverReplaced() throws IOException {
     String before =
         Files.readString(dir.resolve("ca.key")) + Files.readString(dir.resolve("by-name.key"));
 
-    assertThat(Authority.open(dir).issueIfMissing(new Member("by-name", "other", 1), true))
+    assertThat(Authority.open(dir).issue(new Member("by-name", "one.example", 1), Role.INPUT))
         .isFalse();
     assertThat(
             Files.readString(dir.resolve("ca.key")) + Files.readString(dir.resolve("by-name.key")))
@@ -84,7 +111,7 @@ class AuthorityTest {
 
   @Test
   void aReplacementKeepsEveryLinkAndVoidsAFormerNode() throws IOException {
-    authority.issueIfMissing(new Member("former", "192.0.2.7", 8400), true);
+    authority.issue(new Member("former", "192.0.2.7", 8400), Role.INPUT);
     List<String> present = List.of("by-name", "by-address");
     assertThatThrownBy(() -> authority.handOver(present)).hasMessageContaining("'add'");
     for (Runnable step :
