@@ -11,6 +11,8 @@
  * Bounds: MACHINES, FOUNDERS (a set), ENTRIES, CHANGES, ELECTIONS, LOSSES, RESTARTS.
  * MOST lets most disks be lost. Entries may then be lost too, but only where a new era begins.
  * GROWN starts after a growth from three to five, which the third member has missed.
+ * OLD_FILES adds that no cluster file names the new members. The third then knows of the fourth.
+ * ZOMBIE lets one lost disk be that of a process which only hangs, and later votes and acknowledges.
  * Each WITHOUT_... removes one safeguard.
  */
 #define ERA 16
@@ -48,6 +50,9 @@ byte faulty;          /* the truth */
 byte asker = NOBODY, turn, heard, named, forgot, best, bestMember, highest, leaderTip, leaderTerm;
 short firstAnswer[MACHINES];
 
+/* The replaced process, and the machines that know of its successor's life. */
+byte zombie = NOBODY, zombieDisk, zombieTerm, fencing;
+
 byte entries, changes, elections, losses, restarts;
 hidden byte k, at, bound, nextNow, nextBefore, nextEra;
 hidden byte allowed, differs;
@@ -59,6 +64,23 @@ inline append(after, inTerm, now, before) {
   parent[last] = after; termOf[last] = inTerm; index[last] = index[after] + 1;
   current[last] = now; former[last] = before; path[last] = path[after] | BIT(last)
 }
+
+/* What goes ahead of a message. The ballot then counts no vote of the replaced process. */
+inline tell(from, to) {
+  if
+  :: HAS(fencing, from) && !HAS(fencing, to) ->
+     fencing = fencing | BIT(to); votes[to] = votes[to] & ~BIT(zombie)
+  :: else
+  fi
+}
+
+#if !defined(ZOMBIE) || defined(WITHOUT_LIVES)
+#define MEET(one, other) skip
+#elif defined(WITHOUT_PASSING_ON)
+#define MEET(one, other) if :: one == zombie || other == zombie -> tell(one, other); tell(other, one) :: else fi
+#else
+#define MEET(one, other) tell(one, other); tell(other, one)
+#endif
 
 inline checkGate(m) {
   if
@@ -128,6 +150,7 @@ inline goOn(log, inTerm) {
 
 inline hear(m) {
   printf("%d hears %d in round %d\n", asker, m, turn);
+  MEET(asker, m);
 #ifdef WITHOUT_UNSYNCED
   at = disk[m];
 #else
@@ -232,7 +255,21 @@ inline lose(m, keptLog, keptTerm, noticed) {
   if
   :: allowed ->
      losses++; dropRole(m); term[m] = keptTerm; disk[m] = keptLog; faulty = faulty | BIT(m);
+     fencing = (m == zombie -> fencing : fencing & ~BIT(m));
      forgetful = forgetful | (noticed << m); reboot(m)
+  :: else
+  fi
+}
+
+/* The votes of the old process stand, since it still answers. */
+inline replace(m) {
+  mayLose(m);
+  if
+  :: allowed ->
+     printf("%d hangs, and is replaced\n", m);
+     zombie = m; zombieDisk = disk[m]; zombieTerm = term[m]; fencing = BIT(m);
+     losses++; dropRole(m); term[m] = 0; disk[m] = 0; gate[m] = SHUT;
+     faulty = faulty | BIT(m); forgetful = forgetful | BIT(m)
   :: else
   fi
 }
@@ -270,7 +307,12 @@ inline beginProof(m, kind) {
 
 inline vote(peer) {
   printf("%d votes for %d in term %d\n", peer, me, term[me]);
+  MEET(me, peer);
   enter(peer, term[me]);
+  count(peer)
+}
+
+inline count(peer) {
   votes[me] = votes[me] | BIT(peer);
   if
   :: QUORUM(votes[me], STANDS_AMONG(me), STANDS_BEFORE(me)) ->
@@ -304,6 +346,7 @@ inline acknowledge(m) {
 
 inline replicate(peer) {
   printf("%d takes log %d from %d\n", peer, tip[me], me);
+  MEET(me, peer);
   enter(peer, term[me]); votes[peer] = 0;
   disk[peer] = (HOLDS(disk[peer], tip[me]) -> disk[peer] : tip[me]);
   checkGate(peer);
@@ -340,6 +383,12 @@ inline found() {
   append(1, 1, 15, 7); append(2, 1, 15, 0); append(3, 1, 31, 15); append(4, 1, 31, 0);
   listed = 31; disk[0] = 5; disk[1] = 5; disk[3] = 5; disk[4] = 5;
 #endif
+#ifdef OLD_FILES
+  listed = FOUNDERS;
+#ifndef WITHOUT_GROWING_TOGETHER
+  disk[2] = 3;
+#endif
+#endif
   committed = last; tip[0] = last; won[0] = last
 }
 
@@ -366,6 +415,13 @@ end:
   :: d_step { losses < LOSSES && parent[disk[me]] != 0 -> lose(me, parent[disk[me]], term[me], 1) }
 #ifndef MOST
   :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 1, 1, 0) }
+#endif
+#ifdef ZOMBIE
+  :: d_step { losses < LOSSES && zombie == NOBODY && gate[me] == OPEN && (MACHINES == 3 || me == 4) -> replace(me) }
+  :: d_step { zombie != NOBODY && !HAS(fencing, me) && votes[me] != 0 && term[me] > zombieTerm && REACHES(disk[me], zombieDisk) ->
+              zombieTerm = term[me]; count(zombie) }
+  :: d_step { zombie != NOBODY && !HAS(fencing, me) && tip[me] != 0 && term[me] >= zombieTerm ->
+              zombieTerm = term[me]; zombieDisk = tip[me]; acknowledge(zombie) }
 #endif
   :: d_step { asker == NOBODY && gate[me] != OPEN -> beginProof(me, 0) }
   :: d_step { asker == NOBODY && gate[me] != OPEN -> beginProof(me, 1) }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,7 +85,7 @@ public final class ConfigMachine {
     if (state.levels.current() < FeatureLevel.HISTORY) {
       return false;
     }
-    int perMilli = state.levels.current() < FeatureLevel.GUESTS ? 10 : 1_000;
+    int perMilli = HistoryOpening.numbersPerMilli(state.levels.current());
     long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
     state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
@@ -97,6 +98,16 @@ public final class ConfigMachine {
     }
     showApplied();
     return true;
+  }
+
+  /**
+   * For the leader, before {@link #startHistory}. It changes nothing.
+   *
+   * @param witnessed the highest group that the lower layers are known to have had
+   */
+  public synchronized HistoryOpening openHistory(
+      boolean restored, long nowMillis, long witnessed, RandomGenerator random) {
+    return HistoryOpening.of(state, restored, nowMillis, witnessed, random);
   }
 
   private void raise(OpenGroup group, int level, boolean fresh) {

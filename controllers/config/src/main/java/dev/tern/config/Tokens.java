@@ -33,6 +33,10 @@ final class Tokens {
     return byHolder.getOrDefault(holder, List.of());
   }
 
+  List<Grant> all() {
+    return byHolder.values().stream().flatMap(List::stream).toList();
+  }
+
   static Access ofTenant(int key, String name, Token token) {
     return new Access(key, name, Role.TENANT, token.id());
   }

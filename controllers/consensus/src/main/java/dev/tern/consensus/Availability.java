@@ -100,9 +100,9 @@ final class Availability {
       return "the data folder of %s belongs to another cluster than that of %s"
           .formatted(self, String.join(" and ", peers.strangers()));
     }
-    String gate = doorkeeper.gate.waitingFor();
-    if (gate != null) {
-      return gate;
+    String objection = doorkeeper.objection();
+    if (objection != null) {
+      return objection;
     }
     List<String> members = doorkeeper.members();
     boolean alone = !peers.hearsMajority(members);

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The content of a log entry. Each leader opens its term with a batch that has no commands.
+ * The content of a log entry. Each leader opens its term with a batch that no client has a part in.
  *
  * @param offeredId in such a batch, the id that the cluster takes if it has none yet; else 0
  * @param offeredLevel in such a batch, the feature level at which the cluster begins if this is its

@@ -1,8 +1,11 @@
 package dev.tern.consensus;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.Rejection.Kind;
 import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.Gate;
+import dev.tern.consensus.gate.Lives;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.gate.Report;
@@ -10,6 +13,7 @@ import dev.tern.consensus.gate.Report.Standing;
 import dev.tern.consensus.gate.Voters;
 import dev.tern.consensus.jraft.Forgeries;
 import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
@@ -20,21 +24,37 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.apache.commons.io.function.IORunnable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the {@link Gate} on the loop: asks peers, answers them, and carries out its effects. */
-final class Doorkeeper implements Gate.Effects {
+final class Doorkeeper implements Gate.Effects, Lives.Effects {
   private static final Logger LOG = LoggerFactory.getLogger(Doorkeeper.class);
 
+  /** A life is a time in its high bits, so that a new one seldom has to be raised. */
+  private static final int RANDOM_BITS = 20;
+
+  /** For so long a recovery counts as recent. */
+  private static final long RECENT_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   final Gate gate;
+  final Lives lives;
   private final NodeImpl node;
   private final DataFolder folder;
   private final Peers peers;
   private final String self;
   private final List<String> listed;
   private volatile List<String> lastMembers = List.of();
+  private final boolean hadLog;
+  private long openedNanos;
+  private long era;
+  private long eraIsNewUntilNanos = System.nanoTime();
 
   Doorkeeper(
       String self,
@@ -49,6 +69,9 @@ final class Doorkeeper implements Gate.Effects {
     this.folder = folder;
     this.peers = peers;
     gate = new Gate(self, folder.promises(), members(), folder.noteAtStart(), mayFound, this);
+    lives = new Lives(self, folder.livesAtStart(), gate, this);
+    era = Eras.of(folder.promises().term());
+    hadLog = !folder.promises().log().equals(LogEnd.EMPTY);
   }
 
   List<String> members() {
@@ -71,7 +94,67 @@ final class Doorkeeper implements Gate.Effects {
         || !PeerNames.names(node.getCurrentConf()).equals(List.of(self));
   }
 
+  /** Why the member must answer nobody, whoever leads; or null. */
+  @Nullable String objection() {
+    if (lives.superseded()) {
+      return "another process has been started as %s since this one; stop this one, or stop the other and restart this one"
+          .formatted(self);
+    }
+    String waitingFor = gate.waitingFor();
+    return waitingFor == null && doubted()
+        ? "the log has lost saved changes: %s; see trust-disk".formatted(peers.doubt().evidence())
+        : waitingFor;
+  }
+
+  /** Where old copies of all disks would have passed the gate, one witness is enough. */
+  void doubt(Doubt doubt, boolean corroborated) {
+    boolean cold = hadLog && !gate.confirmed() && System.nanoTime() - openedNanos < RECENT_NANOS;
+    if ((corroborated || cold) && peers.doubt().era() < doubt.era()) {
+      LOG.error("the log has lost saved changes: {}", doubt.evidence());
+      peers.raise(doubt);
+    }
+  }
+
+  private boolean doubted() {
+    return peers.doubt().era() >= Eras.of(folder.promises().term());
+  }
+
+  /** The operator's word. A member that follows a leader needs none to get all that was saved. */
+  void trust(boolean hasLeader) {
+    noteEra();
+    if (lives.superseded()) {
+      throw new RejectedException(Kind.INVALID, Objects.requireNonNull(objection()));
+    } else if (gate.state() != Gate.State.OPEN && !hasLeader) {
+      LOG.warn("an operator vouches for the data folder");
+      if (!gate.trust()) {
+        throw new RejectedException(
+            Kind.INVALID,
+            self + " is empty, and has heard of no disk to go on from; start that member");
+      }
+    } else if (doubted()) {
+      LOG.warn("an operator gives up the changes that the log has lost");
+      enterNextEra();
+    } else if (System.nanoTime() - eraIsNewUntilNanos > 0) {
+      // Else it may be the last of several that waited for one recovery, and its wait is over.
+      throw new RejectedException(
+          Kind.INVALID, self + " is not waiting for proof, so no new history was started");
+    }
+  }
+
+  /** Deposes the leader, and has the next one start a new history. The gate must not be shut. */
+  void enterNextEra() {
+    Forgeries.spendVote(node, gate.eraAfter(folder.promises().term()));
+  }
+
+  private void noteEra() {
+    if (Eras.of(folder.promises().term()) > era) {
+      era = Eras.of(folder.promises().term());
+      eraIsNewUntilNanos = System.nanoTime() + RECENT_NANOS;
+    }
+  }
+
   void tick() {
+    noteEra();
     gate.saved(folder.promises().log());
     if (gate.state() != Gate.State.OPEN) {
       for (PeerLink link : peers.links()) {
@@ -163,12 +246,32 @@ final class Doorkeeper implements Gate.Effects {
   }
 
   @Override
-  public void spendVote(long term) {
+  public long lifeAbove(long life) {
+    long time = Math.max(System.currentTimeMillis(), (life >>> RANDOM_BITS) + 1);
+    return (time << RANDOM_BITS) + UniqueIds.next() % (1 << RANDOM_BITS);
+  }
+
+  @Override
+  public void doubtNote() {
+    orStop(folder::doubtNote);
+  }
+
+  @Override
+  public void saveLives(Map<String, Long> known) {
+    orStop(() -> folder.saveLives(known));
+  }
+
+  private static void orStop(IORunnable write) {
     try {
-      folder.doubtNote();
+      write.run();
     } catch (IOException e) {
       Fatal.stop(e);
     }
+  }
+
+  @Override
+  public void spendVote(long term) {
+    doubtNote();
     if (term > 0) {
       Forgeries.spendVote(node, term);
     }
@@ -176,20 +279,13 @@ final class Doorkeeper implements Gate.Effects {
 
   @Override
   public void madeUp() {
-    try {
-      folder.madeUp();
-    } catch (IOException e) {
-      Fatal.stop(e);
-    }
+    orStop(folder::madeUp);
   }
 
   @Override
   public void opened() {
-    try {
-      folder.keepNote();
-    } catch (IOException e) {
-      Fatal.stop(e);
-    }
+    orStop(folder::keepNote);
+    openedNanos = System.nanoTime();
     LOG.info("the restart gate is open, at log entry {}", folder.promises().log().index());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,31 +37,56 @@ final class Membership {
   private static final int MOST_OBJECTIONS = 60;
 
   private static final long RETRY_NANOS = 50_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+  private static final long HAND_OVER_REST_NANOS = 1_000_000_000;
 
   private final Loop loop;
   private final String self;
   private final NodeImpl node;
   private final Peers peers;
   private final Supplier<@Nullable Leader> leader;
-  private boolean changing;
+  private final Consumer<String> handOver;
+  private @Nullable Change changing;
+  private long tickedNanos;
+  private long nextHandOverNanos;
+  private int handOvers;
 
   Membership(
-      Loop loop, String self, NodeImpl node, Peers peers, Supplier<@Nullable Leader> leader) {
+      Loop loop,
+      String self,
+      NodeImpl node,
+      Peers peers,
+      Supplier<@Nullable Leader> leader,
+      Consumer<String> handOver) {
     this.loop = loop;
     this.self = self;
     this.node = node;
     this.peers = peers;
     this.leader = leader;
+    this.handOver = handOver;
+    nextHandOverNanos = tickedNanos = loop.nanoTime();
   }
 
   void change(Set<String> wanted, CompletableFuture<Void> done) {
-    if (changing) {
+    if (changing != null) {
       done.completeExceptionally(
           new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
-    changing = true;
-    new Change(wanted, done).ask();
+    changing = new Change(wanted, done);
+    changing.ask();
+  }
+
+  /**
+   * A member that is out of touch ends its change, since the operator may go on at another.
+   *
+   * @param outOfTouch why it is, or null
+   */
+  void tick(@Nullable String outOfTouch) {
+    if (changing != null && !changing.endIfPaused() && outOfTouch != null) {
+      changing.end(new RejectedException(Kind.UNAVAILABLE, outOfTouch));
+    }
+    tickedNanos = loop.nanoTime();
   }
 
   /** One request, on the member that took it. */
@@ -81,7 +107,22 @@ final class Membership {
               .build();
     }
 
+    void end(@Nullable RejectedException failure) {
+      changing = null;
+      var _ = failure == null ? done.complete(null) : done.completeExceptionally(failure);
+    }
+
+    boolean endIfPaused() {
+      if (!done.isDone() && loop.nanoTime() - tickedNanos > LONGEST_PAUSE_NANOS) {
+        end(new RejectedException(Kind.UNAVAILABLE, self + " was paused"));
+      }
+      return done.isDone();
+    }
+
     void ask() {
+      if (endIfPaused()) {
+        return;
+      }
       Closure next = status -> loop.execute(() -> answered(status));
       Leader current = leader.get();
       // A member that was just removed follows no one, and asks the others in turn.
@@ -95,6 +136,9 @@ final class Membership {
     }
 
     private void answered(Status status) {
+      if (done.isDone()) {
+        return;
+      }
       objections = status.getRaftError() == RaftError.EINVAL ? objections + 1 : 0;
       if (!status.isOk()
           && objections < MOST_OBJECTIONS
@@ -102,13 +146,8 @@ final class Membership {
         loop.schedule(RETRY_NANOS, this::ask);
         return;
       }
-      changing = false;
-      if (status.isOk()) {
-        done.complete(null);
-      } else {
-        Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
-        done.completeExceptionally(new RejectedException(kind, status.getErrorMsg()));
-      }
+      Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
+      end(status.isOk() ? null : new RejectedException(kind, status.getErrorMsg()));
     }
   }
 
@@ -127,14 +166,23 @@ final class Membership {
     Set<String> wanted = Set.copyOf(request.getNewPeersList());
     Set<String> next = new TreeSet<>(PeerNames.names(node.getCurrentConf()));
     List<String> added = wanted.stream().filter(name -> !next.contains(name)).sorted().toList();
+    List<String> staying = next.stream().filter(wanted::contains).toList();
     for (String name : added) {
       if (!running(name)) {
+        if (!wanted.contains(self)) {
+          handOverToOneOf(staying.stream().filter(this::running).toList());
+        }
         done.run(invalid(name + " is not running, or cannot reach the leader " + self));
         return;
       }
     }
     if (!peers.hearsMajority(wanted)) {
       done.run(invalid("a majority of the new members must be running"));
+      return;
+    }
+    Status growth = wanted.size() > next.size() ? mayGrow(staying, next) : Status.OK();
+    if (!growth.isOk()) {
+      done.run(growth);
       return;
     }
     // The dead go first, and the leader last.
@@ -158,6 +206,29 @@ final class Membership {
             done.run(status);
           }
         });
+  }
+
+  /** A newcomer's cluster file lacks the member that it replaces, so those two have no link. */
+  private void handOverToOneOf(List<String> heirs) {
+    if (!heirs.isEmpty() && loop.nanoTime() - nextHandOverNanos >= 0) {
+      nextHandOverNanos = loop.nanoTime() + HAND_OVER_REST_NANOS;
+      handOver.accept(heirs.get(handOvers++ % heirs.size()));
+    }
+  }
+
+  /**
+   * A disk that has missed a growth, with two empty ones, looks just like three members that have
+   * lost two disks, and they would go on without the new members. So no disk may miss it.
+   */
+  private Status mayGrow(List<String> staying, Set<String> members) {
+    for (String name : staying) {
+      if (!running(name)) {
+        return invalid(name + " is not running; start it or remove it before the cluster grows");
+      } else if (!name.equals(self) && !peers.knows(name, members)) {
+        return new Status(RaftError.EAGAIN, "%s has yet to catch up", name);
+      }
+    }
+    return Status.OK();
   }
 
   private boolean running(String name) {

@@ -8,6 +8,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
 import dev.tern.consensus.Rejection.Kind;
+import dev.tern.consensus.StateMachine.Opening;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Eras;
@@ -17,13 +18,13 @@ import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -126,7 +127,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new Proposer<>(
               loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
-      membership = new Membership(loop, self, node, peers, () -> leader);
+      membership = new Membership(loop, self, node, peers, () -> leader, this::handOver);
       if (!RaftNodes.start(
           node,
           settings.electionTimeoutMillis(),
@@ -152,7 +153,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     onLoop(
         () -> {
           doorkeeper.gate.start();
-          peers.start(cluster);
+          peers.start(cluster, doorkeeper.lives);
+          peers.noteVoters(doorkeeper.members());
           loop.every(settings.tickNanos(), this::tick);
         });
   }
@@ -160,7 +162,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   /** Until then, the state has numbers and tokens that a new history is about to end. */
   private boolean historyStarted() {
     LogEnd applied = applier.applied();
-    return applied.index() > 1 && Eras.of(applied.term()) >= Eras.of(folder.promises().term());
+    return applied.index() > 1
+        && !applier.owesHistory()
+        && Eras.of(applied.term()) >= Eras.of(folder.promises().term());
   }
 
   private boolean mayTimeOut() {
@@ -209,9 +213,14 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       proposer.giveUpAll(reason);
       barriers.refuseAll(reason);
     }
+    // A member that has removed itself must still learn that the change is over.
+    membership.tick(leader == null && members.contains(self) ? reason : null);
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
+    if (sequencer != null && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
+      doorkeeper.enterNextEra();
+    }
     if (schedule.begin(loop.nanoTime(), laggards.any())) {
       Thread.startVirtualThread(() -> node.snapshot(_ -> schedule.ended()));
     }
@@ -222,14 +231,24 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     Sequencer leading = laggards.any() ? null : sequencer;
     List<String> heirs = leading == null ? List.of() : doorkeeper.members();
     String heir = handover.tick(heirs, leading != null && leading.blocked(), loop.nanoTime());
-    if (leading != null && heir != null) {
+    if (heir != null) {
       LOG.warn(
           "{} is far slower or farther from the rest than {}, and asks it to lead", self, heir);
+      handOver(heir);
+    }
+  }
+
+  private void handOver(String heir) {
+    Sequencer leading = sequencer;
+    if (leading != null) {
       leading.restAndThen(() -> calls.askToStand(heir, leading.term));
     }
   }
 
-  private void follow(@Nullable Leader next) {
+  /**
+   * @param opening for this member's first entry, if it is to lead
+   */
+  private void follow(@Nullable Leader next, @Nullable Opening opening) {
     leader = next;
     if (sequencer != null) {
       sequencer.stop();
@@ -238,7 +257,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     if (next != null) {
       LOG.info("{} leads term {}", next.name(), next.term());
       LEADERS.inc();
-      if (next.name().equals(self)) {
+      if (opening != null) {
         sequencer =
             new Sequencer(
                 loop,
@@ -247,17 +266,12 @@ final class RaftMember<R> implements ReplicatedLog<R> {
                 settings,
                 pace,
                 next.term());
-        sequencer.appendEmpty(offeredLevel());
+        sequencer.open(opening);
       }
     }
     availability.update(next);
     proposer.follow(next);
     barriers.leaderChanged();
-  }
-
-  /** A restored cluster may have members of release 0.4.0, so its level rises as in an upgrade. */
-  private int offeredLevel() {
-    return folder.promises().cluster() == 0 ? FeatureLevel.TOP : FeatureLevel.GUESTS;
   }
 
   private boolean forward(Leader to, List<ProposedCommand> commands, boolean urgent) {
@@ -358,19 +372,21 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   @Override
   public CompletableFuture<Void> trustDisk() {
-    return CompletableFuture.runAsync(
+    return CompletableFuture.runAsync(() -> doorkeeper.trust(leader != null), loop);
+  }
+
+  @Override
+  public long era() {
+    return Eras.of(applier.applied().term());
+  }
+
+  @Override
+  public void doubt(long era, String evidence, boolean corroborated) {
+    onLoop(
         () -> {
-          // A member that follows a leader gets all that was saved.
-          if (leader == null) {
-            LOG.warn("an operator vouches for the data folder");
-            if (!doorkeeper.gate.trust()) {
-              throw new RejectedException(
-                  Kind.INVALID,
-                  self + " is empty, and has heard of no disk to go on from; start that member");
-            }
-          }
-        },
-        loop);
+          doorkeeper.doubt(new Doubt(era, evidence), corroborated);
+          availability.update(leader);
+        });
   }
 
   /** A leader hands over first, so that a planned stop costs no election timeout. */
@@ -394,7 +410,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private void stopServing() {
     closed = true;
     String reason = availability.stop();
-    follow(null);
+    follow(null, null);
     proposer.giveUpAll(reason);
     barriers.refuseAll(reason);
     node.shutdown();
@@ -419,7 +435,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       if (Replies.failedWith(SnapshotFile.UNUSABLE, reply)
           && sequencer != null
           && applier.replaceSnapshot(sent.getMeta().getLastIncludedIndex())) {
-        sequencer.appendEmpty(offeredLevel());
+        sequencer.appendEmpty();
       }
       callback.complete(reply, error);
     };
@@ -511,8 +527,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
   private final class Applied implements Applier.Events<R> {
     @Override
-    public void leaderChanged(@Nullable Leader next) {
-      onLoop(() -> follow(next));
+    public void leaderChanged(@Nullable Leader next, @Nullable Opening opening) {
+      onLoop(() -> follow(next, opening));
     }
 
     @Override

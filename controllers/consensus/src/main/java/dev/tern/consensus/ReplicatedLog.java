@@ -84,7 +84,22 @@ public interface ReplicatedLog<R> extends AutoCloseable {
   /** Captures every command acknowledged before the call. The image writes a whole backup file. */
   CompletableFuture<StateMachine.Image> backUp();
 
-  /** The operator lets this member vote without proof, which starts a new history. */
+  /** A number for the history that this member has applied. A new one has a higher number. */
+  long era();
+
+  /**
+   * There is evidence that this history has lost saved entries. Every member then refuses requests
+   * until {@link #trustDisk} starts another.
+   *
+   * @param corroborated if not, it counts only just after the cluster came back from its disks
+   *     alone
+   */
+  void doubt(long era, String evidence, boolean corroborated);
+
+  /**
+   * The operator lets this member go on without proof, or despite a {@link #doubt}, which starts a
+   * new history. It is refused if the member waits for neither, unless one has just started.
+   */
   CompletableFuture<Void> trustDisk();
 
   @Override

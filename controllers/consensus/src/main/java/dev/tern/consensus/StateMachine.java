@@ -1,5 +1,6 @@
 package dev.tern.consensus;
 
+import dev.tern.node.FeatureLevel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,6 +31,27 @@ public interface StateMachine<R> {
   record Part(long id, Image content) {}
 
   /**
+   * What a leader's first entry holds.
+   *
+   * @param level for {@link #begin}, if the entry is the cluster's first
+   * @param takesCommands false if the term must have no others, since a new history is still owed
+   */
+  record Opening(long timeMillis, int level, List<byte[]> commands, boolean takesCommands) {
+    /** For a term that starts no history. */
+    public static Opening plain() {
+      return new Opening(System.currentTimeMillis(), FeatureLevel.TOP, List.of(), true);
+    }
+  }
+
+  /**
+   * Asked of the leader alone, whose first entry will start a new history. All earlier entries are
+   * applied. The answer need not be deterministic.
+   */
+  default Opening openHistory(boolean restored) {
+    return Opening.plain();
+  }
+
+  /**
    * The cluster gets its id, which is never 0. This comes before the first command of a new
    * cluster, and again, with another id, after the state of a backup has been restored. Images must
    * keep the id.
@@ -37,8 +59,8 @@ public interface StateMachine<R> {
   void found(long clusterId);
 
   /**
-   * Follows {@link #found}, before any command, with the feature level of the member that wrote the
-   * cluster's first entry. It is left out if that member's release had no levels.
+   * Follows {@link #found}, before any command, with the level in the cluster's first entry. It is
+   * left out if the release that wrote that had no levels.
    */
   default void begin(int level) {}
 
@@ -46,10 +68,14 @@ public interface StateMachine<R> {
    * Entries that once followed the last one may have been saved and lost: the state was restored,
    * or a recovery was forced. It comes before any further command, and after {@link #begin}.
    *
-   * @param timeMillis the leader's wall clock
+   * @param timeMillis as in the {@link Opening}
    * @param begun whether {@link #begin} came just before
+   * @return false if it cannot start yet. If the opening has commands, they mend that, and another
+   *     history follows before any read or other command
    */
-  default void startHistory(long timeMillis, boolean begun) {}
+  default boolean startHistory(long timeMillis, boolean begun) {
+    return true;
+  }
 
   /**
    * Whether the next entry may have an earlier time than the last, as when a clock is set right.

@@ -17,6 +17,11 @@ final class ListMachine implements StateMachine<Integer> {
 
   static final String BREAK = "a new history";
 
+  /** After this command no history can start, until the next. */
+  static final String TOO_LOW = "too low";
+
+  static final String RAISE = "raise";
+
   /** While set, a command takes long enough to apply to make a snapshot due. */
   volatile boolean slow;
 
@@ -42,8 +47,17 @@ final class ListMachine implements StateMachine<Integer> {
   }
 
   @Override
-  public synchronized void startHistory(long timeMillis, boolean begun) {
-    commands.add(BREAK);
+  public synchronized boolean startHistory(long timeMillis, boolean begun) {
+    return mayBreak() && commands.add(BREAK);
+  }
+
+  private boolean mayBreak() {
+    return commands.lastIndexOf(TOO_LOW) <= commands.lastIndexOf(RAISE);
+  }
+
+  @Override
+  public synchronized Opening openHistory(boolean restored) {
+    return mayBreak() ? Opening.plain() : new Opening(0, 0, List.of(RAISE.getBytes(UTF_8)), false);
   }
 
   @Override

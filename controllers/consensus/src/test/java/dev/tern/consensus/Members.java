@@ -42,6 +42,8 @@ final class Members implements AutoCloseable {
   private final Tuning tuning;
   private final Map<String, Member> addresses = new TreeMap<>();
   final Map<String, Running> running = new ConcurrentSkipListMap<>();
+  private final Map<String, Path> folders = new TreeMap<>();
+  private final List<Member> former = new ArrayList<>();
   private final List<SlowLine> lines = new ArrayList<>();
   private final Set<List<String>> held = ConcurrentHashMap.newKeySet();
   ClusterFile cluster;
@@ -148,6 +150,15 @@ final class Members implements AutoCloseable {
     }
   }
 
+  /** Takes a running member out of this list, and gives its name a new address and folder. */
+  Running disown(String name) {
+    former.add(addresses.get(name));
+    addresses.put(name, new Member(name, host, 1190));
+    folders.put(name, root.resolve(name + "-2"));
+    describe(addresses.keySet().toArray(String[]::new));
+    return running.remove(name);
+  }
+
   /** What a reboot does to a stopped member. */
   void loseNote(String name) throws IOException {
     Files.deleteIfExists(NoteFile.pathOf(addresses.get(name)));
@@ -182,7 +193,7 @@ final class Members implements AutoCloseable {
   }
 
   Path data(String name) {
-    return root.resolve(name);
+    return folders.getOrDefault(name, root.resolve(name));
   }
 
   ReplicatedLog<Integer> log(String name) {
@@ -257,6 +268,9 @@ final class Members implements AutoCloseable {
   @Override
   public void close() throws IOException {
     losePower();
+    for (Member member : former) {
+      Files.deleteIfExists(NoteFile.pathOf(member));
+    }
     for (SlowLine line : lines) {
       line.close();
     }

@@ -86,10 +86,10 @@ class ReplicatedLogTest {
   }
 
   @Test
-  void trustingAMemberThatHasALeaderChangesNothing() {
+  void trustingAMemberThatHasALeaderIsRefused() {
     found("a", "b", "c");
     members.save("a", "before");
-    members.log("b").trustDisk().join();
+    assertThatThrownBy(members.log("b").trustDisk()::join).hasMessageContaining("is not waiting");
     members.save("a", "after");
     assertThat(members.read("b")).containsExactly("before", "after");
   }

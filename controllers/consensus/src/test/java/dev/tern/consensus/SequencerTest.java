@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.error.RaftError;
-import dev.tern.node.FeatureLevel;
 import dev.tern.node.Loop;
 import dev.tern.node.Tuning;
 import dev.tern.node.sim.SimWorld;
@@ -91,7 +90,7 @@ class SequencerTest {
 
   @Test
   void whatFindsJRaftBusyIsAppendedLaterOnceAndInOrder() {
-    run(RaftError.EBUSY, () -> sequencer.appendEmpty(FeatureLevel.TOP));
+    run(RaftError.EBUSY, sequencer::appendEmpty);
     run(RaftError.EBUSY, () -> accept(1));
     assertThat(sequencer.blocked()).isTrue();
     run(RaftError.SUCCESS, () -> {});

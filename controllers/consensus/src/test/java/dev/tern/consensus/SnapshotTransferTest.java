@@ -107,7 +107,7 @@ class SnapshotTransferTest {
     for (int i = 0; i < 600; i++) {
       members.save("a", i + "x".repeat(300));
     }
-    members.await("compaction", () -> logStart("a") > 550 && logStart("b") > 550);
+    saveUntil("a", () -> logStart("a") > 600 && logStart("b") > 600);
     members.slowDown(150_000);
     members.stop("a", "b");
     members.start("a", "b");
@@ -115,7 +115,7 @@ class SnapshotTransferTest {
       members.part(name, "node", NodeImpl.class).getOptions().setRpcInstallSnapshotTimeout(5000);
     }
     members.start("c");
-    assertThat(members.read("c")).hasSize(600);
+    assertThat(members.read("c")).isEqualTo(members.read("a"));
   }
 
   /** Asked for a snapshot with nothing new in it, JRaft drops the whole log instead. */

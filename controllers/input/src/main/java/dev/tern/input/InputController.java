@@ -117,7 +117,8 @@ public final class InputController implements AutoCloseable {
                   .andThen(
                       group ->
                           installs.applied(group.position().group(), group.position().chain())),
-              meter);
+              meter,
+              installs::highestHeard);
 
       ReplicatedLog<Result> log = ReplicatedLog.start(host, cluster, name, data, found, state);
       closers.push(log::close);
@@ -126,6 +127,13 @@ public final class InputController implements AutoCloseable {
       closers.push(trail::close);
 
       configuration = new Configuration(machine, log);
+      installs.onDivergence(
+          new Witnesses(
+              cluster.chassis().size(),
+              log::era,
+              machine::historyBegan,
+              System::nanoTime,
+              log::doubt));
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
       var ports = new PortStates(configuration, workers.housekeeping());

@@ -3,12 +3,16 @@ package dev.tern.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import dev.tern.consensus.gate.Gate;
+import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.Promises;
 import dev.tern.consensus.net.FrameType;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.launcher.Authority;
 import dev.tern.launcher.Ports;
+import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Endpoint;
@@ -55,8 +59,8 @@ class LogCertificatesTest {
       var first = new Member("input-0", "127.0.0.1", ports.base());
       var second = new Member(name, "127.0.0.1", ports.base() + Member.PORTS);
       var authority = Authority.open(tls);
-      authority.issueIfMissing(first, true);
-      authority.issueIfMissing(new Member(holder, "127.0.0.1", 1), marked);
+      authority.issue(first, Role.INPUT);
+      authority.issue(new Member(holder, "127.0.0.1", 1), marked ? Role.INPUT : Role.LOGICAL);
       ClusterFile running = cluster(first, new Member("input-1", "127.0.0.1", second.port()));
       try (var firstHost = new NettyHost(running, first.name());
           var secondHost = new NettyHost(running, holder)) {
@@ -85,7 +89,7 @@ class LogCertificatesTest {
       var second = new Member("input-1", "127.0.0.1", ports.base() + Member.PORTS);
       var old = new Member("input-old", "127.0.0.1", ports.base() + 2 * Member.PORTS);
       var authority = Authority.open(tls);
-      List.of(first, second, old).forEach(each -> authority.issueIfMissing(each, true));
+      List.of(first, second, old).forEach(each -> authority.issue(each, Role.INPUT));
       voters.put(at, List.of(names.split(" ")));
       ClusterFile running = cluster(first, second);
       try (var firstHost = new NettyHost(running, first.name());
@@ -118,8 +122,8 @@ class LogCertificatesTest {
     try (Ports ports = Ports.reserve(Member.PORTS)) {
       var server = new Member("input-0", "127.0.0.1", ports.base());
       var authority = Authority.open(tls);
-      authority.issueIfMissing(server, true);
-      authority.issueIfMissing(new Member("caller", "127.0.0.1", 1), input);
+      authority.issue(server, Role.INPUT);
+      authority.issue(new Member("caller", "127.0.0.1", 1), input ? Role.INPUT : Role.LOGICAL);
       ClusterFile file = cluster(server);
       Endpoint groups = file.endpoint(server, Member.Service.GROUPS);
       var opened = new CompletableFuture<Boolean>();
@@ -169,6 +173,12 @@ class LogCertificatesTest {
   /** Whether the peer pings this member or keeps hanging up on it, and the frames that got in. */
   private record Heard(CompletableFuture<Boolean> admitted, Queue<String> frames) {}
 
+  /** A sole member's gate starts open, so it begins no life, and has nothing to save. */
+  private static Lives firstLife(String name) {
+    var gate = new Gate(name, Promises.NONE, List.of(name), null, false, null);
+    return new Lives(name, Map.of(), gate, null);
+  }
+
   private Heard start(NettyHost host, ClusterFile cluster, Member self) {
     Queue<String> frames = new ConcurrentLinkedQueue<>();
     var admitted = new CompletableFuture<Boolean>();
@@ -215,7 +225,7 @@ class LogCertificatesTest {
             });
     loop.execute(
         () -> {
-          peers.start(cluster);
+          peers.start(cluster, firstLife(self.name()));
           loop.every(
               10_000_000,
               () -> {

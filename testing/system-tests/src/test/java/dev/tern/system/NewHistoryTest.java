@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.client.Answer;
 import dev.tern.client.ApiAccess;
 import dev.tern.client.TernClient;
+import dev.tern.consensus.disk.NoteFile;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Folders;
@@ -13,6 +14,8 @@ import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -115,7 +118,7 @@ class NewHistoryTest {
 
   /** Also revokes the token, so that the revocation is lost with the port. */
   private Told saveLatePort() {
-    client.send("DELETE", TOKENS + "/" + token.path("id").asString(), null, "");
+    client.send("DELETE", TOKENS + "/" + token.path("id").asString(), null, "revoke");
     assertThat(statusWithToken()).isEqualTo(401);
     JsonNode answer = installed(port("late", ""), "late");
     return new Told(
@@ -228,6 +231,57 @@ class NewHistoryTest {
     assertThat(Waiting.until(LIMIT, () -> Processes.running(List.of(absent)).isEmpty())).isTrue();
     assertThat(Path.of(absent.output())).content().contains("that a forced recovery gave up");
     assertThat(client.get(PORT).get("revision")).isEqualTo(again.port.get("revision"));
+  }
+
+  /** With the lower layers restarted too, only the switch knows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldCopiesOfAllDisksAreNoticed(boolean lowerLayersToo) throws IOException {
+    List<Node> inputs = cluster.local().nodes(Role.INPUT);
+    cluster.chaos().inflict(Fault.KILL, inputs);
+    for (Node node : inputs) {
+      PathUtils.copyDirectory(Path.of(node.data()), Path.of(node.data() + ".copy"));
+    }
+    cluster.chaos().mend(inputs);
+    Told lost = saveLatePort();
+    List<Node> stopped = lowerLayersToo ? cluster.local().controllers() : inputs;
+    cluster.chaos().inflict(Fault.KILL, stopped);
+    for (Node node : inputs) {
+      Folders.delete(Path.of(node.data()));
+      Files.move(Path.of(node.data() + ".copy"), Path.of(node.data()));
+      reboot(node);
+    }
+    cluster.chaos().mend(stopped);
+    awaitProblem("the log has lost saved changes");
+    cluster.cli("members", "trust-disk", "input-0", "--force").ok();
+    assertNothingCarriesOver(lost);
+  }
+
+  /** Its note goes back with its disk, and the only member that knows better is down. */
+  @Test
+  @KnownBug("rolled-back-machine-votes-away-change")
+  void aMachineThatIsRolledBackWithItsMemoryLosesNothing() throws IOException {
+    Node rolledBack = cluster.local().node("input-1");
+    Path data = Path.of(rolledBack.data());
+    Path note =
+        NoteFile.pathOf(new Member(rolledBack.name(), rolledBack.host(), rolledBack.port()));
+    cluster.chaos().inflict(Fault.KILL, cluster.select("input-1", "input-2"));
+    PathUtils.copyDirectory(data, dir.resolve("copy"));
+    byte[] memory = Files.readAllBytes(note);
+    cluster.chaos().mend(List.of(rolledBack));
+    Told lost = saveLatePort();
+    cluster.chaos().inflict(Fault.KILL, cluster.select("input-0", "input-1"));
+    Folders.delete(data);
+    Files.move(dir.resolve("copy"), data);
+    Files.write(note, memory);
+    cluster.chaos().mend(cluster.select("input-1", "input-2"));
+
+    awaitProblem("the log has lost saved changes");
+    cluster.cli("members", "trust-disk", rolledBack.name(), "--force").ok();
+    assertThat(statusWithToken()).isEqualTo(401);
+    assertThat(installed(port("next", ""), "next").path("group").asLong())
+        .isGreaterThan(lost.group);
+    KnownBugs.demand(() -> assertThat(client.send("GET", PORT, null, "").status()).isEqualTo(200));
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,14 +20,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A data folder, read and checked at start. Damage makes it an old disk, which the restart gate
- * knows how to handle: a damaged log is cut before the damage, and a damaged vote or snapshot
- * empties the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last
- * record; the rest goes to a subfolder.
+ * knows how to handle: a damaged log is cut before the damage, and any other damaged file empties
+ * the folder. Either makes it {@link Forgetful}. Nothing is destroyed but a torn last record; the
+ * rest goes to a subfolder.
  *
  * @param snapshot the default instance if there is none
  * @param state that snapshot's content
  */
-record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, LogScan log) {
+record Recovery(
+    Vote vote,
+    Map<String, Long> lives,
+    SnapshotMeta snapshot,
+    @Nullable SnapshotFile state,
+    LogScan log) {
   static final String LOG_FOLDER = "log";
   static final String SNAPSHOT_FOLDER = "snapshot";
 
@@ -44,7 +50,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
       found = read(folder, member);
     } catch (DamagedException e) {
       Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
-      for (String part : List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE)) {
+      for (String part : List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
           Durable.rename(folder.resolve(part), aside.resolve(part));
         }
@@ -122,7 +128,7 @@ record Recovery(Vote vote, SnapshotMeta snapshot, @Nullable SnapshotFile state, 
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }
-    return new Recovery(vote, snapshot, state, log);
+    return new Recovery(vote, LivesFile.read(folder), snapshot, state, log);
   }
 
   private static @Nullable Path newestSnapshot(Path snapshots) throws IOException {

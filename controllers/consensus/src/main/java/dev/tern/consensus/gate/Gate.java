@@ -57,6 +57,7 @@ public final class Gate {
   private long roundNumber = 1;
   private Round round = new Round();
   private Round lastRound = new Round();
+  private boolean confirmed;
   private long spentTerm;
   private LogEnd floor = LogEnd.EMPTY;
   private LogEnd ownLog;
@@ -79,7 +80,8 @@ public final class Gate {
     this.effects = effects;
     this.ownLog = disk.log();
     this.noted = note == null ? Promises.NONE : note.promises();
-    if (members.equals(List.of(self)) || (note != null && note.vouchesFor(disk))) {
+    confirmed = note != null && note.vouchesFor(disk);
+    if (members.equals(List.of(self)) || confirmed) {
       state = State.OPEN;
     }
   }
@@ -95,6 +97,11 @@ public final class Gate {
   /** Any thread may ask. */
   public State state() {
     return state;
+  }
+
+  /** Whether a note or a running leader let it in, and not just what the disks have. */
+  public boolean confirmed() {
+    return confirmed;
   }
 
   /** The number to put in questions to peers. It changes when they must all be asked again. */
@@ -113,6 +120,7 @@ public final class Gate {
       return;
     }
     if (round.confirmsLeader(self)) {
+      confirmed |= state == State.SHUT;
       prove(round.bestLogOfMembers(), 0);
     } else if (round.missing().isEmpty()) {
       // An entry can be committed between two answers, and be in neither. A leader that is doing so
@@ -171,13 +179,20 @@ public final class Gate {
     saved(ownLog);
   }
 
-  private long eraAfter(long term) {
+  /** A term for a new history to start in. */
+  public long eraAfter(long term) {
     return Eras.termAfter(Math.max(Eras.of(term), effects.nowSeconds()));
   }
 
   private void spendVote(long term) {
     spentTerm = term;
     effects.spendVote(term);
+  }
+
+  /** Forgets every answer so far. */
+  void askAnew() {
+    nextRound();
+    lastRound = new Round();
   }
 
   private void nextRound() {
@@ -215,8 +230,7 @@ public final class Gate {
       noted = Promises.NONE;
       floor = lastRound.bestLog();
       recalled = lastRound.outsiderWith(floor);
-      nextRound();
-      lastRound = new Round();
+      askAnew();
       saved(ownLog);
     }
     return true;

@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.google.protobuf.Message;
+import dev.tern.consensus.gate.Lives;
 import dev.tern.node.Identity;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -53,6 +54,7 @@ public final class PeerLink implements LinkHandler {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
   private boolean pongs;
+  private boolean closing;
   private @Nullable Link link;
   private long lastCall;
   private long congestedUntilNanos;
@@ -71,6 +73,14 @@ public final class PeerLink implements LinkHandler {
   private @Nullable Roster heard;
 
   long process;
+
+  /** The peer's. Releases up to 0.4.0 have none, and are never turned away for it. */
+  private long life = Long.MAX_VALUE;
+
+  /** This member's own, as its hello gave it. */
+  private long ownLife;
+
+  private Map<String, Long> toldLives = Map.of();
 
   /** The tick at which the last bytes came. */
   long heardAtTick;
@@ -112,8 +122,19 @@ public final class PeerLink implements LinkHandler {
           }
         });
     sent = own;
+    toldLives = own.lives();
     if (pongs) {
       pingedAtNanos.enqueue(peers.loop.nanoTime());
+    }
+  }
+
+  /** Closes it if either end has a later life by now. Else the peer learns of any new life. */
+  void review(long cluster, Roster own) {
+    Lives lives = peers.lives();
+    if (ownLife != lives.of(peers.self.name()) || !lives.admits(name, life)) {
+      close("a later process has the name");
+    } else if (!name.isEmpty() && !toldLives.equals(own.lives())) {
+      ping(cluster, own);
     }
   }
 
@@ -169,6 +190,7 @@ public final class PeerLink implements LinkHandler {
   }
 
   void close(String reason) {
+    closing = true;
     if (link != null) {
       link.close(reason);
     }
@@ -178,11 +200,18 @@ public final class PeerLink implements LinkHandler {
   public void opened(Link link) {
     this.link = link;
     peers.opened(this);
+    toldLives = peers.lives().known();
+    ownLife = peers.lives().of(peers.self.name());
+    if (peers.lives().superseded()) {
+      close("a later process has this member's name");
+      return;
+    }
     send(
         FrameType.HELLO,
         out -> {
           Wire.writeString(out.writeByte(VERSION), peers.self.name());
           out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong()).writeBoolean(true);
+          Roster.writeLives(out, toldLives);
         });
   }
 
@@ -204,6 +233,9 @@ public final class PeerLink implements LinkHandler {
       case PING -> {
         if (peers.sameCluster(this, frame.readLong())) {
           heard = frame.isReadable() ? Roster.read(frame) : heard;
+          if (hasSay && heard != null) {
+            peers.learn(heard);
+          }
           peers.listener.pinged(name);
           if (pongs) {
             Pong pong = peers.listener.pong(name);
@@ -273,7 +305,16 @@ public final class PeerLink implements LinkHandler {
     process = in.readLong();
     long cluster = in.readLong();
     pongs = in.isReadable() && in.readBoolean();
-    if (peers.sameCluster(this, cluster)) {
+    if (!peers.sameCluster(this, cluster)) {
+      return;
+    }
+    if (in.isReadable() && !name.equals(peers.self.name())) {
+      Map<String, Long> theirs = Roster.readLives(in);
+      life = theirs.getOrDefault(name, 0L);
+      peers.lives().learn(peers.vouchedFor(name) ? theirs : Map.of(name, life));
+    }
+    peers.reviewLinks();
+    if (!closing) {
       peers.greeted(this);
     }
   }

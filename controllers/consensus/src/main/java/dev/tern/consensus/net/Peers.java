@@ -1,6 +1,7 @@
 package dev.tern.consensus.net;
 
 import com.google.protobuf.Message;
+import dev.tern.consensus.gate.Lives;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
 import dev.tern.node.Links;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,6 +74,8 @@ public final class Peers {
   private final Set<String> turnedAway = new TreeSet<>();
   private List<Member> listed = List.of();
   private Roster own;
+  private @Nullable Lives lives;
+  private volatile Doubt doubt = Doubt.NONE;
   private volatile List<Member> voters = List.of();
 
   /**
@@ -83,13 +87,14 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
-    this.own = new Roster(self, List.of());
+    this.own = new Roster(self, List.of(), Map.of(), Doubt.NONE);
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
   }
 
-  public void start(ClusterFile cluster) {
+  public void start(ClusterFile cluster, Lives lives) {
+    this.lives = lives;
     listed = cluster.inputs();
     handles.add(
         Links.serve(
@@ -123,9 +128,7 @@ public final class Peers {
 
   /** Takes the voters as this member's log has them, once in each tick. */
   public void noteVoters(List<String> names) {
-    if (!names.equals(own.voters())) {
-      own = new Roster(self, names);
-    }
+    own = new Roster(self, names, lives().known(), doubt);
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
     voters =
         Stream.concat(Stream.of(own), rosters())
@@ -133,6 +136,45 @@ public final class Peers {
             .filter(member -> names.contains(member.name()))
             .distinct()
             .toList();
+  }
+
+  Lives lives() {
+    return Objects.requireNonNull(lives);
+  }
+
+  /** Takes the roster of a peer that has a say. */
+  void learn(Roster theirs) {
+    // Without an id, the peer may be of another cluster.
+    if (clusterId.getAsLong() != 0) {
+      raise(theirs.doubt());
+    }
+    lives().learn(theirs.lives());
+    reviewLinks();
+  }
+
+  /** A new life is passed on at once, ahead of whatever else this member sends. */
+  void reviewLinks() {
+    own = new Roster(self, own.voters(), lives().known(), doubt);
+    for (PeerLink link : List.copyOf(open)) {
+      link.review(clusterId.getAsLong(), own);
+    }
+  }
+
+  /** The peers hear of it at the next tick. */
+  public void raise(Doubt raised) {
+    doubt = doubt.orLater(raised);
+  }
+
+  /** The latest that any member has raised. For any thread. */
+  public Doubt doubt() {
+    return doubt;
+  }
+
+  /** Whether this peer has said that its log has all these voters. */
+  public boolean knows(String peer, Collection<String> names) {
+    return rosters()
+        .anyMatch(
+            roster -> roster.speaker().name().equals(peer) && roster.voters().containsAll(names));
   }
 
   /** The voters that are in touch, with the addresses that they gave. For any thread. */

@@ -4,18 +4,42 @@ import dev.tern.node.Member;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * What one input controller says of itself and of the log's voters. It ends a ping whenever it has
- * changed, where release 0.2.0 does not look.
+ * What one input controller says of itself and of the log. It ends a ping whenever it has changed,
+ * where release 0.2.0 does not look. Releases up to 0.4.0 end it after the voters.
  */
-record Roster(Member speaker, List<String> voters) {
+public record Roster(Member speaker, List<String> voters, Map<String, Long> lives, Doubt doubt) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
+    writeLives(out, lives);
+    Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
   }
 
   static Roster read(ByteBuf in) {
-    return new Roster(Member.read(in), Wire.readList(in, Wire::readString));
+    Member speaker = Member.read(in);
+    List<String> voters = Wire.readList(in, Wire::readString);
+    return in.isReadable()
+        ? new Roster(speaker, voters, readLives(in), new Doubt(in.readLong(), Wire.readString(in)))
+        : new Roster(speaker, voters, Map.of(), Doubt.NONE);
+  }
+
+  public static void writeLives(ByteBuf out, Map<String, Long> lives) {
+    Wire.writeList(
+        out,
+        new TreeMap<>(lives).entrySet(),
+        (to, each) -> Wire.writeString(to.writeLong(each.getValue()), each.getKey()));
+  }
+
+  public static Map<String, Long> readLives(ByteBuf in) {
+    Map<String, Long> lives = new TreeMap<>();
+    for (int left = Wire.readCount(in); left > 0; left--) {
+      long life = in.readLong();
+      lives.put(Wire.readString(in), life);
+    }
+    return lives;
   }
 }

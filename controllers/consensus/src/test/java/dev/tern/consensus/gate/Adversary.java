@@ -29,6 +29,7 @@ final class Adversary {
 
   int disksLost;
   int changes;
+  int replaced;
 
   /** Each seed has its own mix, since even weights seldom build up the rare orders. */
   Adversary(GateWorld world) {
@@ -66,6 +67,13 @@ final class Adversary {
     if (world.mayLose) {
       weigh(0, 1, () -> world.trust(anyName()));
     }
+    return this;
+  }
+
+  /** Adds members that are replaced while they only hang, and wake at any time. */
+  Adversary withZombies() {
+    weigh(2, 12, () -> replace(anyName()));
+    weigh(5, 60, () -> toggle(world.haunted, anyName()));
     return this;
   }
 
@@ -155,11 +163,24 @@ final class Adversary {
     copies.computeIfAbsent(name, _ -> new ArrayList<>()).add(world.disks.get(name).copy());
   }
 
-  private void loseDisk(String name, boolean damage) {
+  private boolean mayForget(String name) {
     recovered();
     Set<String> after = new HashSet<>(forgetful);
     after.add(name);
-    if (!world.mayLose && !electorates.stream().allMatch(members -> minority(members, after))) {
+    return world.mayLose || electorates.stream().allMatch(members -> minority(members, after));
+  }
+
+  private void replace(String name) {
+    if (world.open(name) && mayForget(name)) {
+      forgetful.add(name);
+      copies.remove(name);
+      replaced++;
+      world.replace(name);
+    }
+  }
+
+  private void loseDisk(String name, boolean damage) {
+    if (!mayForget(name)) {
       return;
     }
     Disk disk = world.disks.get(name);

@@ -1,6 +1,7 @@
 package dev.tern.consensus.gate;
 
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** What outlives a {@link ModelMember}: its data folder and its note. */
@@ -26,6 +27,10 @@ interface Disk {
   boolean forgetful();
 
   int snapshotLength();
+
+  Map<String, Long> livesAtStart();
+
+  void saveLives(Map<String, Long> lives);
 
   void madeUp();
 

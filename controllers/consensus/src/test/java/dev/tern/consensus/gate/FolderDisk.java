@@ -141,6 +141,16 @@ final class FolderDisk implements Disk {
   }
 
   @Override
+  public Map<String, Long> livesAtStart() {
+    return folder.livesAtStart();
+  }
+
+  @Override
+  public void saveLives(Map<String, Long> lives) {
+    attempt(() -> folder.saveLives(lives));
+  }
+
+  @Override
   public void madeUp() {
     attempt(folder::madeUp);
   }

@@ -84,6 +84,32 @@ class GateSimulationTest {
     assertThat(disksLost.sum()).isPositive();
   }
 
+  private static Adversary zombies(long seed, boolean fenced) {
+    int founders = 3 + (int) (seed % 3);
+    var world = new GateWorld(seed, founders, Weakness.NONE, false, fenced, _ -> new MemoryDisk());
+    var adversary = new Adversary(world).withZombies();
+    return seed % 2 == 0 ? adversary : adversary.withEverything();
+  }
+
+  @Test
+  void aReplacedProcessThatWakesUndoesNothing() {
+    var replaced = new LongAdder();
+    Seeds.play(
+        SEEDS,
+        seed -> {
+          Adversary adversary = zombies(seed, true);
+          adversary.play();
+          replaced.add(adversary.replaced);
+        });
+    System.out.printf("%d seeds: %s processes replaced%n", Seeds.of(SEEDS).count(), replaced);
+    assertThat(replaced.sum()).isPositive();
+  }
+
+  @Test
+  void withoutLivesItDoes() {
+    assertThat(LongStream.range(0, SEEDS).anyMatch(seed -> breaks(zombies(seed, false)))).isTrue();
+  }
+
   /**
    * To save time, each search begins at the first seed that is known to notice. The other
    * weaknesses need orders too rare to count on here; see {@link GateStoriesTest}.
@@ -91,12 +117,15 @@ class GateSimulationTest {
   @ParameterizedTest
   @CsvSource({"NO_GATE, 0", "KEEPS_OLD_TERM, 6046", "REPORTS_ONLY_DISK, 7740"})
   void noticesAMissingSafeguard(Weakness weakness, long first) {
-    assertThat(LongStream.range(first, 20_000).anyMatch(seed -> breaks(seed, weakness))).isTrue();
+    assertThat(
+            LongStream.range(first, 20_000)
+                .anyMatch(seed -> breaks(new Adversary(fixedMembers(seed, weakness)))))
+        .isTrue();
   }
 
-  private static boolean breaks(long seed, Weakness weakness) {
+  private static boolean breaks(Adversary adversary) {
     try {
-      new Adversary(fixedMembers(seed, weakness)).play();
+      adversary.play();
       return false;
     } catch (Violation e) {
       return !e.getMessage().startsWith("no progress");

@@ -1,8 +1,11 @@
 package dev.tern.consensus.gate;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -36,11 +39,20 @@ final class GateWorld implements AutoCloseable {
 
   final Weakness weakness;
   final boolean mayLose;
+  final boolean fenced;
   final SplittableRandom random;
   final Wires wires;
   final History history;
   final Map<String, ModelMember> running = new TreeMap<>();
   final Map<String, Disk> disks = new HashMap<>();
+
+  /** Processes that were taken for dead and replaced, each with a disk of its own. */
+  private final Map<String, ModelMember> zombies = new HashMap<>();
+
+  /** The names that lead to their zombies just now. */
+  final Set<String> haunted = new HashSet<>();
+
+  private final Function<String, Disk> newDisk;
 
   /** The machines that have ever been in the cluster file. */
   List<String> names = List.of();
@@ -54,13 +66,27 @@ final class GateWorld implements AutoCloseable {
   int failedWrites;
   int wordsNeeded;
 
+  /** A world without {@link Lives}, in which even a dead process's late messages are taken. */
+  GateWorld(
+      long seed, int founders, Weakness weakness, boolean mayLose, Function<String, Disk> newDisk) {
+    this(seed, founders, weakness, mayLose, false, newDisk);
+  }
+
   /**
    * Starts the founders.
    *
    * @param mayLose whether most disks may be lost, and an operator may force a recovery
+   * @param fenced whether members keep {@link Lives}
    */
   GateWorld(
-      long seed, int founders, Weakness weakness, boolean mayLose, Function<String, Disk> newDisk) {
+      long seed,
+      int founders,
+      Weakness weakness,
+      boolean mayLose,
+      boolean fenced,
+      Function<String, Disk> newDisk) {
+    this.fenced = fenced;
+    this.newDisk = newDisk;
     this.weakness = weakness;
     this.mayLose = mayLose;
     random = new SplittableRandom(seed);
@@ -120,6 +146,14 @@ final class GateWorld implements AutoCloseable {
     start(name);
   }
 
+  /** Another process starts under the name, with an empty disk, while this one only hangs. */
+  void replace(String name) {
+    disks.get(name).failAfter(-1);
+    zombies.put(name, running.remove(name));
+    disks.put(name, newDisk.apply(name));
+    start(name);
+  }
+
   /** The member holds committed entries that its leader lacks. It stops, and is started empty. */
   void forked(String name) {
     if (!mayLose) {
@@ -132,7 +166,14 @@ final class GateWorld implements AutoCloseable {
 
   void act(String name, Consumer<ModelMember> action) {
     ModelMember member = running.get(name);
-    if (member != null) {
+    if (haunted.contains(name)) {
+      member = zombies.getOrDefault(name, member);
+    }
+    act(name, member, action);
+  }
+
+  private void act(String name, ModelMember member, Consumer<ModelMember> action) {
+    if (member != null && !member.superseded()) {
       guard(name, () -> action.accept(member));
     }
   }
@@ -173,12 +214,18 @@ final class GateWorld implements AutoCloseable {
       String to,
       Function<ModelMember, T> handler,
       BiConsumer<ModelMember, T> replied) {
+    Map<String, Long> asking = from.told();
     Consumer<ModelMember> answer =
         target -> {
-          T reply = handler.apply(target);
+          boolean heard = target.hears(from.name, asking);
+          T reply = heard ? handler.apply(target) : null;
+          Map<String, Long> answering = target.told();
           Consumer<ModelMember> take =
               asker -> {
-                if (asker == from) {
+                if (asker == from
+                    && from.hears(to, answering)
+                    && heard
+                    && Objects.equals(asking.get(from.name), from.told().get(from.name))) {
                   replied.accept(target, reply);
                 }
               };
@@ -220,8 +267,12 @@ final class GateWorld implements AutoCloseable {
   void heal() {
     disks.values().forEach(disk -> disk.failAfter(-1));
     wires.lossPercent = 0;
+    zombies.clear();
     long before = lastValue;
     for (int round = 0; round < 200; round++) {
+      names.stream()
+          .filter(name -> running.containsKey(name) && member(name).superseded())
+          .forEach(this::stop);
       names.forEach(this::start);
       work(names.get(round % names.size()));
       List<Entry> saved = history.newest();

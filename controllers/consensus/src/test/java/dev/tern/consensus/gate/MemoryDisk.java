@@ -1,6 +1,7 @@
 package dev.tern.consensus.gate;
 
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** Behaves as {@link FolderDisk} should, and is quick enough to try rare orders of events. */
@@ -14,6 +15,7 @@ final class MemoryDisk implements Disk {
   }
 
   private Content content = Content.EMPTY;
+  private Map<String, Long> lives = Map.of();
   private Note note;
   private Note noteAtStart;
   private boolean noting;
@@ -72,6 +74,18 @@ final class MemoryDisk implements Disk {
   }
 
   @Override
+  public Map<String, Long> livesAtStart() {
+    return lives;
+  }
+
+  @Override
+  public void saveLives(Map<String, Long> known) {
+    step();
+    lives = Map.copyOf(known);
+    step();
+  }
+
+  @Override
   public void madeUp() {
     if (content.forgetful) {
       write(content.with(false));
@@ -80,7 +94,9 @@ final class MemoryDisk implements Disk {
 
   @Override
   public void doubtNote() {
-    note = new Note(noteAtStart == null ? Promises.NONE : noteAtStart.promises(), false);
+    Promises before = noteAtStart == null ? Promises.NONE : noteAtStart.promises();
+    note = new Note(noting ? promises() : before, false);
+    noting = false;
   }
 
   @Override
@@ -127,20 +143,26 @@ final class MemoryDisk implements Disk {
   @Override
   public void wipe() {
     content = Content.EMPTY;
+    lives = Map.of();
   }
 
   @Override
   public void damage(RandomGenerator random) {
     int kept = random.nextInt(content.log.size() + 1);
-    content =
-        kept < content.snapshot
-            ? Content.EMPTY
-            : withLog(content.log.subList(0, kept), content.snapshot).with(true);
+    if (kept < content.snapshot) {
+      wipe();
+    } else {
+      content = withLog(content.log.subList(0, kept), content.snapshot).with(true);
+    }
   }
 
   @Override
   public Runnable copy() {
     Content copy = content;
-    return () -> content = copy;
+    Map<String, Long> known = lives;
+    return () -> {
+      content = copy;
+      lives = known;
+    };
   }
 }

@@ -17,12 +17,16 @@ import java.util.stream.Stream;
  * JRaft, a leader sends entries before its own disk has them, remembers acknowledgements from
  * processes that have since died, and changes the members through a joint configuration.
  */
-final class ModelMember implements Gate.Effects {
+final class ModelMember implements Gate.Effects, Lives.Effects {
   private record Reply(boolean granted, long term) {}
 
   final String name;
   final Disk disk;
   final Gate gate;
+
+  /** Null in a world where no process outlives its successor's start. */
+  final Lives lives;
+
   private final GateWorld world;
   private final List<String> listed;
   private final Ballot ballot = new Ballot();
@@ -48,6 +52,7 @@ final class ModelMember implements Gate.Effects {
     Note note =
         world.weakness == Weakness.NO_GATE ? new Note(disk.promises(), true) : disk.noteAtStart();
     gate = new Gate(name, disk.promises(), voters().current(), note, mayFound, this);
+    lives = world.fenced ? new Lives(name, disk.livesAtStart(), gate, this) : null;
     gate.start();
   }
 
@@ -100,6 +105,40 @@ final class ModelMember implements Gate.Effects {
         disk.saveVote(term, name);
       }
     }
+  }
+
+  /** With no help from a clock. */
+  @Override
+  public long lifeAbove(long life) {
+    return (((life >> 20) + 1) << 20) + world.random.nextInt(1 << 20);
+  }
+
+  @Override
+  public void doubtNote() {
+    disk.doubtNote();
+  }
+
+  @Override
+  public void saveLives(Map<String, Long> known) {
+    disk.saveLives(known);
+  }
+
+  /** What goes ahead of each message, as a link's hello and pings do. */
+  Map<String, Long> told() {
+    return lives == null ? Map.of() : lives.known();
+  }
+
+  /** Whether it takes the message that follows. */
+  boolean hears(String sender, Map<String, Long> told) {
+    if (lives == null) {
+      return true;
+    }
+    lives.learn(told);
+    return lives.admits(sender, told.getOrDefault(sender, 0L));
+  }
+
+  boolean superseded() {
+    return lives != null && lives.superseded();
   }
 
   @Override

@@ -1,0 +1,56 @@
+package dev.tern.config;
+
+import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * What a leader puts in the entry that starts a new history, so that {@link
+ * ConfigMachine#startHistory} does its whole job at any level and with any clock. Every release
+ * since 0.3.0 applies such an entry alike.
+ *
+ * @param timeMillis the clock, or a later time if the jump from that would not clear what is lost
+ * @param level the one for a restored cluster to begin at
+ * @param skips false if the level is too low for numbers to skip. The commands then raise it, and
+ *     another history must follow
+ */
+public record HistoryOpening(long timeMillis, int level, List<Command> commands, boolean skips) {
+  /** In the year 2109. Numbers from then still fit a double, and at level 4 a version rule. */
+  private static final long LAST_BELIEVED_MILLIS = 1L << 42;
+
+  static HistoryOpening of(
+      State state, boolean restored, long nowMillis, long witnessed, RandomGenerator random) {
+    int level = Math.max(state.levels.current(), FeatureLevel.HISTORY);
+    boolean skips = restored || state.levels.current() == level;
+    List<Command> commands = new ArrayList<>();
+    if (!skips) {
+      commands.add(new Command.RaiseLevel(level));
+    }
+    if (level < FeatureLevel.GUESTS) {
+      for (Grant grant : state.tokens.all()) {
+        commands.add(new Command.RevokeToken(grant.access().tenant(), grant.token().id()));
+      }
+    }
+    long highest = Math.max(state.position.group(), state.revision);
+    if (witnessed / numbersPerMilli(level) < LAST_BELIEVED_MILLIS) {
+      highest = Math.max(highest, witnessed);
+    }
+    long clear = highest / numbersPerMilli(level) + strideMillis(level);
+    // At random, since a lost history may have begun from the same state.
+    long timeMillis = nowMillis >= clear ? nowMillis : clear + random.nextLong(strideMillis(level));
+    return new HistoryOpening(timeMillis, level, commands, skips);
+  }
+
+  /**
+   * Makes room for the numbers that were lost unseen: a thousand million of them. Level 4 gets only
+   * a minute's worth, since its log cannot take an earlier time afterwards.
+   */
+  private static long strideMillis(int level) {
+    return level < FeatureLevel.GUESTS ? 1 << 16 : 1 << 20;
+  }
+
+  static int numbersPerMilli(int level) {
+    return level < FeatureLevel.GUESTS ? 10 : 1_000;
+  }
+}

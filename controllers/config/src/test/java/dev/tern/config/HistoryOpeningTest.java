@@ -1,0 +1,61 @@
+package dev.tern.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.config.Caller.Token;
+import dev.tern.node.FeatureLevel;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HistoryOpeningTest {
+  private static final long NOW = 1_800_000_000_000L;
+
+  private final Random random = new Random(1);
+
+  /** Applies openings as the log does, and returns the new history's first group. */
+  private long recover(Driver driver, long clock, long witnessed) {
+    HistoryOpening opening = driver.machine.openHistory(false, clock, witnessed, random);
+    assertThat(driver.machine.startHistory(opening.timeMillis(), false)).isEqualTo(opening.skips());
+    opening.commands().forEach(driver::apply);
+    return opening.skips() ? driver.machine.position().group() : recover(driver, clock, witnessed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 4, 5, FeatureLevel.TOP})
+  void atEveryLevelTokensEndAndNumbersSkip(int level) {
+    Driver driver = Driver.atLevel(level).addTenants();
+    Token token = Token.of("secret");
+    driver.apply(new Command.IssueToken("acme", token));
+    assertThat(driver.machine.accessOf(token)).isNotNull();
+    assertThat(recover(driver, NOW, 0)).isGreaterThanOrEqualTo(10 * NOW);
+    assertThat(driver.machine.accessOf(token)).isNull();
+    assertThat(driver.machine.levels().current()).isEqualTo(Math.max(level, FeatureLevel.HISTORY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, NOW - 300_000, NOW + 1})
+  void withAnyClockItClearsWhatMayBeLostAndWhatWasSeen(long clock) {
+    Driver driver = Driver.withTenants();
+    long kept = recover(driver, NOW, 0);
+    long second = recover(driver, clock, 0);
+    assertThat(second).isGreaterThan(kept + 1_000_000_000);
+    long seen = second + 1_000_000_000_000L;
+    assertThat(recover(driver, clock, seen)).isGreaterThan(seen);
+  }
+
+  @Test
+  void aRightClockIsLeftAloneAndNonsenseIsNotBelieved() {
+    assertThat(recover(Driver.withTenants(), NOW, 1L << 53)).isEqualTo(1000 * NOW);
+  }
+
+  @Test
+  void aRestoreKeepsTheBackupsLevelIfThatCanSkip() {
+    for (int level = FeatureLevel.FIRST; level <= FeatureLevel.TOP; level++) {
+      HistoryOpening opening = Driver.atLevel(level).machine.openHistory(true, NOW, 0, random);
+      assertThat(opening.level()).isEqualTo(Math.max(level, FeatureLevel.HISTORY));
+      assertThat(opening.skips()).isTrue();
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package dev.tern.consensus;
+
+import static dev.tern.consensus.ListMachine.BREAK;
+import static dev.tern.consensus.ListMachine.RAISE;
+import static dev.tern.consensus.ListMachine.TOO_LOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real members whose history is in doubt, or cannot start at once. */
+class NewHistoriesTest {
+  @TempDir Path root;
+  private Members members;
+
+  @AfterEach
+  void stop() throws IOException {
+    members.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a b c"})
+  void aDoubtStopsEveryMemberUntilTheOperatorStartsANewHistory(String list) {
+    String[] names = list.split(" ");
+    members = new Members(root, Map.of(), names).found();
+    members.save("a", "before");
+    long era = members.log("a").era();
+    members.log("a").doubt(era, "a confused replica", false);
+    members.log("a").doubt(era, "a switch knows more", true);
+    for (String name : names) {
+      members.awaitWaiting(name, "has lost saved changes: a switch knows more");
+      assertThat(members.propose(name, "in doubt").join()).isInstanceOf(Outcome.Refused.class);
+      assertThat(members.log(name).readBarrier()).isCompletedExceptionally();
+    }
+    members.log(names[names.length - 1]).trustDisk().join();
+    members.save("a", "after");
+    members.log("a").doubt(era, "news that comes late", true);
+    members.log("a").trustDisk().join();
+    assertThat(members.read("a")).containsExactly("before", BREAK, "after");
+  }
+
+  @Test
+  void afterAGeneralRebootOneWitnessIsEnough() throws IOException {
+    members = new Members(root, Map.of(), "a", "b", "c").found();
+    members.save("a", "before");
+    members.losePower();
+    members.start("a", "b", "c");
+    members.awaitReady();
+    members.running.values().forEach(each -> each.log().doubt(0, "a switch knows more", false));
+    members.awaitWaiting("b", "a switch knows more");
+  }
+
+  @Test
+  void aHistoryThatMustRaiseTheLevelFirstIsFollowedByAnother() throws IOException {
+    members = new Members(root, Map.of(), "a", "b", "c").found();
+    members.save("a", TOO_LOW);
+    members.read("c");
+    members.losePower();
+    members.wipe("a");
+    members.wipe("b");
+    members.start("a", "b", "c");
+    assertThat(members.read("a")).containsExactly(TOO_LOW, RAISE, BREAK);
+    members.save("b", "after");
+    members.losePower();
+    members.start("a", "b", "c");
+    assertThat(members.read("c")).containsExactly(TOO_LOW, RAISE, BREAK, "after");
+  }
+}
