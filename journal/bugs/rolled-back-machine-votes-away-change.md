@@ -1,0 +1,21 @@
+# A machine that is rolled back with its memory can help to undo a saved change
+
+Status: open
+
+**Found by** the tester of the known bugs.
+
+**How it showed.** input-0 and input-1 saved a change while input-2 was down. input-1's folder and note were put back from before it. With
+input-0 down, the other two elected a leader, and the change was gone.
+
+**Cause.** The note in memory vouches for the disk, and both went back together.
+
+**Fix.** None can keep the change. Take a second run, in which the change was never sent and input-0 simply crashed. input-1 and input-2 hold
+the same bytes in both runs, on disk and in memory. In the second they must elect a leader, since one controller may be down, so they do in the
+first. Distrusting notes would not help: a machine that is really rolled back resumes its process, with the gate open. Only the machine's
+host could tell it, and Linux gives programs no generation number of a virtual machine to read before each vote.
+
+What could be closed is. Once the chassis layer shows a later group than the log, or another group under the same number,
+[the cluster stops and says so](old-disks-say-installed.md). It goes on only in a new history, where the revoked token stays dead and no
+number repeats.
+
+**Test.** `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing` checks all that, and is expected to fail at the lost port.
