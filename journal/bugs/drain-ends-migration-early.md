@@ -10,6 +10,6 @@ third switch after the guest had moved.
 **Cause.** `drain` patched `switch` of every port. The check for running guests excuses a move to `migrating_to`, and knows only whether the source is
 up.
 
-**Fix.** Without `--force`, `drain` moves the other ports, names the migrating ones, and exits with 1.
+**Fix.** Without `--force`, `drain` moves the other ports, names those that are migrating from or to the switch, and exits with 1.
 
 **Test.** `ProceduresTest.aDrainLeavesAMigratingPortAndSaysSo`, which fails without the fix.

@@ -6,8 +6,10 @@ import dev.tern.daemon.Converters;
 import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -60,19 +62,30 @@ final class AdoptCommand implements Callable<Integer> {
         client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
         var _ = Waiting.until(change.timeout, () -> unjudged(look(client)).isEmpty());
       }
-      List<ObjectNode> ops =
-          owners(new ResourceFinder(client)).entrySet().stream()
-              .map(
-                  owner ->
-                      ResourceFinder.op("patch", ResourceName.ofSwitch(owner.getKey()))
-                          .put("adopt_from", owner.getValue()))
-              .toList();
-      if (ops.isEmpty()) {
+      var catalog = new ResourceFinder(client);
+      Map<String, String> owners = owners(catalog);
+      Set<String> live = Set.copyOf(catalog.names(Kind.SWITCH));
+      List<JsonNode> answers = new ArrayList<>();
+      // Deleted switches go apart, since a cluster in mid-upgrade refuses to adopt them.
+      for (boolean deleted : new boolean[] {false, true}) {
+        List<ObjectNode> ops =
+            owners.entrySet().stream()
+                .filter(owner -> deleted == (from == null && !live.contains(owner.getKey())))
+                .map(
+                    owner ->
+                        ResourceFinder.op("patch", ResourceName.ofSwitch(owner.getKey()))
+                            .put("adopt_from", owner.getValue()))
+                .toList();
+        if (!ops.isEmpty()) {
+          answers.add(change.submit(client, ops));
+        }
+      }
+      if (answers.isEmpty()) {
         output.print(
             Map.of("resources", List.of()),
             out -> out.println("No switch reports another cluster's rules."));
       }
-      int code = ops.isEmpty() ? 0 : change.report(output, ops, change.submit(client, ops));
+      int code = answers.isEmpty() ? 0 : change.report(output, List.of(), answers);
       List<String> left = unjudged(lagging);
       if (!left.isEmpty()) {
         output.warn(

@@ -5,6 +5,7 @@ import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,15 +99,17 @@ final class ApplyCommand implements Callable<Integer> {
 
   private int apply(OperationFiles manifest, FileChange sender, ResourceFinder finder) {
     List<ObjectNode> pruned =
-        prune == null ? List.of() : unlisted(manifest, finder.where("label", prune));
-    List<ObjectNode> ops = Stream.concat(manifest.ops().stream(), pruned.stream()).toList();
+        prune == null ? null : unlisted(manifest, finder.where("label", prune));
+    List<ObjectNode> ops = new ArrayList<>(manifest.ops());
+    ops.addAll(pruned == null ? List.of() : pruned);
     if (ops.isEmpty()) {
       return sender.reportNothing("apply");
     }
+    String given = key == null ? FileChange.newKey() : key;
     List<JsonNode> answers =
         inParts
-            ? sender.sendInParts(manifest.ops(), pruned, key == null ? FileChange.newKey() : key)
-            : List.of(sender.send(ops, key));
+            ? sender.sendInParts(manifest.ops(), pruned, given)
+            : List.of(sender.sendWhole(manifest.ops(), pruned, given));
     if (answers.isEmpty()) {
       return sender.reportNothing("apply");
     }

@@ -3,6 +3,7 @@ package dev.tern.cli;
 import dev.tern.client.Answer;
 import dev.tern.client.TernClient;
 import dev.tern.daemon.ExitCode;
+import dev.tern.node.Json;
 import java.io.PrintWriter;
 import java.text.Normalizer;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** What every command that makes a change shares: waiting, dry runs, and saying how it went. */
 final class ChangeOptions {
@@ -104,14 +106,28 @@ final class ChangeOptions {
     return (again ? send.apply("") : answer).orThrow().json();
   }
 
+  /** Stands for the answer to a change that is known only by its group. */
+  JsonNode savedEarlier(TernClient api, long group) {
+    ObjectNode answer = Json.MAPPER.createObjectNode().put("group", group);
+    if (waits()) {
+      String path =
+          "/v1/groups/%d?wait=installed&timeout=%dms".formatted(group, timeout.toMillis());
+      Answer now = api.send("GET", path, null, "");
+      if (now.ok()) {
+        answer.setAll(((ObjectNode) now.json()).retain("installed", "pending_switches"));
+      }
+    }
+    return awaitUp ? answer.put("up", false) : answer;
+  }
+
   /**
-   * Notes the ports that the user's own operations delete, patch or disable by name. To cut those
-   * off is what was asked for, and a revocation must not fail for lack of an option.
+   * Notes the ports that the user's own operations disable. That has no other purpose than to cut
+   * them off, and must not fail for lack of an option.
    */
   void asksByName(List<? extends JsonNode> ops) {
     ops.stream()
         .filter(op -> op.path("kind").asString("").equals("port"))
-        .filter(op -> !ResourceFinder.is("put", op) || !op.path("enabled").asBoolean(true))
+        .filter(op -> !op.path("enabled").asBoolean(true))
         .forEach(op -> named.add(port(op)));
   }
 

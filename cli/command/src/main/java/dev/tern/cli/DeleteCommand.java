@@ -69,7 +69,6 @@ final class DeleteCommand implements Callable<Integer> {
               .distinct()
               .map(target -> ResourceFinder.op("delete", target).put("cascade", cascade))
               .toList();
-      change.asksByName(ops);
       return change.report(output, ops, change.submit(client, ops));
     }
   }

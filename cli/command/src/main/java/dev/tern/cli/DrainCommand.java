@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -192,13 +193,13 @@ final class DrainCommand implements Callable<Integer> {
               .map(port -> move(port, targets))
               .toList();
       if (ops.isEmpty()) {
-        requireNoMigration(name, ports);
+        requireNoMigration(catalog, name, ports);
         return;
       }
       try {
         drained.changes.add(change.submit(catalog.client(), ops));
         if (change.dryRun) {
-          requireNoMigration(name, ports);
+          requireNoMigration(catalog, name, ports);
           return;
         }
       } catch (RefusedException refused) {
@@ -213,11 +214,12 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   /** Only the compute service knows at which end of a migration the guest runs. */
-  private void requireNoMigration(String name, List<JsonNode> ports) {
+  private void requireNoMigration(ResourceFinder catalog, String name, List<JsonNode> ports) {
     List<String> migrating =
-        ports.stream()
+        Stream.concat(ports.stream(), catalog.portsMigratingTo(name).stream())
             .filter(port -> !change.force && port.has("migrating_to"))
             .map(port -> port.path("tenant").asString() + "/" + port.path("name").asString())
+            .distinct()
             .toList();
     if (!migrating.isEmpty()) {
       throw new IllegalStateException(

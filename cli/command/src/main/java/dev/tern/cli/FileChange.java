@@ -63,7 +63,10 @@ final class FileChange {
               + ": "
               + part(problem, "resource")
               + part(problem, "field")
-              + problem.path("cause").asString(""));
+              + problem.path("cause").asString("")
+              + (refused.status() == 412 && problem.path("field").asString("").equals("revision")
+                  ? " (--overwrite leaves all out)"
+                  : ""));
       return refused.status() == 400 ? ExitCode.USAGE : ExitCode.FAILED;
     }
   }
@@ -71,6 +74,29 @@ final class FileChange {
   JsonNode send(List<ObjectNode> ops, @Nullable String key) {
     sent = ops;
     return change.submit(client, ops, key);
+  }
+
+  /**
+   * Sends one change. What it prunes differs once it is saved, so its key then names the files
+   * alone: if that key is taken, it is by this very command.
+   *
+   * @param pruned null if the command does not prune
+   */
+  JsonNode sendWhole(List<ObjectNode> ops, @Nullable List<ObjectNode> pruned, String key) {
+    if (pruned == null) {
+      return send(ops, key);
+    }
+    String files = "/" + PartKey.digest(ops);
+    try {
+      return send(
+          Stream.concat(ops.stream(), pruned.stream()).toList(),
+          key.endsWith(files) ? key : key + files);
+    } catch (RefusedException refused) {
+      if (refused.status() != 409 || !refused.problem().has("group")) {
+        throw refused;
+      }
+      return change.savedEarlier(client, refused.problem().path("group").asLong());
+    }
   }
 
   int reportNothing(String verb) {
@@ -86,12 +112,13 @@ final class FileChange {
    * @param pruned deletes that come last, and that a repeated command works out afresh
    * @return the answers, and none for what an earlier command has saved
    */
-  List<JsonNode> sendInParts(List<ObjectNode> ops, List<ObjectNode> pruned, String key) {
+  List<JsonNode> sendInParts(List<ObjectNode> ops, @Nullable List<ObjectNode> pruned, String key) {
+    List<ObjectNode> last = pruned == null ? List.of() : pruned;
     Optional<PartKey> resumed = PartKey.parse(key);
-    List<ObjectNode> all = Stream.concat(ops.stream(), pruned.stream()).toList();
+    List<ObjectNode> all = Stream.concat(ops.stream(), last.stream()).toList();
     if (resumed.isEmpty() && Parts.fitOneChange(all)) {
       try {
-        return List.of(send(all, key));
+        return List.of(sendWhole(ops, pruned, key));
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused)) {
           throw refused;
@@ -122,7 +149,7 @@ final class FileChange {
         answers);
     BiFunction<Integer, Integer, PartKey> afterAll =
         (_, _) -> PartKey.of(newKey(), parts.ops(), ops.size(), ops.size());
-    sendEach(new Parts(pruned), 0, 0, afterAll, afterAll, answers);
+    sendEach(new Parts(last), 0, 0, afterAll, afterAll, answers);
     return answers;
   }
 

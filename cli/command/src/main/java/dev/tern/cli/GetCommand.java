@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -180,9 +181,12 @@ final class GetCommand implements Callable<Integer> {
         Parallel.map(kinds, kind -> owned(catalog, kind)).stream()
             .flatMap(List::stream)
             .collect(Collectors.groupingBy(resource -> resource.path("tenant").asString()));
+    Set<JsonNode> selected =
+        (labels.isEmpty() ? tenants : catalog.list(Kind.TENANT, ""))
+            .stream().map(owner -> owner.path("name")).collect(Collectors.toSet());
     List<JsonNode> all = new ArrayList<>();
     for (JsonNode owner : tenants) {
-      if (labels.isEmpty()) {
+      if (selected.contains(owner.path("name"))) {
         all.add(owner);
       }
       all.addAll(byOwner.getOrDefault(owner.path("name").asString(), List.of()));

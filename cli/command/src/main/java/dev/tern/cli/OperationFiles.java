@@ -30,7 +30,10 @@ final class OperationFiles {
   private final List<ObjectNode> ops = new ArrayList<>();
   private final List<YamlValue> sources = new ArrayList<>();
 
-  /** The last operation on each kind, tenant and name, as an index into {@link #ops}. */
+  /**
+   * The last operation on each kind, tenant and name, later patches aside, as an index into {@link
+   * #ops}.
+   */
   private final Map<List<String>, Integer> latest = new HashMap<>();
 
   /** Whether a document said that its list is empty, as an export of nothing does. */
@@ -216,7 +219,10 @@ final class OperationFiles {
     if (tenant != null && kind.filter(Kind::inTenant).isPresent()) {
       op.putIfAbsent("tenant", op.stringNode(tenant));
     }
-    Integer earlier = latest.put(identity(op), ops.size());
+    Integer earlier = latest.get(identity(op));
+    if (earlier == null || !ResourceFinder.is("patch", op)) {
+      latest.put(identity(op), ops.size());
+    }
     if (earlier != null
         && op.has("name")
         && describes(value)

@@ -18,8 +18,11 @@ record PartKey(String command, int from, int to, String before) {
   private static final Pattern FORM = Pattern.compile("(.+)/(\\d{1,9})-(\\d{1,9})/([0-9a-f]{16})");
 
   static PartKey of(String command, List<ObjectNode> ops, int from, int to) {
-    String before = Sha256.hex(Json.MAPPER.writeValueAsString(ops.subList(0, from)));
-    return new PartKey(command, from, to, before.substring(0, 16));
+    return new PartKey(command, from, to, digest(ops.subList(0, from)));
+  }
+
+  static String digest(List<ObjectNode> ops) {
+    return Sha256.hex(Json.MAPPER.writeValueAsString(ops)).substring(0, 16);
   }
 
   static Optional<PartKey> parse(String key) {

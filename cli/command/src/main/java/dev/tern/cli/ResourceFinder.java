@@ -128,6 +128,18 @@ record ResourceFinder(TernClient client, String filter) {
         .toList();
   }
 
+  /** Nothing if the release is older, and cannot tell. */
+  List<JsonNode> portsMigratingTo(String switchName) {
+    try {
+      return where("migrating_to", switchName).listEverywhere(Kind.PORT).orElse(List.of());
+    } catch (RefusedException refused) {
+      if (refused.status() == 400) {
+        return List.of();
+      }
+      throw refused;
+    }
+  }
+
   /** Takes NAME or TENANT/NAME. A caller who can see just one tenant need not name it. */
   ResourceName resolve(Kind kind, String typed, @Nullable String tenant) {
     int slash = typed.indexOf('/');

@@ -57,6 +57,15 @@ record YamlValue(String file, int line, Node node, int depth) {
       text = new YamlUnicodeReader(in).readAllAsString();
       boolean json = text.stripLeading().startsWith("{") || text.stripLeading().startsWith("[");
       String yaml = json ? asYaml(text) : text;
+      MergeKeys.repeated(yaml, settings(yaml))
+          .ifPresent(
+              line -> {
+                throw new IllegalArgumentException(
+                    file
+                        + ":"
+                        + line
+                        + ": '<<' was given already; is a '-' missing? To merge two, write <<: [*a, *b]");
+              });
       new Compose(settings(yaml))
           .composeAllFromString(yaml)
           .forEach(node -> documents.add(new YamlValue(file, lineOf(node), node, 0)));

@@ -162,6 +162,23 @@ class OperationFilesTest {
         .hasMessageContaining("is described differently");
   }
 
+  @Test
+  void aPatchBetweenTwoDescriptionsHidesNeither() {
+    String file =
+        "- {kind: tenant, name: a}\n- {op: patch, kind: tenant, name: a}\n- {kind: tenant, name: a, locked: true}";
+    assertThatThrownBy(() -> read(file.getBytes(UTF_8)))
+        .hasMessageContaining("described differently at");
+  }
+
+  @Test
+  void aRepeatedMergeKeyIsRefusedLikeAnyOther() throws IOException {
+    String anchors = "x-a: &a {kind: tenant}\nx-b: &b {name: t}\nresources:\n";
+    assertThatThrownBy(() -> read((anchors + "- <<: *a\n  <<: *b").getBytes(UTF_8)))
+        .hasMessageContaining("in.yaml:5: '<<' was given already");
+    assertThat(read((anchors + "- <<: [*a, *b]\n- {<<: *a, name: u}").getBytes(UTF_8)).ops())
+        .hasSize(2);
+  }
+
   private OperationFiles read(byte[] bytes) throws IOException {
     return OperationFiles.read(List.of(Files.write(dir.resolve("in.yaml"), bytes)), null);
   }

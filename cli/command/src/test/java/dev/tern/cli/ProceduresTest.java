@@ -24,6 +24,7 @@ class ProceduresTest {
   private static final String FOREIGN = "{'name': '%s', 'lag': 9, 'foreign_cluster': 'aa'}";
 
   private final List<String> written = new CopyOnWriteArrayList<>();
+  private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();
 
   @Test
@@ -59,6 +60,28 @@ class ProceduresTest {
     assertThat(err.toString()).contains("t/moving", "migrating");
   }
 
+  @Test
+  void aSwitchThatAPortIsMigratingToIsNotDrained() throws IOException {
+    String arriving = "{'items': [{'tenant': 't', 'name': 'moving', 'migrating_to': 'hv-0'}]}";
+    UnaryOperator<String> reads = path -> path.contains("migrating_to=hv-0") ? arriving : "{}";
+    assertThat(run(reads, "drain", "hv-0", "--to=hv-1")).isEqualTo(ExitCode.FAILED);
+    assertThat(err.toString()).contains("t/moving");
+  }
+
+  @Test
+  void everythingWithALabelIncludesATenantThatHasIt() throws IOException {
+    String tenants = "{'items': [{'kind': 'tenant', 'name': 'with'}%s]}";
+    UnaryOperator<String> reads =
+        path ->
+            !path.startsWith("/v1/tenants?")
+                ? "{}"
+                : tenants.formatted(
+                    path.contains("label=") ? "" : ",{'kind': 'tenant', 'name': 'without'}");
+    assertThat(run(reads, "get", "all", "--label=a=b", "--output=json")).isZero();
+    assertThat(Json.MAPPER.readTree(out.toString()).findValuesAsString("name"))
+        .containsExactly("with");
+  }
+
   private static String lagging(String switches) {
     return "{'lagging_switches': [" + switches + "]}";
   }
@@ -84,7 +107,7 @@ class ProceduresTest {
       var args = new ArrayList<>(List.of(words));
       args.addAll(List.of("--token=t", "--api=http://127.0.0.1:" + server.getAddress().getPort()));
       return Tern.commandLine()
-          .setOut(new PrintWriter(new StringWriter()))
+          .setOut(new PrintWriter(out))
           .setErr(new PrintWriter(err))
           .execute(args.toArray(String[]::new));
     } finally {

@@ -34,11 +34,13 @@ class RunningGuestsTest {
       drain hv --unbind --dry-run |                                            | 0 | false
       drain hv --unbind --force   |                                            | 0 | true
       delete tenant t --cascade   |                                            | 1 | false
-      delete port t/vm            |                                            | 0 | true
+      delete port t/vm            |                                            | 1 | false
+      delete port t/vm --force    |                                            | 0 | true
       delete -t t -f              | {kind: port, name: vm}                     | 1 | false
       apply -t t -f               | {kind: port, name: vm, switch: other}      | 1 | false
       apply -t t -f               | {kind: port, name: vm, enabled: false}     | 0 | true
-      apply -t t -f               | {op: patch, kind: port, name: vm, ip: x}   | 0 | true
+      apply -t t -f               | {op: patch, kind: port, name: vm, ip: x}   | 1 | false
+      apply -t t -f               | {op: patch, kind: port, name: vm, enabled: no} | 0 | true
       apply -t t -f               | {op: patch, kind: subnet, name: vm}        | 1 | false
       """)
   void eachSaysSoAndGoesOnOnlyIfAsked(

@@ -8,6 +8,7 @@ import dev.tern.config.JsonWritable;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
 import dev.tern.config.Result;
+import dev.tern.load.CommittedOrder;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Tenant;
@@ -18,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -48,6 +50,12 @@ final class Replay {
 
   void group(ListedGroup group) {
     long number = group.number();
+    if (CommittedOrder.startsHistory(lastGroup, number)) {
+      var _ = machine.startHistory(number / 1000, false);
+      lastGroup = number;
+      reads.afterGroup(number, Set.of());
+      return;
+    }
     if (number != ++lastGroup) {
       throw new IllegalArgumentException(
           "the committed order has group " + number + " where " + lastGroup + " should be");

@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -80,11 +82,11 @@ public final class CommittedOrder implements AutoCloseable {
     JsonNode groups = nextPage().path("groups");
     try {
       for (JsonNode group : groups) {
-        if (number(group) != last + 1) {
+        if (number(group) != last + 1 && !startsHistory(last, number(group))) {
           throw new IllegalStateException("the API gave group " + number(group) + " after " + last);
         }
         RecordFolder.append(out, group);
-        last++;
+        last = number(group);
       }
       out.flush();
     } catch (IOException e) {
@@ -108,6 +110,11 @@ public final class CommittedOrder implements AutoCloseable {
     if (answer.status() == GONE && unasked != null) {
       throw unasked;
     } else if (answer.status() == GONE) {
+      long committed = lastCommitted(client);
+      long start = client.get("/v1/groups?limit=1").at("/groups/0/group").asLong(committed + 1) - 1;
+      if (startsHistory(last, start)) {
+        return Json.MAPPER.valueToTree(Map.of("groups", List.of(Map.of("group", start))));
+      }
       throw new IllegalStateException(
           "the checker needs the committed order from group 1, but no input controller still has"
               + " group "
@@ -115,6 +122,11 @@ public final class CommittedOrder implements AutoCloseable {
               + "; use a new cluster, or the record of its earlier load");
     }
     return answer.orThrow().json();
+  }
+
+  /** Whether a record goes on in a new history, which skips to a time in microseconds. */
+  public static boolean startsHistory(long last, long next) {
+    return next - last > 1L << 29 && next % 1000 == 0;
   }
 
   private static long number(JsonNode group) {

@@ -65,7 +65,9 @@ class ClientCommandsTest {
   void whatGetPrintsApplyTakesBack() throws IOException {
     String saved = cluster.cli("get", "all", "-t", "shop", "-o", "yaml").ok().out();
     cluster.cli("delete", "tenant", "shop", "--cascade", "--wait", PATIENCE).ok();
-    cluster.cli("apply", "-f", file(saved)).ok();
+    assertThat(cluster.cli("apply", "-f", file(saved)).err())
+        .contains("deleted since", "--overwrite");
+    cluster.cli("apply", "-f", file(saved), "--overwrite").ok();
     assertThat(cluster.cli("get", "all", "-o", "yaml").ok().out().replaceAll("revision: \\d+", ""))
         .isEqualTo(saved.replaceAll("revision: \\d+", ""));
   }
@@ -111,6 +113,26 @@ class ClientCommandsTest {
         .hasSizeGreaterThan(1);
     assertThat(cluster.cli("get", "security_group", "big/g9999").ok().out()).contains("from g0");
     cluster.cli("delete", "tenant", "big", "--cascade").ok();
+  }
+
+  @Test
+  void aPruningApplyCanBeRepeatedUnderItsKey() throws IOException {
+    String network = "- {kind: network, tenant: shop, name: %s, labels: {by: key}}\n";
+    cluster.cli("apply", "-f", file(network.formatted("old"))).ok();
+    String[] command = {
+      "apply",
+      "-f",
+      file(network.formatted("new")),
+      "--prune=by=key",
+      "--idempotency-key=pruning",
+      "--wait",
+      PATIENCE,
+      "-o",
+      "json"
+    };
+    JsonNode first = cluster.cli(command).json();
+    assertThat(cluster.cli(command).json().get("group")).isEqualTo(first.get("group"));
+    cluster.cli("delete", "network", "shop/new").ok();
   }
 
   @Test

@@ -2,15 +2,19 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Deployment;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
+import dev.tern.node.ClusterFile;
 import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +33,25 @@ class LocalProceduresTest {
           assertThat(Files.readAllLines(log).getLast()).doesNotContain("\"boot\"");
         }
       }
+    }
+  }
+
+  @Test
+  void aLoadAndTheCheckGoOnAfterARecoveryThatLostNothing() throws IOException {
+    try (var cluster = TestCluster.start(dir, 8)) {
+      String[] load = {"load", "--scale=0.002", "--rate=30", "--warm-up=1s", "--duration=2s"};
+      cluster.cli(load).ok();
+      List<Node> lost = cluster.local().nodes(Role.INPUT).subList(0, 2);
+      Processes.kill(lost);
+      for (int i = 0; i < lost.size(); i++) {
+        PathUtils.cleanDirectory(Path.of(lost.get(i).data()));
+        TestCluster.forgetNote(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs().get(i));
+      }
+      cluster.cli("up").ok();
+      assertThat(cluster.client().get("/v1/status").path("committed").asLong())
+          .isGreaterThan(1L << 40);
+      cluster.cli(load).ok();
+      cluster.cli("check", "--fetch").ok();
     }
   }
 
