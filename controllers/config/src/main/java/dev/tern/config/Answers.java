@@ -34,6 +34,9 @@ final class Answers {
   /** Ten minutes, and a margin for steps of the clock. */
   static final long KEPT_MILLIS = 630_000;
 
+  /** That margin. A retry that came in time and is no older than this still finds its answer. */
+  static final long OLDEST_REQUEST_MILLIS = 30_000;
+
   /**
    * The most that one log entry moves the clock, so a leader with a wrong clock expires nothing.
    */
@@ -81,7 +84,10 @@ final class Answers {
   private long openNumber = 1;
   private long openedAt;
   private long writtenAt;
-  private long clock;
+
+  /** Any thread may read it. */
+  private volatile long clock;
+
   private long logTime;
   private long bytes;
   private int level;
@@ -118,7 +124,8 @@ final class Answers {
   void tick(long timeMillis, int level) {
     this.level = level;
     long back = level >= FeatureLevel.GUESTS ? -LONGEST_STEP_MILLIS : 0;
-    clock += Math.clamp(timeMillis - logTime, back, LONGEST_STEP_MILLIS);
+    long next = clock + Math.clamp(timeMillis - logTime, back, LONGEST_STEP_MILLIS);
+    clock = next;
     logTime = timeMillis;
     if (open.isReadable() && clock - openedAt >= LONGEST_STEP_MILLIS) {
       closePage();
@@ -175,6 +182,19 @@ final class Answers {
   /** For a {@link LookAhead}. It takes the first bytes of a key. */
   long touch(long high) {
     return table(high).touch(tag(high));
+  }
+
+  long clock() {
+    return clock;
+  }
+
+  /** Call for a request whose key has no answer, before applying it. */
+  void checkAge(long cameAt) {
+    if (cameAt < clock - OLDEST_REQUEST_MILLIS) {
+      throw new Refusal(
+          Code.LATE,
+          "the request took too long to reach the log, and this copy of it was not applied; retry");
+    }
   }
 
   long bytes() {

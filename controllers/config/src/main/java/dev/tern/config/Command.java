@@ -64,6 +64,24 @@ public sealed interface Command {
   }
 
   /**
+   * A request with an idempotency key, and when it came. One that lay at a paused member must not
+   * be taken for new once its twin's answer has expired.
+   *
+   * @param clock that of the kept answers, when the request came or earlier
+   * @param request a {@link Submit}, a {@link Conditional}, a {@link Sparing} or an {@link
+   *     OnBehalf}
+   */
+  record Dated(long clock, Command request) implements Command {
+    static final byte TYPE = 52;
+
+    @Override
+    public void require(Levels levels) {
+      levels.require(FeatureLevel.MENDED);
+      request.require(levels);
+    }
+  }
+
+  /**
    * Gives a change's idempotency key this answer, unless it has one. It applies nothing.
    *
    * @param change a {@link Submit} or a {@link Conditional}
@@ -245,6 +263,8 @@ public sealed interface Command {
               out.writeBytes(submit.encode());
             }
             case Sparing(Command change) -> out.writeByte(Sparing.TYPE).writeBytes(change.encode());
+            case Dated(long clock, Command request) ->
+                out.writeByte(Dated.TYPE).writeLong(clock).writeBytes(request.encode());
             case Refuse(Problem problem, Command change) -> {
               AnswerCodec.writeProblem(out.writeByte(Refuse.TYPE), problem);
               out.writeBytes(change.encode());
@@ -326,6 +346,7 @@ public sealed interface Command {
               AnswerCodec.optional(in),
               decode(ByteBufUtil.getBytes(in)));
       case Sparing.TYPE -> new Sparing(decode(ByteBufUtil.getBytes(in)));
+      case Dated.TYPE -> new Dated(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());
       case 8 -> new ReportUp(UpPorts.readSeats(in));

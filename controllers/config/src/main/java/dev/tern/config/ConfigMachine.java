@@ -323,6 +323,11 @@ public final class ConfigMachine {
     return state.store.count(kind);
   }
 
+  /** For a {@link Command.Dated}. Thread-safe. */
+  public long answersClock() {
+    return state.answers.clock();
+  }
+
   /** The size of the answers that are kept for idempotency keys. */
   public long rememberedBytes() {
     return state.answers.bytes();
@@ -356,9 +361,13 @@ public final class ConfigMachine {
                 access, key, change.ops(), full -> first(logged, access, change, group, full));
       }
       case Command.OnBehalf call -> {
-        return onBehalf(call, group, timeMillis);
+        return onBehalf(call, logged.cameAt, group, timeMillis);
       }
-      case Command.Conditional _, Command.Sparing _, Command.Refuse _, Command.Resubmit _ ->
+      case Command.Conditional _,
+          Command.Dated _,
+          Command.Sparing _,
+          Command.Refuse _,
+          Command.Resubmit _ ->
           throw new IllegalArgumentException("a submit was not unwrapped");
       case Command.Settle(long through, List<Integer> lagging) ->
           state.settle(through, new IntOpenHashSet(lagging));
@@ -380,7 +389,7 @@ public final class ConfigMachine {
   /**
    * These answers are short and only operators get them, so they are kept when the room is full.
    */
-  private Result onBehalf(Command.OnBehalf request, OpenGroup group, long timeMillis) {
+  private Result onBehalf(Command.OnBehalf request, long cameAt, OpenGroup group, long timeMillis) {
     Access access = authenticate(request.caller());
     if (request.idempotencyKey() == null) {
       return call(request.call(), access, group, timeMillis);
@@ -390,6 +399,7 @@ public final class ConfigMachine {
         request.key(access),
         List.of(),
         _ -> {
+          state.answers.checkAge(cameAt);
           try {
             return call(request.call(), access, group, timeMillis);
           } catch (Refusal refusal) {
@@ -428,6 +438,7 @@ public final class ConfigMachine {
 
   /** Tries a change that has no answer yet. */
   private Result first(Logged logged, Access access, Change change, OpenGroup group, boolean full) {
+    state.answers.checkAge(logged.cameAt);
     logged.reserveIsFull = full && !state.answers.takesRefusal(access);
     if (logged.reserveIsFull
         && (logged.refusal != null || state.levels.current() < FeatureLevel.GUESTS)) {

@@ -24,6 +24,9 @@ final class Logged {
   /** That of a {@link Command.Resubmit}, or 0. */
   final long ticket;
 
+  /** The clock of its {@link Command.Dated}, or the end of time. */
+  final long cameAt;
+
   /** Whether it came in a {@link Command.Sparing}. */
   final boolean sparing;
 
@@ -45,6 +48,8 @@ final class Logged {
     ByteBuf in = Unpooled.wrappedBuffer(bytes);
     refusal = bytes[0] == Command.Refuse.TYPE ? AnswerCodec.readProblem(in.skipBytes(1)) : null;
     ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
+    cameAt =
+        bytes[in.readerIndex()] == Command.Dated.TYPE ? in.skipBytes(1).readLong() : Long.MAX_VALUE;
     sparing = bytes[in.readerIndex()] == Command.Sparing.TYPE;
     int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
@@ -59,7 +64,7 @@ final class Logged {
     opsUntil = in.readerIndex();
     command =
         caller == null
-            ? Command.decode(bytes)
+            ? Command.decode(Arrays.copyOfRange(bytes, from, bytes.length))
             : new Command.Submit(caller, Change.decodeAfter(ops, in));
   }
 

@@ -61,6 +61,7 @@ public record Problem(
     OVERLOADED(429, "Overloaded"),
     /** A fault in Tern. Nothing was applied, and the input controllers have logged the cause. */
     INTERNAL(500, "Internal error"),
+    LATE(503, "Delayed for too long"),
     /** A number cannot be reused until a {@link Command.Settle} covers its release. */
     UNSETTLED(503, "Waiting for a switch to catch up");
 
@@ -84,7 +85,7 @@ public record Problem(
 
   /** Whether the same request may succeed later, so that its idempotency key must stay unused. */
   public boolean temporary() {
-    return code == Code.OVERLOADED || code == Code.UNSETTLED;
+    return code == Code.OVERLOADED || code == Code.UNSETTLED || code == Code.LATE;
   }
 
   /**

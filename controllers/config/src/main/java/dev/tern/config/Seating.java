@@ -6,6 +6,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,11 +22,15 @@ final class Seating {
   private final ReleasedOfports departures;
   private final Identities identities;
   private final Courtesy courtesy;
+  private final int level;
 
   /** The numbers that the change's ports had before it, with their tenants. */
   private final SmallMap vacated = new SmallMap();
 
-  /** Those of them whose release no ofport's stands for, as a sign that a tenant left a switch. */
+  /**
+   * Those of them whose release no ofport's stands for, as a sign that a tenant left a switch.
+   * Below feature level 6 they were entered among the ofports, where they could hide one.
+   */
   private final SmallMap withoutOfport = new SmallMap();
 
   private final SmallMap kept = new SmallMap();
@@ -40,6 +45,7 @@ final class Seating {
     this.departures = state.numbers.ofports;
     this.identities = state.identities();
     this.courtesy = new Courtesy(state.levels);
+    this.level = state.levels.current();
   }
 
   /** Notes the drafts' numbers, while the store is still as it was before the change. */
@@ -52,7 +58,7 @@ final class Seating {
           Switch node = switchOf(old);
           vacated.put(slot(node, old.seat()), draft.before.tenant());
           vacated.put(slot(node, old.zone()), draft.before.tenant());
-          if (old.ofport() == 0) {
+          if (old.ofport() == 0 && level < FeatureLevel.MENDED) {
             withoutOfport.put(slot(node, old.seat()), 0);
           }
         }

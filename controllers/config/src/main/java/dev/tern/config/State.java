@@ -20,6 +20,7 @@ final class State {
   final Store store;
   final Numbers numbers;
   final Deletions deletions;
+  final Marks marks;
   final Tombstones tombstones;
   final Successions successions = new Successions();
   final UpPorts upPorts;
@@ -43,7 +44,8 @@ final class State {
   State() {
     store = new Store();
     numbers = new Numbers();
-    deletions = new Deletions();
+    deletions = new Deletions(new StoredTable());
+    marks = new Marks(new StoredTable());
     tombstones = new Tombstones();
     upPorts = new UpPorts(() -> this.levels);
     answers = new Answers();
@@ -53,6 +55,7 @@ final class State {
     store = other.store.copy();
     numbers = other.numbers.copy();
     deletions = other.deletions.copy();
+    marks = other.marks.copy();
     tombstones = other.tombstones.copy();
     upPorts = other.upPorts.copy();
     answers = other.answers;
@@ -62,8 +65,9 @@ final class State {
   Map<Integer, Section> sections() {
     Map<Integer, Section> sections = new TreeMap<>();
     sections.put(1, Notes.of(store));
-    sections.put(2, deletions);
+    sections.put(2, deletions.revisions());
     sections.put(3, numbers.addresses);
+    sections.put(4, marks.ids());
     sections.put(10, spending);
     return sections;
   }

@@ -34,6 +34,7 @@ final class Transaction {
   private final Store store;
   private final Numbers numbers;
   private final Deletions deletions;
+  private final Marks marks;
   private final Tombstones tombstones;
   private final Access access;
   private final long group;
@@ -73,6 +74,7 @@ final class Transaction {
     this.store = state.store;
     this.numbers = state.numbers;
     this.deletions = state.deletions;
+    this.marks = state.marks;
     this.tombstones = state.tombstones;
     this.access = access;
     this.group = state.position.group() + 1;
@@ -123,6 +125,9 @@ final class Transaction {
       }
       for (Draft draft : drafts.all()) {
         checkUnreferenced(draft);
+      }
+      if (levels.current() >= FeatureLevel.MENDED) {
+        marks.check(drafts.of(Kind.PORT));
       }
       for (Resource revised : revisions.settle(drafts.all())) {
         writing = true;
@@ -214,6 +219,7 @@ final class Transaction {
     }
     if (levels.current() >= FeatureLevel.MENDED) {
       deletions.add(drafts.all(), revision);
+      marks.commit(drafts.of(Kind.PORT));
       outlets.commit(group);
     }
     report(effects);

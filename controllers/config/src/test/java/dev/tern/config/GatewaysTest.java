@@ -126,4 +126,16 @@ class GatewaysTest {
         .extracting(Switch::name)
         .containsExactly("hv-1");
   }
+
+  @Test
+  void aReleasedSeatDoesNotFreeAnEqualOfport() {
+    String take =
+        " {switch: 'hv-1', ofport: "
+            + driver.saved("router acme/edge").bindings().getFirst().seat()
+            + "}";
+    driver.accept("patch port bolt/vm" + take);
+    driver.accept("delete port bolt/vm");
+    driver.accept("patch router acme/edge {external_network: null}");
+    assertThat(driver.refuse("patch port acme/vm" + take)).startsWith("503");
+  }
 }

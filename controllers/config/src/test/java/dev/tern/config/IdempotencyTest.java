@@ -4,6 +4,7 @@ import static dev.tern.config.Caller.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.tern.model.Kind;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -146,5 +147,28 @@ class IdempotencyTest {
                             .path("group")
                             .asLong(0)))
         .containsExactly(group, 0L);
+  }
+
+  @Test
+  void aCopyThatOutlivesItsTwinsAnswerIsNotApplied() {
+    long came = driver.machine.answersClock();
+    var change =
+        new Command.Dated(
+            came,
+            new Command.Submit(
+                OPERATOR, new Change(OperationParser.change(Driver.body(CREATE)), "k")));
+    var forget =
+        new Command.Dated(came, new Command.OnBehalf(OPERATOR, "k", new Command.Forget("hv-2")));
+    Result first = Driver.accepted(driver.apply(change));
+    driver.accept("delete port acme/a", "delete switch hv-2");
+    assertThat(driver.apply(forget)).isEqualTo(new Result.Done());
+    pass(590);
+    assertThat(driver.apply(change)).isEqualTo(first);
+    pass(70);
+    assertThat(Driver.refused(driver.apply(change))).startsWith("503");
+    assertThat(Driver.refused(driver.apply(forget))).startsWith("503");
+    assertThat(driver.machine.count(Kind.PORT)).isZero();
+    Driver.accepted(
+        driver.apply(new Command.Dated(driver.machine.answersClock() - 20_000, change.request())));
   }
 }

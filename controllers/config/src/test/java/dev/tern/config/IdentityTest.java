@@ -10,6 +10,7 @@ import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.ResourceCodec;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.Sha256;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.nio.ByteBuffer;
@@ -308,5 +309,22 @@ class IdentityTest {
             .filter(resource -> resource.kind() == Kind.PORT && resource.name().equals(name))
             .findAny()
             .orElseThrow();
+  }
+
+  @Test
+  void twoIdsThatRulesCannotTellApartAreNotBothGiven() {
+    String one = "a918c4cbe5948293";
+    String other = "5a2af1245c7e25eb";
+    assertThat(Sha256.mark(one)).isEqualTo(Sha256.mark(other));
+    Driver cluster = Driver.withTenants();
+    String first = "put port acme/a {subnet: 'web', iface_id: '" + one + "'}";
+    String second = "put port bolt/b {subnet: 'web', iface_id: '" + other + "'}";
+    assertThat(cluster.refuse(first, second)).startsWith("409");
+    cluster.accept(first);
+    cluster.accept("delete port acme/a", first.replace("acme/a", "acme/heir"));
+    cluster.reload();
+    assertThat(cluster.refuse(second)).startsWith("409").contains("iface_id");
+    cluster.accept("delete port acme/heir");
+    cluster.accept(second);
   }
 }

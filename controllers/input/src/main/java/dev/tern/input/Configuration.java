@@ -18,11 +18,14 @@ import dev.tern.consensus.Outcome;
 import dev.tern.consensus.RejectedException;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.model.Resource;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
+import dev.tern.node.http.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -137,6 +140,40 @@ final class Configuration {
   /** Runs a query on the apply thread. It must take about as long as one small change. */
   <T> CompletableFuture<T> peek(Function<ConfigMachine, T> query) {
     return CompletableFuture.supplyAsync(() -> query.apply(machine), log.applyThread());
+  }
+
+  /** An operator's call that is not a change, as the log is to have it. */
+  Command onBehalf(Call call, Command command) {
+    return dated(
+        call, levels().fit(new Command.OnBehalf(call.caller(), call.idempotencyKey(), command)));
+  }
+
+  /**
+   * Tells the log when a call with a key came. The clock is read first, so that a pause can only
+   * make it older.
+   */
+  Command dated(Call call, Command command) {
+    if (call.idempotencyKey() == null || levels().current() < FeatureLevel.MENDED) {
+      return command;
+    }
+    long clock = machine.answersClock();
+    Request request = call.request();
+    long ageMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            System.nanoTime() - request.arrivedNanos() + request.unreadNanos());
+    return new Command.Dated(clock - Math.max(0, ageMillis - uploadMillis(request)), command);
+  }
+
+  /**
+   * What a slow link needs for the body, at 20 kB a second. It stays well below the life of a key.
+   */
+  private static long uploadMillis(Request request) {
+    String length = request.header("Content-Length");
+    long bytes =
+        length != null
+            ? Long.parseLong(length.strip())
+            : request.header("Transfer-Encoding") != null ? Long.MAX_VALUE : 0;
+    return Math.min(bytes / 20, TimeUnit.MINUTES.toMillis(7));
   }
 
   /**

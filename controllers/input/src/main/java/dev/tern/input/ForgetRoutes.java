@@ -17,12 +17,7 @@ record ForgetRoutes(Configuration configuration, Workers workers) {
   private CompletableFuture<Response> forget(Call call) {
     String name = call.variable("name");
     return configuration
-        .submit(
-            configuration
-                .levels()
-                .fit(
-                    new Command.OnBehalf(
-                        call.caller(), call.idempotencyKey(), new Command.Forget(name))))
+        .submit(configuration.onBehalf(call, new Command.Forget(name)))
         .thenApplyAsync(
             result -> {
               if (result instanceof Result.Refused(Problem problem)) {

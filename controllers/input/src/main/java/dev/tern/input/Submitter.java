@@ -25,9 +25,11 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */
   CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
     Command command =
-        call.flag("spare_running") && logSpares(configuration)
-            ? new Command.Sparing(command(call, change))
-            : command(call, change);
+        configuration.dated(
+            call,
+            call.flag("spare_running") && logSpares(configuration)
+                ? new Command.Sparing(command(call, change))
+                : command(call, change));
     byte[] bytes = command.encode();
     return gate.pass(configuration.prepare(command, bytes, wide))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
@@ -48,6 +50,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   private static Change changeIn(Command command) {
     return switch (command) {
+      case Command.Dated dated -> changeIn(dated.request());
       case Command.Sparing sparing -> changeIn(sparing.change());
       case Command.Conditional conditional -> conditional.submit().change();
       default -> ((Command.Submit) command).change();

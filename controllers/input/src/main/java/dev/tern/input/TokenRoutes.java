@@ -121,10 +121,7 @@ record TokenRoutes(Configuration configuration, Workers workers) {
   private CompletableFuture<Response> submit(
       Call call, Command command, Function<Result, Shown> answer) {
     return configuration
-        .submit(
-            configuration
-                .levels()
-                .fit(new Command.OnBehalf(call.caller(), call.idempotencyKey(), command)))
+        .submit(configuration.onBehalf(call, command))
         .thenApplyAsync(
             result -> {
               if (result instanceof Result.Refused(Problem problem)) {

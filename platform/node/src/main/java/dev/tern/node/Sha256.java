@@ -17,6 +17,11 @@ public final class Sha256 {
     return HexFormat.of().formatHex(of(text).array());
   }
 
+  /** The 63 bits that stand for an interface's label in rules. It is never 0. */
+  public static long mark(String label) {
+    return of(label).getLong() | 1;
+  }
+
   public static ByteBuffer of(String text) {
     return ByteBuffer.wrap(DIGEST.get().digest(text.getBytes(UTF_8)));
   }
