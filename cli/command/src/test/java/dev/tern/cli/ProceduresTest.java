@@ -70,13 +70,13 @@ class ProceduresTest {
 
   @Test
   void everythingWithALabelIncludesATenantThatHasIt() throws IOException {
-    String tenants = "{'items': [{'kind': 'tenant', 'name': 'with'}%s]}";
     UnaryOperator<String> reads =
         path ->
             !path.startsWith("/v1/tenants?")
                 ? "{}"
-                : tenants.formatted(
-                    path.contains("label=") ? "" : ",{'kind': 'tenant', 'name': 'without'}");
+                : "{'items': [{'kind': 'tenant', 'name': 'with'}%s]}"
+                    .formatted(
+                        path.contains("label=") ? "" : ",{'kind': 'tenant', 'name': 'without'}");
     assertThat(run(reads, "get", "all", "--label=a=b", "--output=json")).isZero();
     assertThat(Json.MAPPER.readTree(out.toString()).findValuesAsString("name"))
         .containsExactly("with");
