@@ -9,8 +9,11 @@ subfolder described.
 
 **Cause.** The tenants came from the operations and from the option's value, wherever that came from. Subfolders are not read.
 
-**Fix.** The tenants are those that the files name or list nothing for, and that of a typed `--tenant`. `--prune` refuses a folder with files below it
+**Fix.** The tenants are those that the files name, even for an empty list, and that of a typed `--tenant`. `--prune` refuses a folder with files below it
 that it would not read.
 
 **Test.** `ApplyCommandTest.pruningCoversATenantWhoseFileListsNothing` and `pruningRefusesAFolderWithFilesThatItWouldNotRead`. Both fail without the
 fix.
+
+**The first fix was wrong.** It let any empty list stand for the default tenant. The tester of the fixes put an export of nothing beside other
+files, and `--prune` emptied the tenant of `TERN_TENANT`. `pruningSparesATenantThatOnlyTheVariableNames` fails on that fix.

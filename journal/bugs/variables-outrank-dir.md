@@ -12,3 +12,6 @@ Status: fixed
 been worse: a tenant's `TERN_TOKEN` would give way to the folder's operator token.
 
 **Test.** `CommandLineTest.aTypedFolderOutranksVariablesThatNameAnotherCluster`, which fails without the fix.
+
+**The first fix was wrong.** It compared addresses as text, so the tester of the fixes had a tenant's token swapped for the operator's with
+`localhost`. Names are now resolved, and the command says when it sets variables aside. A balancer's address still counts as another cluster.

@@ -4,6 +4,7 @@ import dev.tern.client.ApiAccess;
 import dev.tern.client.Patience;
 import dev.tern.client.TernClient;
 import dev.tern.daemon.Converters;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -72,10 +73,16 @@ final class ClientOptions {
     Path file = dir.path().resolve("cluster.json");
     ApiAccess saved = Files.exists(file) ? ApiAccess.read(file) : null;
     if (folderFirst && api != null && (saved == null || !saved.api().containsAll(api))) {
-      // The variables are another cluster's.
+      if (saved != null && api.stream().noneMatch(one -> leadsTo(one, saved))) {
+        command
+            .commandLine()
+            .getErr()
+            .println(
+                "tern: --dir names another cluster than TERN_API, so the variables are ignored");
+        token = typed("--token") ? token : null;
+        ca = typed("--ca") ? ca : null;
+      }
       api = null;
-      token = typed("--token") ? token : null;
-      ca = typed("--ca") ? ca : null;
     }
     if (api != null && (saved == null || !saved.api().containsAll(api))) {
       throw new IllegalArgumentException("--api needs a token: set TERN_TOKEN or give --token");
@@ -88,6 +95,15 @@ final class ClientOptions {
         api == null ? saved.api() : api,
         token == null ? saved.token() : token,
         ca == null ? saved.ca() : ca);
+  }
+
+  /** Whether the address is one of the cluster's, under whatever name. */
+  private static boolean leadsTo(URI address, ApiAccess cluster) {
+    return cluster.api().stream().map(ClientOptions::socket).anyMatch(socket(address)::equals);
+  }
+
+  private static InetSocketAddress socket(URI address) {
+    return new InetSocketAddress(String.valueOf(address.getHost()), Math.max(0, address.getPort()));
   }
 
   private boolean typed(String option) {

@@ -39,7 +39,7 @@ final class OperationFiles {
   /** Whether a document said that its list is empty, as an export of nothing does. */
   private boolean listsNothing;
 
-  /** The tenants that a document names, or for which it lists nothing. */
+  /** The tenants that documents name for their lists, which may be empty. */
   private final Set<String> tenants = new HashSet<>();
 
   private OperationFiles() {}
@@ -158,9 +158,6 @@ final class OperationFiles {
   private void add(YamlValue value, @Nullable String tenant) {
     if (value.isList()) {
       listsNothing |= value.items().isEmpty();
-      if (value.items().isEmpty() && tenant != null) {
-        tenants.add(tenant);
-      }
       value.items().forEach(item -> add(item, tenant));
     } else if (value.members().keySet().stream().anyMatch(LISTS::contains)
         && !value.members().containsKey("name")) {

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine.Model.OptionSpec;
 import tools.jackson.databind.JsonNode;
 
 /** What {@code apply} sends, to a stand-in that remembers the answers to keys as a cluster does. */
@@ -44,6 +45,7 @@ class ApplyCommandTest {
   private final Map<String, Reply> answers = new HashMap<>();
   private Function<JsonNode, Reply> judge = _ -> SAVED;
   private boolean losing = true;
+  private Map<String, String> variables = Map.of();
   private String err;
 
   @BeforeEach
@@ -151,6 +153,13 @@ class ApplyCommandTest {
   }
 
   @Test
+  void pruningSparesATenantThatOnlyTheVariableNames() throws IOException {
+    variables = Map.of("--tenant", "prod");
+    assertThat(apply(ports(1) + "---\nitems: []", "--prune=by=git")).isZero();
+    assertThat(read).contains("/v1/tenants/t/ports").noneMatch(path -> path.contains("prod"));
+  }
+
+  @Test
   void pruningRefusesAFolderWithFilesThatItWouldNotRead() throws IOException {
     Path below = Files.createDirectory(dir.resolve("more"));
     Files.writeString(below.resolve("b.yaml"), "{kind: network, tenant: t, name: n}");
@@ -190,6 +199,8 @@ class ApplyCommandTest {
     var errors = new StringWriter();
     int code =
         Tern.commandLine()
+            .setDefaultValueProvider(
+                option -> option instanceof OptionSpec it ? variables.get(it.longestName()) : null)
             .setOut(new PrintWriter(new StringWriter()))
             .setErr(new PrintWriter(errors))
             .execute(args.toArray(String[]::new));

@@ -170,6 +170,7 @@ class CommandLineTest {
     assertThat(withVariables.apply("http://127.0.0.1:2"))
         .isEqualTo(ApiAccess.read(dir.resolve("cluster.json")));
     assertThat(withVariables.apply("http://127.0.0.1:1").token()).isEqualTo("variable");
+    assertThat(withVariables.apply("http://localhost:1").token()).isEqualTo("variable");
   }
 
   @Test
