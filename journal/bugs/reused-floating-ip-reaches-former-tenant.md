@@ -14,7 +14,10 @@ until every such gateway has confirmed, or is forgotten. Waiting for all of the 
 list, and would let a dead one hold back addresses that it never had. When the level rises, each gateway that is down counts as holding all
 its network's addresses.
 
+The tester of this fix found two faults in it. An address that moved to another external network was not checked. And an allocation that fell
+on a held address was a 503 at every retry, since a refusal does not move the place where the search starts. It now takes another address, and
+writes that into the recorded operation, so that a replay of the accepted changes gives the same.
+
 **Test** `ReleasedAddressesTest`. It fails without the fix.
 
-**Cost** A section in the snapshot. An address cannot pass between tenants within one change (409). An allocation that falls on a held
-address is a 503 too, since the choice must not depend on how far switches are.
+**Cost** A section in the snapshot. An address cannot pass between tenants within one change (409).

@@ -68,6 +68,7 @@ final class Drafts {
   private Spending.@Nullable Tab tab;
   private boolean lone;
   private boolean failover;
+  private List<Operation> taken = List.of();
   private List<Operation> adoptions = List.of();
   private int entries;
   private int reached;
@@ -92,7 +93,7 @@ final class Drafts {
             && lone
             && ExternalNetworkSchema.onlySaysWhichAreDown(ops.getFirst());
     mentions = lone ? mentions : new HashMap<>();
-    List<Operation> taken = new ArrayList<>(ops.size());
+    taken = new ArrayList<>(ops.size());
     for (Operation op : ops) {
       try {
         access.checkWrite(op);
@@ -131,6 +132,15 @@ final class Drafts {
   /** The operations that adopt deleted switches. */
   List<Operation> adoptions() {
     return adoptions;
+  }
+
+  /**
+   * Puts a value that was chosen for a draft into its last operation, in the list that {@link
+   * #take} gave.
+   */
+  <T> void spellOut(Draft draft, Field<T> field, T value) {
+    Operation op = taken.get(draft.writtenBy);
+    taken.set(draft.writtenBy, op.withFields(op.fields().with(field, value)));
   }
 
   boolean byOperator() {

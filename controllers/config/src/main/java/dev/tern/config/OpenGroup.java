@@ -63,11 +63,12 @@ final class OpenGroup implements Transaction.Effects {
       transaction.mustTakeAway = full;
       transaction.mustSpare = logged != null && logged.sparing;
       List<Operation> taken = transaction.run(change.ops());
-      Change saved = access.isOperator() ? change : new Change(taken, change.idempotencyKey());
+      boolean asSent = taken.equals(change.ops());
+      Change saved = asSent ? change : new Change(taken, change.idempotencyKey());
       changes.add(saved);
       callers.add(ticket == Command.Resubmit.AT_ONCE ? Access.TERN : access);
       encodedChanges.add(
-          access.isOperator() && logged != null
+          asSent && logged != null
               ? logged.change()
               : Wire.toBytes(out -> Change.encode(out, saved)));
     } catch (Refusal refusal) {

@@ -45,8 +45,8 @@ final class Outlets {
   /** What the change's drafts have or ask for, since some of them are not yet in the store. */
   private @Nullable IntSet spokenFor;
 
-  /** By external network and pass, the offsets in its pool. Null until an address is allocated. */
-  private @Nullable Map<Integer, FillingRing> rings;
+  /** The offsets in the pools. Null until an address is allocated. */
+  private @Nullable Map<Search, FillingRing> rings;
 
   /** By key, the datapaths of the gateways that the drafts had. */
   private Int2LongMap datapaths = Int2LongMaps.EMPTY_MAP;
@@ -121,14 +121,14 @@ final class Outlets {
     boolean had = old != null && ip != null && old.ip() == ip;
     boolean moved = old != null && old.network() != network.key();
     if (ip == null || (had && moved && !serves(network, ip))) {
-      ip = allocate(it, network, reference);
+      ip = avoidHeld(it, network, address, allocate(it, network, reference));
     } else if (!serves(network, ip)) {
       String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? network.pool() + ", " : "";
       throw Refusal.invalid(
               Addresses.ip(ip) + " is not a host in " + pool + "the pool of " + network.name())
           .in(address);
     }
-    if (old == null || old.ip() != ip) {
+    if (old == null || old.ip() != ip || moved) {
       checkReleased(network, ip, it.tenant(), address);
     }
     return outlet(
@@ -208,35 +208,63 @@ final class Outlets {
     }
   }
 
+  /** What a search passes over, besides what is in use. */
+  private enum Skipping {
+    NOTHING,
+    VACATED,
+    VACATED_AND_HELD
+  }
+
+  private record Search(int network, Skipping skipping) {}
+
+  /** What the change itself gives up comes last, since only its own tenant may take that. */
+  private int allocate(Written it, ExternalNetwork network, Field<?> field) {
+    Integer ip = search(it, network, Skipping.VACATED);
+    ip = ip != null ? ip : search(it, network, Skipping.NOTHING);
+    if (ip == null) {
+      throw new Refusal(
+              Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
+          .in(field);
+    }
+    return ip;
+  }
+
+  /**
+   * Takes another address in place of one that a gateway may still hold. A replay of the accepted
+   * changes does not know which those are, so the choice is written into the operation.
+   */
+  private int avoidHeld(Written it, ExternalNetwork network, Field<Integer> address, int ip) {
+    Integer other =
+        it.draft().writtenBy >= 0 && released.unsettled(ip, it.tenant())
+            ? search(it, network, Skipping.VACATED_AND_HELD)
+            : null;
+    if (other == null) {
+      return ip;
+    }
+    drafts.spellOut(it.draft(), address, other);
+    return other;
+  }
+
   /**
    * It starts at a place that the change decides, so that a released address seldom returns soon.
    */
-  private int allocate(Written it, ExternalNetwork network, Field<?> field) {
+  private @Nullable Integer search(Written it, ExternalNetwork network, Skipping skipping) {
     Cidr pool = network.pool();
-    long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key());
+    long start = Digests.HASH.hashLongLongToLong(it.revision(), it.key()) & (pool.size() - 1);
     rings = rings == null ? new HashMap<>() : rings;
-    // What the change itself gives up comes last, since only its own tenant may take that.
-    for (boolean last : new boolean[] {false, true}) {
-      long offset =
-          rings
-              .computeIfAbsent(
-                  last ? -network.key() : network.key(), _ -> new FillingRing(pool.size()))
-              .firstFree(
-                  start & (pool.size() - 1), at -> isFree(network, pool.base() | (int) at, last));
-      if (offset != FillingRing.FULL) {
-        return pool.base() | (int) offset;
-      }
-    }
-    throw new Refusal(
-            Problem.Code.EXHAUSTED, "external network " + network.name() + " has no free address")
-        .in(field);
+    long offset =
+        rings
+            .computeIfAbsent(new Search(network.key(), skipping), _ -> new FillingRing(pool.size()))
+            .firstFree(start, at -> isFree(network, pool.base() | (int) at, skipping));
+    return offset == FillingRing.FULL ? null : pool.base() | (int) offset;
   }
 
-  private boolean isFree(ExternalNetwork network, int ip, boolean evenIfVacated) {
+  private boolean isFree(ExternalNetwork network, int ip, Skipping skipping) {
     return serves(network, ip)
         && !store.isTaken(FloatingIpSchema.ADDRESSES.claim(network.key(), ip))
         && !spokenFor().contains(ip)
-        && (evenIfVacated || !vacated.containsKey(ip));
+        && (skipping == Skipping.NOTHING || !vacated.containsKey(ip))
+        && (skipping != Skipping.VACATED_AND_HELD || !released.unsettled(ip, Resource.NO_KEY));
   }
 
   private IntSet spokenFor() {

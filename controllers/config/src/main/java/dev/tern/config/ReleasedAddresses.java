@@ -22,8 +22,7 @@ import org.pcollections.TreePMap;
 /**
  * Keeps an outside address from passing to another tenant while a gateway may still hold the old
  * tenant's rules for it. A gateway that is cut off goes on answering for its addresses, long after
- * they have moved to another. Like an unsettled ofport, such an address never alters a choice, but
- * refuses the change.
+ * they have moved to another.
  *
  * <p>It goes by the address alone, since one physical network can be declared again under any name.
  * It is kept from {@link FeatureLevel#MENDED} on.

@@ -4,6 +4,7 @@ import dev.tern.config.Problem.Code;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
+import dev.tern.node.FeatureLevel;
 import java.util.Collection;
 
 /**
@@ -14,13 +15,19 @@ final class SizeCheck {
   private final Store store;
   private final Collection<Draft> drafts;
 
+  /** The tenants that the change makes. They may start above their quota, as their export may. */
+  private final SmallMap founded = new SmallMap();
+
   /** Made before the store is touched. */
-  SizeCheck(Store store, Collection<Draft> drafts) {
+  SizeCheck(Store store, Collection<Draft> drafts, int level) {
     this.store = store;
     this.drafts = drafts;
     for (Draft draft : drafts) {
       if (isNew(draft)) {
         draft.countBefore = store.countAround(draft.name);
+        if (draft.name.kind() == Kind.TENANT && level >= FeatureLevel.MENDED) {
+          founded.put(draft.key, 0);
+        }
       }
     }
   }
@@ -75,7 +82,8 @@ final class SizeCheck {
     }
     if (store.find(Kind.TENANT, resource.tenant()) instanceof Tenant tenant
         && count > tenant.quota().of(kind)
-        && count > draft.countBefore) {
+        && count > draft.countBefore
+        && !founded.containsKey(tenant.key())) {
       throw new Refusal(
           Code.QUOTA, having(draft, count) + ", and its quota is " + tenant.quota().of(kind));
     }

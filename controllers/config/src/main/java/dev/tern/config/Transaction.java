@@ -103,7 +103,7 @@ final class Transaction {
       for (Draft draft : drafts.all()) {
         assignKey(draft);
       }
-      SizeCheck sizes = new SizeCheck(store, drafts.all());
+      SizeCheck sizes = new SizeCheck(store, drafts.all(), levels.current());
       ports.vacate(drafts.of(Kind.PORT));
       outlets.vacate();
       if (seating != null) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.node.FeatureLevel;
+import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -108,5 +110,38 @@ class ReleasedAddressesTest {
         .startsWith("400")
         .doesNotContain("203.0.113");
     assertThat(driver.refuse(outside)).contains("203.0.113.0/24");
+  }
+
+  @Test
+  void itIsHeldFromATenantThatHasItOnAnotherNetwork() {
+    driver.accept(
+        "put external_network twin {cidr: '203.0.113.0/24', switches: ['hv-2']}",
+        "put floating_ip bolt/f {external_network: 'twin', ip: '203.0.113.77'}");
+    driver.accept("delete floating_ip acme/f");
+    assertHeldBack();
+  }
+
+  @Test
+  void anAllocationPassesOverItAndReplaysAlike() {
+    driver.accept(
+        IntStream.range(0, 240)
+            .mapToObj(i -> "put router acme/r" + i + " {external_network: 'public'}")
+            .toArray(String[]::new));
+    driver.accept(
+        IntStream.range(0, 240).mapToObj(i -> "delete router acme/r" + i).toArray(String[]::new));
+    ConfigMachine replay = driver.copy().machine;
+    // Of 254 hosts, the physical router has one, and the two tenants have three.
+    for (int i = 0; i < 10; i += 2) {
+      driver.accept(
+          "put floating_ip bolt/f" + i + " {external_network: 'public'}",
+          "put router bolt/r" + i + " {external_network: 'public'}");
+      assertThat(replay.replay(driver.lastGroup.changes()).group().records())
+          .isEqualTo(driver.lastGroup.records());
+      assertThat(
+              Change.decode(Unpooled.wrappedBuffer(driver.lastGroup.encodedChanges().getFirst())))
+          .isEqualTo(driver.lastGroup.changes().getFirst());
+    }
+    assertThat(driver.refuse("put floating_ip bolt/last {external_network: 'public'}"))
+        .startsWith("503");
   }
 }
