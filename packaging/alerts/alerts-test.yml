@@ -41,3 +41,13 @@ tests:
       - eval_time: 28m
         expr: count(ALERTS{alertstate="firing", alertname="TernNotSaving"})
         exp_samples: [{labels: '{}', value: 1}]
+  # An idle cluster that loses its logical controllers.
+  - interval: 1m
+    input_series:
+      - {series: 'tern_input_ready{job="tern", instance="input-0"}', values: 1x10}
+      - {series: 'tern_input_unserved_logical_shards{job="tern", instance="input-0"}', values: 0x5 1x5}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - eval_time: 8m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="TernNotInstalling"}', value: 1}]

@@ -12,6 +12,7 @@ groups:
       - alert: TernNotInstalling
         expr: >
           min(tern_input_unserved_chassis_shards) > 0 or
+          min(tern_input_unserved_logical_shards) > 0 or
           min(tern_input_backlog_age_seconds and tern_input_ready == 1) > 10
         for: 30s
         labels: {severity: page}
@@ -53,7 +54,7 @@ groups:
         annotations: {summary: One group in a hundred takes over 250 ms from saved to installed.}
 
       - alert: TernOverloaded
-        expr: sum(rate(tern_http_responses_total{code="429"}[2m])) - sum(rate(tern_input_throttled_total{cause=~"tenant_rate|turn"}[2m])) > 1
+        expr: sum(rate(tern_http_responses_total{code="429"}[2m])) - sum(rate(tern_input_throttled_total{cause=~"tenant_rate|turn|kept_answers"}[2m])) > 1
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: Changes are being refused for overload.}

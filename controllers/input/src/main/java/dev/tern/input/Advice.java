@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 final class Advice {
   private Advice() {}
 
-  static List<String> on(List<Node> nodes, boolean outage) {
+  static List<String> on(List<Node> nodes, boolean outage, boolean lacksShard) {
     List<String> advice = new ArrayList<>();
     String silent =
         names(nodes, node -> node.role().equals("input") && node.state().equals("unreachable"));
@@ -20,6 +20,10 @@ final class Advice {
     if (outage) {
       advice.add(
           "No change can be saved until most input controllers are in touch. The switches keep their rules meanwhile.");
+    }
+    if (lacksShard && !outage) {
+      advice.add(
+          "Changes are saved and not installed, since no replica of some shard answers. The switches keep their rules meanwhile.");
     }
     if (!silent.isEmpty()) {
       advice.add(

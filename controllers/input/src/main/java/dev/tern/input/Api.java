@@ -196,9 +196,12 @@ final class Api implements RequestHandler {
    * what its sender did next.
    */
   private static void refuseIfGivenUp(Request request) {
-    long age = request.unreadNanos() + System.nanoTime() - request.arrivedNanos();
-    if (request.over().isDone() || age > Deadlines.WAIT) {
-      throw new ApiException(503, "the request waited too long at this member; send it again");
+    if (request.over().isDone() || request.ageNanos() > Deadlines.WAIT) {
+      throw waitedTooLong();
     }
+  }
+
+  static ApiException waitedTooLong() {
+    return new ApiException(503, "the request waited too long at this member; send it again");
   }
 }

@@ -76,15 +76,21 @@ public final class InputController implements AutoCloseable {
       Loop loop = host.newLoop("installs");
       var history = new GroupHistory(tuning.get(Tunable.GROUP_HISTORY_BYTES), System::nanoTime);
       Executor applyThread = task -> startedLog.thenAccept(log -> log.applyThread().execute(task));
+      Loop groupsLoop = host.newLoop("groups");
       var publisher =
           new GroupPublisher(
-              host.newLoop("groups"),
+              groupsLoop,
               cluster.endpoint(self, Service.GROUPS),
               tuning,
               machine,
               applyThread,
               task -> workers.bulk().execute(() -> Fatal.guard(task)),
               this::logReady);
+      groupsLoop.execute(
+          () ->
+              groupsLoop.every(
+                  TimeUnit.SECONDS.toNanos(1),
+                  () -> InputMetrics.UNSERVED_LOGICAL.set(publisher.unheardShards())));
       var installs =
           new Installs(
               loop,
@@ -193,11 +199,20 @@ public final class InputController implements AutoCloseable {
       new AuditRoutes(configuration, trail, workers).addTo(routes);
       new TokenRoutes(configuration, workers).addTo(routes);
       new TraceRoutes(configuration, waits, monitor::health, workers).addTo(routes);
-      new LagRoutes(configuration, history, installs, workers).addTo(routes);
+      new LagRoutes(configuration, history, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
       new LogRoutes(log).addTo(routes);
       new StatusRoutes(
-              cluster, name, state, configuration, monitor, installs, probes, timeline, workers)
+              cluster,
+              name,
+              state,
+              configuration,
+              monitor,
+              installs,
+              probes,
+              timeline,
+              log::voters,
+              workers)
           .addTo(routes);
 
       var admin = new AdminRoutes(monitor::ready, monitor::own);

@@ -61,6 +61,9 @@ final class InputMetrics {
   static final Gauge SWITCHES = gauge("switches", "Registered switches.");
   static final Gauge UNSERVED =
       gauge("unserved_chassis_shards", "Chassis shards of which no loaded replica is heard.");
+  static final Gauge UNSERVED_LOGICAL =
+      gauge(
+          "unserved_logical_shards", "Logical shards of which no replica is heard; 1 if none is.");
 
   /** Asked at each scrape: a gauge that a loop sets would keep its 1 when that loop hangs. */
   static volatile BooleanSupplier ready = () -> false;

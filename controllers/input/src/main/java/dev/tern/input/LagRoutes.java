@@ -5,26 +5,28 @@ import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
 import dev.tern.confirm.AwaitedChange;
 import dev.tern.confirm.InstallStatus;
-import dev.tern.confirm.Installs;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Shortfalls;
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.http.Response;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What waits for one switch. Like the status, it needs no majority. */
 record LagRoutes(
-    Configuration configuration, GroupHistory history, Installs installs, Workers workers) {
+    Configuration configuration, GroupHistory history, InstallWaits waits, Workers workers) {
   private static final int SCANNED_BYTES = 16 << 20;
   private static final int LISTED_CHANGES = 100;
+  private static final int MOST_ASKED = 2000;
 
   /**
    * @param changes the oldest
@@ -41,13 +43,14 @@ record LagRoutes(
         "GET /v1/status/switches/{name}",
         call -> {
           var heard = new CompletableFuture<InstallStatus>();
-          installs.status(heard::complete);
-          return heard.thenApplyAsync(
-              status -> Response.json(waiting(call, status)), workers.bulk());
+          waits.installs().status(heard::complete);
+          return heard
+              .thenComposeAsync(status -> waiting(call, status), workers.bulk())
+              .thenApply(Response::json);
         });
   }
 
-  private Waiting waiting(Call call, InstallStatus status) {
+  private CompletableFuture<Waiting> waiting(Call call, InstallStatus status) {
     String name = call.variable("name");
     LaggingSwitch late =
         status.lagging().stream()
@@ -57,8 +60,66 @@ record LagRoutes(
     Catalog catalog = configuration.current();
     if (late == null) {
       int key = catalog.resource(call.access(), ResourceName.ofSwitch(name)).key();
-      return new Waiting(name, List.of(), 0, !status.knows(key), List.of());
+      return unconfirmed(name, key, status, catalog);
     }
+    return CompletableFuture.completedFuture(lacking(name, late, status, catalog));
+  }
+
+  /**
+   * For a switch of which no chassis controller has anything bad to say. If none speaks for it, or
+   * changes have yet to reach them, it lacks those of its tenants that are not installed.
+   */
+  private CompletableFuture<Waiting> unconfirmed(
+      String name, int key, InstallStatus status, Catalog catalog) {
+    var carried = new IntOpenHashSet();
+    catalog
+        .all(Resource.SYSTEM_TENANT, Kind.TENANT)
+        .forEach(
+            tenant ->
+                catalog.forEachSwitchOf(
+                    tenant.key(),
+                    at -> {
+                      if (at == key) {
+                        carried.add(tenant.key());
+                      }
+                    }));
+    long first = status.knows(key) ? status.firstOverdue(key, carried) : status.installed() + 1;
+    List<SavedChange> concerning =
+        history.run(first, SCANNED_BYTES).entries().stream()
+            .flatMap(entry -> entry.changes().stream())
+            .filter(change -> !change.idle())
+            .filter(
+                change ->
+                    change.reach().switches().contains(key)
+                        || change.reach().tenants().stream()
+                            .mapToInt(Integer::intValue)
+                            .anyMatch(carried::contains))
+            .limit(MOST_ASKED)
+            .toList();
+    List<CompletableFuture<Boolean>> installed =
+        concerning.stream().map(change -> waits.installed(change.reach())).toList();
+    return CompletableFuture.allOf(installed.toArray(CompletableFuture[]::new))
+        .thenApplyAsync(
+            _ -> {
+              List<SavedChange> open =
+                  IntStream.range(0, concerning.size())
+                      .filter(i -> !installed.get(i).join())
+                      .mapToObj(concerning::get)
+                      .toList();
+              Set<Integer> tenants = new HashSet<>();
+              open.forEach(change -> tenants.addAll(change.reach().tenants()));
+              tenants.retainAll(carried);
+              return new Waiting(
+                  name,
+                  names(tenants, catalog),
+                  open.size(),
+                  !status.knows(key) || !open.isEmpty(),
+                  open.stream().limit(LISTED_CHANGES).map(LagRoutes::held).toList());
+            },
+            workers.bulk());
+  }
+
+  private Waiting lacking(String name, LaggingSwitch late, InstallStatus status, Catalog catalog) {
     Shortfalls shortfalls = status.shortfalls();
     long first = shortfalls.firstGroup(late);
     Set<Integer> tenants = new HashSet<>(late.spoiled());
@@ -89,16 +150,15 @@ record LagRoutes(
     if (partial) {
       late.lacks().forEach(lack -> tenants.add(lack.tenant()));
     }
-    return new Waiting(
-        name,
-        tenants.stream()
-            .flatMap(key -> Stream.ofNullable(catalog.find(Kind.TENANT, key)))
-            .map(Resource::name)
-            .sorted()
-            .toList(),
-        count,
-        partial,
-        held);
+    return new Waiting(name, names(tenants, catalog), count, partial, held);
+  }
+
+  private static List<String> names(Set<Integer> tenants, Catalog catalog) {
+    return tenants.stream()
+        .flatMap(key -> Stream.ofNullable(catalog.find(Kind.TENANT, key)))
+        .map(Resource::name)
+        .sorted()
+        .toList();
   }
 
   private static Held held(SavedChange change) {

@@ -168,10 +168,14 @@ final class Routes {
   }
 
   private static void checkParameters(Route route, Request request) {
-    for (String name : request.query().keySet()) {
+    for (Map.Entry<String, List<String>> given : request.query().entrySet()) {
+      String name = given.getKey();
       if (!route.parameters.contains(name)) {
         String known = route.parameters.isEmpty() ? "none" : String.join(", ", route.parameters);
         throw Call.invalid("query", "a parameter that this call takes (" + known + ")", name);
+      }
+      if (!name.equals("label") && Set.copyOf(given.getValue()).size() > 1) {
+        throw Call.invalid(name, "one value", String.join(", ", given.getValue()));
       }
     }
   }

@@ -13,11 +13,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -32,12 +34,14 @@ record StatusRoutes(
     Installs installs,
     NodeProbes probes,
     Timeline timeline,
+    Supplier<List<Member>> voters,
     Workers workers) {
 
   /**
    * The groups are null where nothing but this node's own disk speaks for them.
    *
    * @param atLeast no input controller that serves is heard, so groups and lags may be too low
+   * @param installing some replica of every logical and chassis shard answers
    */
   record Status(
       String node,
@@ -46,6 +50,7 @@ record StatusRoutes(
       @Nullable Long committed,
       @Nullable Long installed,
       boolean atLeast,
+      boolean installing,
       int switches,
       long switchesChanged,
       List<Node> nodes,
@@ -96,10 +101,14 @@ record StatusRoutes(
 
   private CompletableFuture<Response> status() {
     long askedAt = state.group();
+    List<Member> inputs = inputs();
     Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
     return CompletableFuture.supplyAsync(
             () -> {
-              for (Member member : cluster.members()) {
+              for (Member member :
+                  Stream.of(inputs, cluster.logical(), cluster.chassis())
+                      .flatMap(List::stream)
+                      .toList()) {
                 if (!member.name().equals(name)) {
                   reports.put(member.name(), probes.ask(member));
                 }
@@ -120,9 +129,48 @@ record StatusRoutes(
               reports.forEach(
                   (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
               return OverdueSwitches.find(heard, configuration, workers.bulk())
-                  .thenApply(overdue -> Response.json(assemble(answers, heard, overdue, askedAt)));
+                  .thenApply(
+                      overdue -> Response.json(assemble(inputs, answers, heard, overdue, askedAt)));
             },
             workers.bulk());
+  }
+
+  /** The cluster file is as old as this process, and the voters may have changed since. */
+  private List<Member> inputs() {
+    Map<String, Member> byName = new LinkedHashMap<>();
+    cluster.inputs().forEach(listed -> byName.put(listed.name(), listed));
+    voters.get().forEach(voter -> byName.put(voter.name(), voter));
+    return List.copyOf(byName.values());
+  }
+
+  /** One that neither votes nor answers was removed, or has yet to be added. */
+  private List<Node> inputNodes(
+      List<Member> inputs, Map<String, JsonNode> reports, @Nullable Long from) {
+    List<String> members = monitor.members();
+    List<Node> nodes = new ArrayList<>();
+    for (Member input : inputs) {
+      if (members.isEmpty()
+          || members.contains(input.name())
+          || reports.containsKey(input.name())) {
+        nodes.add(node(input, "input", reports.get(input.name()), from));
+      }
+    }
+    for (String voter : members) {
+      if (inputs.stream().noneMatch(input -> input.name().equals(voter))) {
+        nodes.add(new Node(voter, "input", "unreachable", false, null, null, null, null));
+      }
+    }
+    return nodes;
+  }
+
+  /** Whether some shard of the logical or the chassis layer has no replica that answers. */
+  private boolean lacksShard(Map<String, JsonNode> reports) {
+    return Stream.of(cluster.logical(), cluster.chassis())
+        .anyMatch(
+            layer ->
+                cluster
+                    .placement(layer)
+                    .lacksShard(node -> reports.containsKey(layer.get(node).name())));
   }
 
   /**
@@ -130,11 +178,15 @@ record StatusRoutes(
    * measures lag from the group at which the nodes were asked, not from a later one.
    */
   private Status assemble(
-      Map<String, JsonNode> reports, InstallStatus heard, Int2LongMap overdue, long askedAt) {
+      List<Member> members,
+      Map<String, JsonNode> reports,
+      InstallStatus heard,
+      Int2LongMap overdue,
+      long askedAt) {
     Monitor.Own own = monitor.own();
     reports.put(name, probes.withOwnWarning(name, Json.MAPPER.valueToTree(own)));
     List<JsonNode> inputs =
-        cluster.inputs().stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
+        members.stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
     List<JsonNode> serving = inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();
     boolean outage = serving.isEmpty();
     long installed = Math.max(heard.installed(), highest(outage ? inputs : serving, "installed"));
@@ -146,14 +198,7 @@ record StatusRoutes(
     }
     Long committed = known ? newest : null;
     Long from = outage ? null : Long.valueOf(own.ready() ? askedAt : newest);
-    List<Node> nodes = new ArrayList<>();
-    cluster.inputs().forEach(it -> nodes.add(node(it, "input", reports.get(it.name()), from)));
-    for (String voter : monitor.members()) {
-      if (cluster.inputs().stream().noneMatch(listed -> listed.name().equals(voter))) {
-        String detail = "it votes, but " + name + " was started from a cluster file without it";
-        nodes.add(new Node(voter, "input", "unlisted", false, null, null, detail, null));
-      }
-    }
+    List<Node> nodes = inputNodes(members, reports, from);
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
     return new Status(
@@ -163,12 +208,13 @@ record StatusRoutes(
         committed,
         outage && installed == 0 ? null : installed,
         outage,
+        !lacksShard(reports),
         state.switches(),
         state.switchesChanged(),
         nodes,
         lagging(heard, overdue, committed, installed),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
-        Advice.on(nodes, outage));
+        Advice.on(nodes, outage, lacksShard(reports)));
   }
 
   private static long highest(List<JsonNode> reports, String field) {

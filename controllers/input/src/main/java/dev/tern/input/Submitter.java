@@ -8,7 +8,9 @@ import dev.tern.config.Problem;
 import dev.tern.config.Result;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
+import dev.tern.node.http.Request;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 
@@ -17,6 +19,9 @@ import java.util.function.LongFunction;
  * kept. An acceptance may complete on the apply thread, and a refusal never does.
  */
 record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
+  /** Half the time for which an idempotency key is kept. */
+  private static final long OLDEST_NANOS = TimeUnit.MINUTES.toNanos(5);
+
   /** Runs a try in its turn. */
   interface Gate {
     CompletableFuture<Result> pass(LongFunction<CompletableFuture<Result>> save);
@@ -31,8 +36,21 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
                 ? new Command.Sparing(command(call, change))
                 : command(call, change));
     byte[] bytes = command.encode();
-    return gate.pass(configuration.prepare(command, bytes, wide))
+    return pass(call, configuration.prepare(command, bytes, wide))
         .thenCompose(ifRefused(call, problem -> tryAgain(call, bytes, problem)));
+  }
+
+  /**
+   * A member that wakes from a pause may hold a copy of a change that was retried elsewhere so long
+   * ago that the log has forgotten its key.
+   */
+  private CompletableFuture<Result> pass(Call call, LongFunction<CompletableFuture<Result>> save) {
+    Request request = call.request();
+    return gate.pass(
+        ticket ->
+            request.ageNanos() > (request.over().isDone() ? Deadlines.WAIT : OLDEST_NANOS)
+                ? CompletableFuture.failedFuture(Api.waitedTooLong())
+                : save.apply(ticket));
   }
 
   /** Whether the log can judge {@code spare_running} in the same step as it saves. */
@@ -72,7 +90,7 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
     return settler
         .settle()
         .thenComposeAsync(
-            _ -> gate.pass(configuration.prepare(Command.decode(bytes), bytes, false)),
+            _ -> pass(call, configuration.prepare(Command.decode(bytes), bytes, false)),
             workers.bulk(call))
         .thenCompose(ifRefused(call, second -> explain(call, bytes, second)));
   }

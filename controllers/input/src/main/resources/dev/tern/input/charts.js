@@ -2,6 +2,7 @@
 
 const SECONDS = 60;
 const FAR_GROUPS = 1000;
+const OVERDUE_MS = 10000;
 
 const colour = name => getComputedStyle(document.body).getPropertyValue(`--${name}`);
 
@@ -35,7 +36,7 @@ export function drawChart(canvas, seconds) {
   };
 
   for (const ms of [0.1, 1, 10, 100, 1000, 10000]) {
-    label(ms < 1000 ? `${ms} ms` : `${ms / 1000} s`, left - 8, y(ms), 'right');
+    label(ms < 1000 ? `${ms} ms` : `${ms < OVERDUE_MS ? '' : '≥ '}${ms / 1000} s`, left - 8, y(ms), 'right');
     pen.fillStyle = colour('line');
     pen.fillRect(left, Math.round(y(ms)), right - left, 1);
   }
@@ -56,11 +57,13 @@ export function drawChart(canvas, seconds) {
   for (const [field, name] of [['install_p50_ms', 'p50'], ['save_p99_ms', 'save'], ['install_p99_ms', 'p99']]) {
     Object.assign(pen, {strokeStyle: colour(name), lineWidth: 2, lineJoin: 'round', lineCap: 'round'});
     pen.beginPath();
+    // An install that was given up has no time, and is drawn at the top.
+    const time = second => second[field] ?? (second.overdue && name !== 'save' ? OVERDUE_MS : undefined);
     seconds.forEach((second, index) => {
-      if (second[field] === undefined || !shown(index)) return;
-      const joined = shown(index - 1) && seconds[index - 1][field] !== undefined && length(seconds, index) === 1;
-      if (!joined) pen.moveTo(x(index) - 0.5, y(second[field]));
-      pen.lineTo(x(index), y(second[field]));
+      if (time(second) === undefined || !shown(index)) return;
+      const joined = shown(index - 1) && time(seconds[index - 1]) !== undefined && length(seconds, index) === 1;
+      if (!joined) pen.moveTo(x(index) - 0.5, y(time(second)));
+      pen.lineTo(x(index), y(time(second)));
     });
     pen.stroke();
   }

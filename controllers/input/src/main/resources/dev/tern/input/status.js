@@ -16,6 +16,8 @@ let rows = new Map();
 let listed = 100;
 let map;
 let chosen;
+let pointed;
+let level;
 let others = [];
 let pickedGroup = '';
 let timer;
@@ -63,11 +65,12 @@ function showVerdict(status) {
   const late = status.lagging_switches.length - unknown;
   const troubles = [
     !status.leader && 'No leader: changes are not being saved',
+    status.leader && !status.installing && 'Changes are saved and not installed',
     down && `${count(down, 'controller')} not serving`,
     unknown && `nothing known of ${count(unknown, 'switch', 'switches')}`,
     late && `${count(late, 'switch', 'switches')} lagging`,
   ].filter(Boolean);
-  say(!status.leader || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
+  say(!status.leader || !status.installing || unknown ? 'bad' : troubles.length ? 'warn' : 'good',
     troubles.join(' · ') || 'All controllers are serving and no switch is lagging');
   $('source').textContent = `as ${status.node} sees it, at ${new Date().toLocaleTimeString('en-GB')}`;
 }
@@ -93,12 +96,13 @@ function showLayers(status) {
 }
 
 function showSwitches(status) {
-  const level = own(status).healthy || own(status).group >= status.committed;
+  level = own(status).healthy || own(status).group >= status.committed;
   $('fleet-count').textContent = level ? number(fleet.names.length) : 'not known';
   $('none-lagging').textContent = level ? 'None.' : 'Not known.';
   $('gone').textContent = status.gone_switches.length === 0 ? ''
     : `Deleted, and replaced at their address: ${status.gone_switches.join(', ')}. See tern forget.`;
   map = drawMap($('map'), fleet.names, lagging, chosen);
+  point(pointed);
   const worst = [...lagging.values()].sort((a, b) => (b.lag ?? 0) - (a.lag ?? 0)).slice(0, listed);
   $('lagging-count').textContent = lagging.size ? number(lagging.size) : '';
   $('show-all').hidden = lagging.size === worst.length;
@@ -122,6 +126,14 @@ function showSwitches(status) {
   }
 }
 
+/** How a switch stands that the status does not list as lagging. */
+function unlisted(name) {
+  return !level ? 'not known' : fleet.names.includes(name) ? 'up to date' : 'no longer registered';
+}
+
+/** The last item of a list that is cut short, if it is. */
+const more = (shown, total) => total > shown ? [element('li', 'quiet', `and ${number(total - shown)} more`)] : [];
+
 /** What waits for the chosen switch, or else for the one that is furthest behind. */
 async function showChosen() {
   const wanted = () => chosen ?? rows.keys().next().value;
@@ -130,15 +142,16 @@ async function showChosen() {
   const waiting = entry && await get(`/v1/status/switches/${encodeURIComponent(name)}`).catch(() => undefined);
   if (name !== wanted()) return;
   $('chosen').hidden = name === undefined;
-  write($('chosen-title'), !entry ? `${name} is up to date`
+  write($('chosen-title'), !entry ? `${name} is ${unlisted(name)}`
     : `${name}${entry.since ? ` lags since ${since(entry.since)}` : ''}: ${entry.reason}`);
   write($('chosen-tenants'), !waiting?.tenants.length ? ''
     : `It holds up ${count(waiting.tenants.length, 'tenant')}: ${waiting.tenants.join(', ')}`);
   write($('chosen-count'), !waiting ? '' : waiting.count === 0 ? `No change ${waiting.at_least ? 'is known to wait' : 'waits'} for it.`
-    : `It lacks ${waiting.at_least ? 'at least ' : ''}${count(waiting.count, 'change')}, oldest first:`);
+    : `It ${entry.unknown ? 'has not confirmed' : 'lacks'} ${waiting.at_least ? 'at least ' : ''}${count(waiting.count, 'change')}, oldest first:`);
   $('chosen-changes').replaceChildren(...(waiting?.changes ?? []).map(change => element('li', '',
     `${clock(change.time)} · group ${number(change.group)} · ${change.first}` +
-    `${change.operations > 1 ? ` and ${number(change.operations - 1)} more` : ''} · by ${change.caller}`)));
+    `${change.operations > 1 ? ` and ${number(change.operations - 1)} more` : ''} · by ${change.caller}`)),
+  ...more(waiting?.changes.length, waiting?.count));
 }
 
 function showAdvice(steps, links) {
@@ -146,7 +159,7 @@ function showAdvice(steps, links) {
   if ($('steps').textContent !== steps.join('')) $('steps').replaceChildren(...steps.map(step => element('li', '', step)));
   const line = links.length === 0 ? [] : ['The other input controllers serve the same page:',
     ...links.map(node => Object.assign(element('a', '', node.name), {href: node.page}))];
-  if ($('others').children.length !== links.length) $('others').replaceChildren(...line);
+  if ([...$('others').children].join() !== line.slice(1).join()) $('others').replaceChildren(...line);
 }
 
 async function showGroup(status) {
@@ -184,7 +197,8 @@ async function showGroup(status) {
         : `waiting for ${count(pending.length, 'switch', 'switches')}`));
   write($('pending'), pending.join(', '));
   $('operations').replaceChildren(...operations.slice(0, LISTED_OPERATIONS).map(op =>
-    element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)));
+    element('li', '', `${op.op} ${op.kind} ${op.tenant ? `${op.tenant}/` : ''}${op.name}`)),
+  ...more(LISTED_OPERATIONS, operations.length));
 }
 
 async function listSwitches(version) {
@@ -197,6 +211,7 @@ async function refresh() {
   if (fleet.version !== status.switches_changed) await listSwitches(status.switches_changed);
   if (!sessionStorage.token) return;
   lagging = new Map(status.lagging_switches.map(each => [each.name, {...each, prefix: status.at_least ? 'at least ' : ''}]));
+  sessionStorage.worked = sessionStorage.token;
   $('sign-in').hidden = true;
   $('board').hidden = $('sign-out').hidden = false;
   $('board').className = '';
@@ -204,13 +219,14 @@ async function refresh() {
   showFigures(status, seconds);
   showLayers(status);
   showSwitches(status);
-  others = status.nodes.filter(node => node.page && node.name !== status.node);
+  others = status.nodes.filter(node => node.page && node.state !== 'unreachable' && node.name !== status.node);
   showAdvice(status.advice ?? [], own(status).healthy ? [] : others);
   await Promise.all([showGroup(status), showChosen()]);
 }
 
 function signOut(why) {
   delete sessionStorage.token;
+  delete sessionStorage.worked;
   $('board').hidden = $('sign-out').hidden = $('advice').hidden = true;
   $('sign-in').hidden = false;
   $('sign-in-error').textContent = why;
@@ -222,7 +238,7 @@ function signOut(why) {
 /** Until a token has worked, it may be a wrong one that nobody can check without a majority. */
 function fail(error) {
   if (error.status === 401 || error.status === 403) return signOut(error.message);
-  if ($('board').hidden) {
+  if (error.status === 503 && sessionStorage.worked !== sessionStorage.token) {
     return signOut(`This token could not be checked (${error.message}). Without a leader, only a token that this ` +
       'controller already knows works, so look for a typing mistake.');
   }
@@ -240,9 +256,10 @@ async function poll() {
 }
 
 function point(name) {
+  pointed = name;
   const entry = lagging.get(name);
-  const state = !entry ? 'up to date' : entry.since ? `lags since ${since(entry.since)}` : entry.reason;
-  $('pointed').textContent = name === undefined ? '' : `${name}: ${state}`;
+  const state = !entry ? unlisted(name) : entry.since ? `lags since ${since(entry.since)}` : entry.reason;
+  write($('pointed'), name === undefined ? '' : `${name}: ${state}`);
 }
 
 function choose(name) {
@@ -261,7 +278,8 @@ $('sign-in').onsubmit = event => {
 $('sign-out').onclick = () => signOut('');
 $('pick').onsubmit = event => {
   event.preventDefault();
-  pickedGroup = $('group').value.replace(/[\s,]/g, '');
+  const typed = $('group').value.trim();
+  pickedGroup = /^\d{1,3}([\s,]\d{3})+$/.test(typed) ? typed.replace(/\D/g, '') : typed;
   poll();
 };
 $('show-all').onclick = () => {

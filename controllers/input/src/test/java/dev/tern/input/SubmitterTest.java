@@ -21,8 +21,10 @@ import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -38,6 +40,8 @@ class SubmitterTest {
   private final Configuration configuration = new Configuration(machine, log());
   private Caller caller = Caller.OPERATOR;
   private long timeMillis;
+  private Duration age = Duration.ZERO;
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
 
   @AfterEach
   void stop() {
@@ -71,7 +75,19 @@ class SubmitterTest {
 
   private Call call() {
     var none = new Conditions(null, null);
-    var request = new Request("POST", "/", Map.of(), null, none, null, null, 0, 0, null, null);
+    var request =
+        new Request(
+            "POST",
+            "/",
+            Map.of(),
+            null,
+            none,
+            null,
+            null,
+            System.nanoTime() - age.toNanos(),
+            0,
+            null,
+            over);
     return new Call(request, caller, machine.accessOf(caller), Map.of(), null);
   }
 
@@ -163,5 +179,18 @@ class SubmitterTest {
     var first = (Result.Accepted) send("key", put("tenant", "t", ""));
     var found = (Result.Accepted) earlier.to(call(), change).join().orElseThrow();
     assertThat(found.group()).isEqualTo(first.group());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"660, false", "10, true"})
+  void aChangeThatOutlastedItsKeyOrItsClientAtAPausedMemberIsNotSaved(int seconds, boolean left) {
+    machine.found(1);
+    age = Duration.ofSeconds(seconds);
+    if (left) {
+      over.complete(false);
+    }
+    Throwable refusal = catchThrowable(() -> send("key", put("tenant", "t", "")));
+    assertThat(machine.count(Kind.TENANT)).isZero();
+    assertThat(Responses.failure(refusal).status()).isEqualTo(503);
   }
 }

@@ -181,4 +181,18 @@ class TrueAnswersTest {
     api.send("DELETE", path, "{'revision': " + read + "}").expect(412);
     api.send("DELETE", path, "{'revision': " + now + "}").ok();
   }
+
+  @Test
+  void aRequestThatSaysTwoThingsDoesNeither() {
+    long revision = api.addTenant("torn").at("/resources/0/revision").asLong();
+    String path = "/v1/tenants/torn";
+    api.send("DELETE", path + "?cascade&dry_run=true&dry_run=false", "").expect(400);
+    api.send("DELETE", path + "?cascade=false", "{'cascade': true}").expect(400);
+    api.send("DELETE", path + "?cascade&if_revision=" + revision, "{'if_revision': 0}").expect(400);
+    api.send(
+            "DELETE",
+            path + "?cascade&cascade&if_revision=" + revision,
+            "{'cascade': true, 'if_revision': " + revision + "}")
+        .ok();
+  }
 }

@@ -88,6 +88,11 @@ public final class Placement {
     return new int[] {holders[first ? 0 : 1]};
   }
 
+  /** Whether some shard has no replica on the nodes that run. */
+  public boolean lacksShard(IntPredicate runs) {
+    return Arrays.stream(nodesByShard).anyMatch(holders -> IntStream.of(holders).noneMatch(runs));
+  }
+
   /** Tells apart the placements of cluster files that differ. */
   public int fingerprint() {
     return Arrays.deepHashCode(nodesByShard);

@@ -198,4 +198,20 @@ public final class StreamSender {
     subscribers.remove(subscriber);
     demandChanged();
   }
+
+  /** How many shards have no receiver here, in the tier that lacks fewest; 1 if there is none. */
+  public int unheardShards() {
+    List<Shard> heard =
+        subscribers.stream()
+            .filter(Subscriber::welcome)
+            .map(Subscriber::destination)
+            .distinct()
+            .toList();
+    return heard.stream()
+        .mapToInt(Shard::count)
+        .distinct()
+        .map(count -> count - (int) heard.stream().filter(shard -> shard.count() == count).count())
+        .min()
+        .orElse(1);
+  }
 }

@@ -287,4 +287,8 @@ final class Subscriber implements LinkHandler {
     link = null;
     sender.left(this);
   }
+
+  Shard destination() {
+    return destination;
+  }
 }

@@ -39,7 +39,8 @@ class PausedMemberTest {
     return send(new Socket(node.host(), node.port()), token, call, body);
   }
 
-  private static Socket send(Socket socket, String token, String call, String body) throws IOException {
+  private static Socket send(Socket socket, String token, String call, String body)
+      throws IOException {
     String request =
         "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
             .formatted(call, token, body.length(), body);

@@ -105,6 +105,12 @@ class RecoveryTest {
           ClusterFile replaced = addInputs(inputs, 1);
           cluster.cli("members", "set", "input-0", "input-1", "input-3").ok();
           assertInstallsAreHeardAt(replaced, 2);
+          try (var old = new TernClient(cluster.local().access().only(0), LIMIT)) {
+            assertThat(old.get("/v1/status").path("nodes"))
+                .filteredOn(node -> node.path("role").asString().equals("input"))
+                .map(node -> node.path("name").asString() + " " + node.has("group"))
+                .containsExactly("input-0 true", "input-1 true", "input-3 true");
+          }
 
           inputs.addAll(List.of(newMachine(4), newMachine(5)));
           files.add(addInputs(inputs, 2));

@@ -49,6 +49,11 @@ public record Request(
     return method.equals("GET") || method.equals("HEAD");
   }
 
+  /** How long it has been at this server, read or not. */
+  public long ageNanos() {
+    return unreadNanos + System.nanoTime() - arrivedNanos;
+  }
+
   public byte[] body() {
     return requireNonNull(content.get());
   }

@@ -1,0 +1,197 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tern.launcher.Fault;
+import dev.tern.launcher.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import tools.jackson.databind.JsonNode;
+
+/** The status page in a browser says what is so, and keeps up. Tenant tN has a port on hv-N. */
+class StatusPageTruthTest {
+  private static TestCluster cluster;
+  private static Browser browser;
+  private static int changes;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws IOException {
+    assumeTrue(
+        Browser.installed("chromium") && Browser.installed("chromedriver"), "needs chromium");
+    cluster = TestCluster.start(dir, 3);
+    browser = new Browser();
+    for (int i = 0; i < 2; i++) {
+      String ops =
+          """
+          {'op':'put','kind':'tenant','name':'tN'},
+          {'op':'put','kind':'network','tenant':'tN','name':'n'},
+          {'op':'put','kind':'subnet','tenant':'tN','name':'s','network':'n','cidr':'10.0.0.0/16'},
+          {'op':'put','kind':'port','tenant':'tN','name':'p','subnet':'s','switch':'hv-N'}
+          """;
+      change("?wait=installed", ops.replace("N", "" + i));
+    }
+    browser.driver.get(cluster.local().access().api().getFirst().toString());
+    browser.enter("#token", cluster.local().access().token());
+  }
+
+  @AfterAll
+  static void stop() {
+    if (cluster != null) {
+      cluster.close();
+    }
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @BeforeEach
+  void awaitCalm() {
+    browser.awaitText("#verdict", "All controllers are serving and no switch is lagging");
+  }
+
+  private static JsonNode change(String query, String ops) {
+    String body = ("{'ops':[" + ops + "]}").replace('\'', '"');
+    return cluster
+        .client()
+        .send("POST", "/v1/changes" + query, body, "k" + changes++)
+        .orThrow()
+        .json();
+  }
+
+  private static JsonNode renumber(String tenant, String query) {
+    return change(
+        query,
+        "{'op':'patch','kind':'port','tenant':'%s','name':'p','ip':'10.0.%d.%d'}"
+            .formatted(tenant, 1 + changes / 200, 1 + changes % 200));
+  }
+
+  private static void choose(CharSequence... keys) {
+    browser.driver.findElement(By.id("map")).sendKeys(keys);
+  }
+
+  @Test
+  void aChosenSwitchsLabelFollowsItAndItLacksOnlyWhatItLacks() {
+    choose(Keys.HOME);
+    browser.awaitText("#pointed", "hv-0: up to date");
+    IntStream.range(0, 20).forEach(_ -> renumber("t0", "?wait=installed"));
+    cluster.chaos().inflict(Fault.PAUSE, cluster.select("hv-0"));
+    try {
+      for (int i = 0; i < 108; i++) {
+        renumber("t0", "");
+        renumber("t1", "");
+      }
+      browser.awaitText("#pointed", "hv-0: lags since");
+      browser.awaitText("#chosen", "1 tenant: t0", "108 changes", "and 8 more");
+      cluster.chaos().inflict(Fault.KILL, cluster.select("chassis:all"));
+      browser.awaitText("#pointed", "hv-0: unknown");
+      cluster.chaos().mend(cluster.select("chassis:all"));
+      browser.awaitText("#chosen", "hv-0 lags since", "1 tenant: t0", "108 changes");
+    } finally {
+      cluster.chaos().mend(cluster.select("hv-0", "chassis:all"));
+    }
+    browser.awaitText("#pointed", "hv-0: up to date");
+  }
+
+  @Test
+  void aSwitchThatIsGoneIsNotUpToDate() {
+    choose(Keys.END);
+    browser.awaitText("#chosen", "hv-2 is up to date");
+    cluster.client().call("DELETE", "/v1/switches/hv-2?wait=installed", null);
+    browser.awaitText("#chosen", "hv-2 is no longer registered");
+    browser.awaitText("#pointed", "hv-2: no longer registered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logical", "chassis"})
+  void withALayerDeadChangesAreSaidToWait(String layer) {
+    choose(Keys.HOME);
+    cluster.chaos().inflict(Fault.KILL, cluster.select(layer + ":all"));
+    try {
+      browser.awaitText("#verdict", "Changes are saved and not installed");
+      assertThat(cluster.cli("status").out()).contains("Changes are saved and not installed");
+      String gauge = "tern_input_unserved_" + layer + "_shards";
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(30),
+                  () -> cluster.metric(cluster.select("input-0"), gauge) > 0))
+          .isTrue();
+      renumber("t1", "");
+      renumber("t0", "");
+      browser.awaitText("#chosen", "1 tenant: t0", "1 change,", "patch port t0/p");
+    } finally {
+      cluster.chaos().mend(cluster.select(layer + ":all"));
+    }
+  }
+
+  @Test
+  void itLinksToNoDeadController() {
+    cluster.chaos().inflict(Fault.KILL, cluster.select("input-1", "input-2"));
+    try {
+      browser.awaitText("#advice", "No change can be saved", "Start input-1, input-2 again");
+      assertThat(browser.text("#others")).isEmpty();
+    } finally {
+      cluster.chaos().mend(cluster.select("input-1", "input-2"));
+    }
+  }
+
+  @Test
+  void aFailedRequestInAReloadKeepsTheToken() {
+    browser.driver.executeCdpCommand("Network.enable", Map.of());
+    browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of("*/v1/*")));
+    try {
+      browser.driver.navigate().refresh();
+      browser.awaitText("#verdict", "not answering");
+    } finally {
+      browser.driver.executeCdpCommand("Network.setBlockedURLs", Map.of("urls", List.of()));
+    }
+    awaitCalm();
+  }
+
+  @Test
+  void aLongListSaysWhatItLeavesOutAndAGroupIsOneNumber() {
+    String networks =
+        IntStream.range(0, 105)
+            .mapToObj("{'op':'put','kind':'network','tenant':'t1','name':'n%d'}"::formatted)
+            .collect(Collectors.joining(","));
+    browser.enter("#group", " " + change("", networks).get("group"));
+    browser.awaitText("#operations", "and 5 more");
+    browser.enter("#group", "1 2");
+    browser.awaitText("#group-title", "“1 2” is not a group number");
+    browser.enter("#group", "900,000");
+    browser.awaitText("#group-title", "there is no group 900000");
+    browser.enter("#group", "");
+  }
+
+  @Test
+  void theChartShowsInstallsThatTookOverTenSeconds() {
+    Object differs =
+        browser.driver.executeAsyncScript(
+            """
+            const done = arguments[0];
+            import('/charts.js').then(({drawChart}) => {
+              const drawn = overdue => {
+                const canvas = document.getElementById('chart');
+                drawChart(canvas, [0, 1000, 2000].map(time_ms => ({time_ms, changes: 1, overdue})));
+                return canvas.getContext('2d').getImageData(0, 0, canvas.width, 12 * devicePixelRatio).data.join();
+              };
+              done(drawn(0) !== drawn(1));
+            });
+            """);
+    assertThat(differs).isEqualTo(true);
+  }
+}
