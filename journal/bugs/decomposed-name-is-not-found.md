@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause** Writes composed the name, and reads took the path as it was.
 
-**Fix** `Routes` composes every variable of a path. So are `after`, a trace's `to`, the audit's `caller`, and the names in a body that must agree with its URL.
+**Fix** `Routes` composes every variable of a path. So are `after`, a trace's `to`, the audit's `caller`, and the names in a body that must agree with its URL. Blanks around a name are dropped, as in writes. That first let a blank tenant stand for the cluster in the calls for tokens, as a tester of the fixes found; a blank variable is now a 400.
 
 **Test** `TrueAnswersTest.aNameWorksAsItWasTypedAndAsItIsShown`, which failed without the fix.

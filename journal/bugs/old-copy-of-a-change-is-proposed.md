@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause** A request's age was checked only before it was parsed.
 
-**Fix** Just before each try is proposed, `Submitter` refuses a request that is five minutes old, or 4.5 s old with its client gone. That works at every feature level, and leaves only a pause that begins between the check and the proposal.
+**Fix** Just before each try is proposed, `Submitter` refuses a request that is eight minutes old, or 4.5 s old with its client gone. That works at every feature level, and leaves only a pause that begins between the check and the proposal.
 
 **Test** `SubmitterTest.aChangeThatOutlastedItsKeyOrItsClientAtAPausedMemberIsNotSaved`, which failed without the fix.

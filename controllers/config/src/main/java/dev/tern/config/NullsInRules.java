@@ -11,15 +11,39 @@ import static dev.tern.config.SecurityGroupSchema.REMOTE_GROUP;
 
 import dev.tern.model.SecurityGroup.Protocol;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A template writes null for a variable that is not set, and that must not open a port to everyone.
- * A null is taken only where the rest of the rule leaves nothing for it to widen.
+ * A null is taken only where the rest of the rule leaves nothing for it to widen. This is apart
+ * from the parser, which must still read what earlier releases saved.
  */
-final class NullsInRules {
+public final class NullsInRules {
+  private static final List<Field<List<Fields>>> LISTS =
+      List.of(SecurityGroupSchema.RULES, SecurityGroupSchema.ADD_RULES);
+
   private NullsInRules() {}
 
-  static void refuseWidening(Fields rule) {
+  /** The problem with the first null that would widen a rule, if there is one. */
+  public static Optional<Problem> widening(List<Operation> ops) {
+    for (int op = 0; op < ops.size(); op++) {
+      for (Field<List<Fields>> list : LISTS) {
+        int index = 0;
+        for (Fields rule : ops.get(op).fields().getOr(list, List.of())) {
+          try {
+            refuseWidening(rule);
+          } catch (Refusal refusal) {
+            return Optional.of(
+                refusal.in("[" + index + "]").in(list).at(op, ops.get(op).target()).problem());
+          }
+          index++;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static void refuseWidening(Fields rule) {
     Protocol protocol = rule.getOr(PROTOCOL, Protocol.ANY);
     refuse(rule, "anyone", List.of(REMOTE_CIDR, REMOTE_GROUP));
     refuse(rule, "every protocol", List.of(PROTOCOL));

@@ -159,6 +159,5 @@ final class SecurityGroupSchema extends Schema<SecurityGroup> {
     if (rule.get(REMOTE_CIDR) != null && rule.get(REMOTE_GROUP) != null) {
       throw invalid("a rule has remote_cidr or remote_group, not both").in(REMOTE_GROUP);
     }
-    NullsInRules.refuseWidening(rule);
   }
 }

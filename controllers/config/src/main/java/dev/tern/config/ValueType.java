@@ -135,7 +135,7 @@ record ValueType<T>(
         node -> PackedList.of(item.parseAll(node, most), item),
         (json, values) -> {
           json.writeStartArray();
-          values.forEach(value -> item.printItem(json, value));
+          values.forEach(value -> item.print.accept(json, value));
           json.writeEndArray();
         },
         (out, values) -> PackedList.write(out, values, item),
@@ -252,12 +252,6 @@ record ValueType<T>(
     return in.readBoolean()
         ? new UUID(in.readLong(), in.readLong()).toString()
         : Wire.readString(in);
-  }
-
-  /** An entry of a list has nothing to clear, so a null that it came with is not shown. */
-  @SuppressWarnings("unchecked") // T is Fields there.
-  private void printItem(JsonGenerator json, T value) {
-    print.accept(json, value instanceof Fields fields ? (T) fields.only(-1) : value);
   }
 
   private List<T> parseAll(JsonNode node, int most) {

@@ -2,18 +2,18 @@ package dev.tern.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NullsInRulesTest {
-  private static Operation patch(String list, String rule) {
+  private static Optional<Problem> patch(String list, String rule) {
     String body =
         "{'ops':[{'op':'patch','kind':'security_group','tenant':'t','name':'g','%s':[{'direction':'ingress',%s}]}]}"
             .formatted(list, rule);
-    return OperationParser.change(body.replace('\'', '"').getBytes(UTF_8)).getFirst();
+    return NullsInRules.widening(OperationParser.change(body.replace('\'', '"').getBytes(UTF_8)));
   }
 
   @ParameterizedTest
@@ -30,10 +30,9 @@ class NullsInRulesTest {
       })
   void aNullThatWouldWidenARuleIsRefused(String rule) {
     for (String list : List.of("rules", "add_rules")) {
-      assertThatThrownBy(() -> patch(list, rule))
-          .isInstanceOfSatisfying(
-              Refusal.class,
-              refusal -> assertThat(refusal.problem().reason()).startsWith("null would allow"));
+      Problem problem = patch(list, rule).orElseThrow();
+      assertThat(problem.reason()).startsWith("null would allow");
+      assertThat(problem.field()).startsWith(list + "[0].");
     }
   }
 
@@ -46,6 +45,6 @@ class NullsInRulesTest {
         "'protocol':'gre','port_min':null"
       })
   void anyOtherNullCountsAsLeftOut(String rule) {
-    assertThat(patch("rules", rule).toJson()).contains("ingress").doesNotContain("null");
+    assertThat(patch("rules", rule)).isEmpty();
   }
 }

@@ -91,7 +91,11 @@ final class Routes {
       for (int i = 0; i < path.size(); i++) {
         String segment = segments.get(i);
         if (segment.startsWith("{")) {
-          values.put(segment.substring(1, segment.length() - 1), Literals.composed(path.get(i)));
+          String name = segment.substring(1, segment.length() - 1);
+          if (path.get(i).isBlank()) {
+            throw Call.invalid(name, "a name", path.get(i));
+          }
+          values.put(name, Literals.composed(path.get(i)));
         }
       }
       return values;

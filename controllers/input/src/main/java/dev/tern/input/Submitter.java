@@ -19,8 +19,8 @@ import java.util.function.LongFunction;
  * kept. An acceptance may complete on the apply thread, and a refusal never does.
  */
 record Submitter(Configuration configuration, Settler settler, Workers workers, Gate gate) {
-  /** Half the time for which an idempotency key is kept. */
-  private static final long OLDEST_NANOS = TimeUnit.MINUTES.toNanos(5);
+  /** Longer than a slow upload takes, and shorter than an idempotency key is kept. */
+  private static final long OLDEST_NANOS = TimeUnit.MINUTES.toNanos(8);
 
   /** Runs a try in its turn. */
   interface Gate {

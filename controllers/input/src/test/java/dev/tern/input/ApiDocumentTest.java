@@ -24,7 +24,7 @@ class ApiDocumentTest {
           false | patch  | port           | 'subnet':null
           false | patch  | port           | 'enabled':'yes'
           false | patch  | port           | 'ofport':0
-          true  | patch  | security_group | 'rules':[{'direction':'egress','protocol':'gre','port_min':null}]
+          true  | patch  | security_group | 'rules':[{'direction':'egress','protocol':null}]
           false | patch  | security_group | 'rules':[{'protocol':'tcp'}]
           false | put    | router         | 'routes':[{'destination':'0.0.0.0/0'}]
           true  | patch  | tenant         | 'quota':{'ports':null,'networks':3}

@@ -20,6 +20,7 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -80,7 +81,7 @@ class SubmitterTest {
             "POST",
             "/",
             Map.of(),
-            null,
+            EmptyHttpHeaders.INSTANCE,
             none,
             null,
             null,
@@ -184,7 +185,8 @@ class SubmitterTest {
   @ParameterizedTest
   @CsvSource({"660, false", "10, true"})
   void aChangeThatOutlastedItsKeyOrItsClientAtAPausedMemberIsNotSaved(int seconds, boolean left) {
-    machine.found(1);
+    machine.takeId(1);
+    var _ = machine.begin(FeatureLevel.GUESTS);
     age = Duration.ofSeconds(seconds);
     if (left) {
       over.complete(false);

@@ -195,4 +195,34 @@ class TrueAnswersTest {
             "{'cascade': true, 'if_revision': " + revision + "}")
         .ok();
   }
+
+  @Test
+  void aNullThatWidensARuleIsRefusedUnlessAnEarlierReleaseSavedItUnderThatKey() {
+    api.addTenant("nulls");
+    String body =
+        CheckedApi.body(
+            put(
+                "security_group",
+                "nulls/g",
+                "'rules': [{'direction': 'ingress', 'remote_cidr': null}]"));
+    api.send("POST", "/v1/changes", body).expect(400);
+    api.send("POST", "/v1/changes?dry_run", body).expect(400);
+    api.send("POST", "/v1/changes", body, "Idempotency-Key", "null").expect(400);
+    api.get("/v1/tenants/nulls/security-groups/g").expect(404);
+
+    var change =
+        new Change(OperationParser.change(body.replace('\'', '"').getBytes(UTF_8)), "null");
+    inputs.controller(0).configuration().submit(new Command.Submit(Caller.OPERATOR, change)).join();
+    api.send("POST", "/v1/changes", body, "Idempotency-Key", "null").ok();
+  }
+
+  @Test
+  void aBlankTenantDoesNotStandForTheCluster() {
+    JsonNode issued = api.send("POST", "/v1/tokens?role=operator&name=ann", "").ok();
+    for (String blank : List.of("", "%20")) {
+      api.send("DELETE", "/v1/tenants/" + blank + "/tokens/" + issued.get("id").asString(), "")
+          .expect(400);
+    }
+    api.as(issued.get("token").asString()).get("/v1/tenants").ok();
+  }
 }
