@@ -12,9 +12,10 @@ must recover by itself. So no rule for recoveries can mend this.
 
 **Fix.** The growth is what changes. `Membership` adds a member to a cluster that is to be larger only while every member that stays is
 running, and has said that it knows the present voters. Each old disk then names a new member, and forgetting that takes three disks of five.
-Replacing and removing are as before.
+If all that run were started with a file that names the new members, an empty disk forgets nothing, and no one is waited for. Replacing and
+removing are as before.
 
 **Test.** `ReplacementTest.theClusterDoesNotGrowBehindAMembersBack`, which fails without the rule (`tools/mutants 1 growing-together`). Spin
 searched five members with old files (23 million states), and loses an entry if the third may have missed the growth.
 
-**Cost.** A cluster with a member down cannot grow until that one is back, replaced or removed.
+**Cost.** A cluster with a member down cannot grow until that one is back, replaced or removed, or the others have restarted with the new file.

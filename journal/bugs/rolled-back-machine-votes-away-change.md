@@ -9,13 +9,16 @@ input-0 down, the other two elected a leader, and the change was gone.
 
 **Cause.** The note in memory vouches for the disk, and both went back together.
 
-**Fix.** None can keep the change. Take a second run, in which the change was never sent and input-0 simply crashed. input-1 and input-2 hold
+**Fix.** None can keep the other two from electing. Take a second run, in which the change was never sent and input-0 simply crashed. input-1 and input-2 hold
 the same bytes in both runs, on disk and in memory. In the second they must elect a leader, since one controller may be down, so they do in the
 first. Distrusting notes would not help: a machine that is really rolled back resumes its process, with the gate open. Only the machine's
 host could tell it, and Linux gives programs no generation number of a virtual machine to read before each vote.
 
 What could be closed is. Once the chassis layer shows a later group than the log, or another group under the same number,
 [the cluster stops and says so](old-disks-say-installed.md). It goes on only in a new history, where the revoked token stays dead and no
-number repeats.
+number repeats. Until then no member takes entries, so input-0 keeps the change when it returns, and the operator can go on from its disk.
+The change is lost for good only if input-0 returns before the evidence is heard. Going back to that disk unasked was rejected, since the other
+two may have saved changes of their own by then.
 
 **Test.** `NewHistoryTest.aMachineThatIsRolledBackWithItsMemoryLosesNothing` checks all that, and is expected to fail at the lost port.
+`NewHistoriesTest.aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges` recovers the change.

@@ -37,7 +37,10 @@ final class Membership {
   private static final int MOST_OBJECTIONS = 60;
 
   private static final long RETRY_NANOS = 50_000_000;
-  private static final long LONGEST_PAUSE_NANOS = 2_000_000_000;
+
+  /** Clients turn to another member after so long. */
+  private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
+
   private static final long HAND_OVER_REST_NANOS = 1_000_000_000;
 
   private final Loop loop;
@@ -47,7 +50,7 @@ final class Membership {
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
   private @Nullable Change changing;
-  private long tickedNanos;
+  private long nextTickNanos;
   private long nextHandOverNanos;
   private int handOvers;
 
@@ -64,7 +67,7 @@ final class Membership {
     this.peers = peers;
     this.leader = leader;
     this.handOver = handOver;
-    nextHandOverNanos = tickedNanos = loop.nanoTime();
+    nextHandOverNanos = nextTickNanos = loop.nanoTime();
   }
 
   void change(Set<String> wanted, CompletableFuture<Void> done) {
@@ -82,11 +85,11 @@ final class Membership {
    *
    * @param outOfTouch why it is, or null
    */
-  void tick(@Nullable String outOfTouch) {
+  void tick(long periodNanos, @Nullable String outOfTouch) {
     if (changing != null && !changing.endIfPaused() && outOfTouch != null) {
       changing.end(new RejectedException(Kind.UNAVAILABLE, outOfTouch));
     }
-    tickedNanos = loop.nanoTime();
+    nextTickNanos = loop.nanoTime() + periodNanos;
   }
 
   /** One request, on the member that took it. */
@@ -113,7 +116,7 @@ final class Membership {
     }
 
     boolean endIfPaused() {
-      if (!done.isDone() && loop.nanoTime() - tickedNanos > LONGEST_PAUSE_NANOS) {
+      if (!done.isDone() && loop.nanoTime() - nextTickNanos > LONGEST_PAUSE_NANOS) {
         end(new RejectedException(Kind.UNAVAILABLE, self + " was paused"));
       }
       return done.isDone();
@@ -180,7 +183,7 @@ final class Membership {
       done.run(invalid("a majority of the new members must be running"));
       return;
     }
-    Status growth = wanted.size() > next.size() ? mayGrow(staying, next) : Status.OK();
+    Status growth = wanted.size() > next.size() ? mayGrow(staying, next, wanted) : Status.OK();
     if (!growth.isOk()) {
       done.run(growth);
       return;
@@ -218,9 +221,13 @@ final class Membership {
 
   /**
    * A disk that has missed a growth, with two empty ones, looks just like three members that have
-   * lost two disks, and they would go on without the new members. So no disk may miss it.
+   * lost two disks, and they would go on without the new members. So no disk may miss it, unless
+   * the cluster files say it too.
    */
-  private Status mayGrow(List<String> staying, Set<String> members) {
+  private Status mayGrow(List<String> staying, Set<String> members, Set<String> wanted) {
+    if (staying.stream().filter(this::running).allMatch(name -> peers.hasOnFile(name, wanted))) {
+      return Status.OK();
+    }
     for (String name : staying) {
       if (!running(name)) {
         return invalid(name + " is not running; start it or remove it before the cluster grows");

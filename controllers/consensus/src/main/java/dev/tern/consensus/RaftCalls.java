@@ -20,6 +20,7 @@ import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.google.protobuf.Message;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.gate.Ballot;
+import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.Gate;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.Forgeries;
@@ -198,10 +199,18 @@ final class RaftCalls {
   private boolean admits(Message request) {
     return switch (request) {
       case RequestVoteRequest vote -> gate.mayVote(vote.getTerm(), logOf(vote));
+      case AppendEntriesRequest append when append.getEntriesCount() > 0 ->
+          takesLogOf(append.getTerm());
+      case InstallSnapshotRequest install -> takesLogOf(install.getTerm());
       case TimeoutNowRequest _ ->
           gate.mayCampaign(folder.promises().log()) && !preVotes.othersFirst(System.nanoTime());
       default -> gate.mayFollow();
     };
+  }
+
+  /** A log that is in doubt must not replace this one, which may have all that it has lost. */
+  private boolean takesLogOf(long term) {
+    return gate.mayFollow() && Eras.of(term) > peers.doubt().era();
   }
 
   private static LogEnd logOf(RequestVoteRequest vote) {

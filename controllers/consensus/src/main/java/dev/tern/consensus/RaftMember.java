@@ -214,7 +214,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       barriers.refuseAll(reason);
     }
     // A member that has removed itself must still learn that the change is over.
-    membership.tick(leader == null && members.contains(self) ? reason : null);
+    membership.tick(settings.tickNanos(), leader == null && members.contains(self) ? reason : null);
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();

@@ -5,9 +5,14 @@ import static dev.tern.consensus.ListMachine.RAISE;
 import static dev.tern.consensus.ListMachine.TOO_LOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.consensus.disk.NoteFile;
+import dev.tern.node.Pause;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +48,43 @@ class NewHistoriesTest {
     members.log("a").doubt(era, "news that comes late", true);
     members.log("a").trustDisk().join();
     assertThat(members.read("a")).containsExactly("before", BREAK, "after");
+  }
+
+  @Test
+  void aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges() throws IOException {
+    members = new Members(root, Map.of(), "a", "b", "c").found();
+    members.save("a", "before");
+    members.read("b");
+    members.stop("b", "c");
+    Path note = NoteFile.pathOf(members.cluster.member("b"));
+    byte[] memory = Files.readAllBytes(note);
+    PathUtils.copyDirectory(members.data("b"), root.resolve("old"));
+    members.start("b");
+    members.save("a", "lost");
+    long lostIn = members.log("a").status().term();
+    members.stop("a", "b");
+    members.wipe("b");
+    Files.move(root.resolve("old"), members.data("b"));
+    Files.write(note, memory);
+    members.start("b", "c");
+    // A new leader's entries then have a later term than any on a's disk.
+    while (members.log(members.leader()).status().term() <= lostIn) {
+      String leader = members.leader();
+      members.stop(leader);
+      members.start(leader);
+    }
+    members.read("b");
+    members.log("b").doubt(0, "a switch knows more", true);
+    members.awaitWaiting("c", "a switch knows more");
+    members.start("a");
+    members.awaitWaiting("a", "a switch knows more");
+    Pause.sleep(Duration.ofSeconds(1));
+
+    members.losePower();
+    members.wipe("b");
+    members.wipe("c");
+    members.start("a", "b", "c");
+    assertThat(members.read("c")).containsExactly("before", "lost", BREAK);
   }
 
   @Test

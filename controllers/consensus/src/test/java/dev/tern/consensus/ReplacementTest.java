@@ -110,6 +110,16 @@ class ReplacementTest {
   }
 
   @Test
+  void theClusterGrowsWithoutAMemberIfTheOthersFilesNameTheNewOnes() {
+    members.stop("a", "b", "c");
+    members.describe("a", "b", "c", "d", "e");
+    members.start("a", "b", "d", "e");
+    members.read("a");
+    members.log("a").changeMembers(Set.of("a", "b", "c", "d", "e")).join();
+    assertThat(members.read("e")).containsExactly("before");
+  }
+
+  @Test
   void theClusterDoesNotGrowBehindAMembersBack() throws IOException {
     members.stop("c");
     var oldFile = members.cluster;

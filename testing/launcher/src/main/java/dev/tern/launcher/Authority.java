@@ -60,6 +60,11 @@ public final class Authority {
   public static Authority open(Path folder) {
     var authority = new Authority(Folders.create(folder));
     if (!Files.exists(folder.resolve(CERTIFICATE))) {
+      if (Files.exists(authority.key) || !authority.holders().isEmpty()) {
+        throw new IllegalArgumentException(
+            "%s has keys but no %s; copy that back from any node, or empty the folder to start anew"
+                .formatted(folder, CERTIFICATE));
+      }
       authority.trust(List.of(found(authority.key)));
     }
     return authority;

@@ -78,6 +78,14 @@ class AuthorityTest {
   }
 
   @Test
+  void anAuthorityWhoseCertificateIsMissingKeepsItsKey() throws IOException {
+    String key = Files.readString(dir.resolve("ca.key"));
+    Files.delete(dir.resolve("ca.pem"));
+    assertThatThrownBy(() -> Authority.open(dir)).hasMessageContaining("no ca.pem");
+    assertThat(dir.resolve("ca.key")).hasContent(key);
+  }
+
+  @Test
   void keysArePrivateAndNeverReplaced() throws IOException {
     String before =
         Files.readString(dir.resolve("ca.key")) + Files.readString(dir.resolve("by-name.key"));

@@ -81,6 +81,7 @@ public final class PeerLink implements LinkHandler {
   private long ownLife;
 
   private Map<String, Long> toldLives = Map.of();
+  private Doubt toldDoubt = Doubt.NONE;
 
   /** The tick at which the last bytes came. */
   long heardAtTick;
@@ -123,17 +124,21 @@ public final class PeerLink implements LinkHandler {
         });
     sent = own;
     toldLives = own.lives();
+    toldDoubt = own.doubt();
     if (pongs) {
       pingedAtNanos.enqueue(peers.loop.nanoTime());
     }
   }
 
-  /** Closes it if either end has a later life by now. Else the peer learns of any new life. */
+  /**
+   * Closes it if either end has a later life by now. Else the peer learns of any new life or doubt.
+   */
   void review(long cluster, Roster own) {
     Lives lives = peers.lives();
     if (ownLife != lives.of(peers.self.name()) || !lives.admits(name, life)) {
       close("a later process has the name");
-    } else if (!name.isEmpty() && !toldLives.equals(own.lives())) {
+    } else if (!name.isEmpty()
+        && !(toldLives.equals(own.lives()) && toldDoubt.equals(own.doubt()))) {
       ping(cluster, own);
     }
   }

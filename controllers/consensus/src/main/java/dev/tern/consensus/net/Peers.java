@@ -87,7 +87,7 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
-    this.own = new Roster(self, List.of(), Map.of(), Doubt.NONE);
+    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE);
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -128,7 +128,7 @@ public final class Peers {
 
   /** Takes the voters as this member's log has them, once in each tick. */
   public void noteVoters(List<String> names) {
-    own = new Roster(self, names, lives().known(), doubt);
+    own = roster(names);
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
     voters =
         Stream.concat(Stream.of(own), rosters())
@@ -136,6 +136,11 @@ public final class Peers {
             .filter(member -> names.contains(member.name()))
             .distinct()
             .toList();
+  }
+
+  private Roster roster(List<String> voterNames) {
+    List<String> onFile = listed.stream().map(Member::name).toList();
+    return new Roster(self, voterNames, onFile, lives().known(), doubt);
   }
 
   Lives lives() {
@@ -146,23 +151,23 @@ public final class Peers {
   void learn(Roster theirs) {
     // Without an id, the peer may be of another cluster.
     if (clusterId.getAsLong() != 0) {
-      raise(theirs.doubt());
+      doubt = doubt.orLater(theirs.doubt());
     }
     lives().learn(theirs.lives());
     reviewLinks();
   }
 
-  /** A new life is passed on at once, ahead of whatever else this member sends. */
+  /** A new life or doubt is passed on at once, ahead of whatever else this member sends. */
   void reviewLinks() {
-    own = new Roster(self, own.voters(), lives().known(), doubt);
+    own = roster(own.voters());
     for (PeerLink link : List.copyOf(open)) {
       link.review(clusterId.getAsLong(), own);
     }
   }
 
-  /** The peers hear of it at the next tick. */
   public void raise(Doubt raised) {
     doubt = doubt.orLater(raised);
+    reviewLinks();
   }
 
   /** The latest that any member has raised. For any thread. */
@@ -170,11 +175,19 @@ public final class Peers {
     return doubt;
   }
 
-  /** Whether this peer has said that its log has all these voters. */
-  public boolean knows(String peer, Collection<String> names) {
-    return rosters()
-        .anyMatch(
-            roster -> roster.speaker().name().equals(peer) && roster.voters().containsAll(names));
+  /** Whether this member has said that its log has all these voters. */
+  public boolean knows(String member, Collection<String> names) {
+    return saidBy(member).anyMatch(roster -> roster.voters().containsAll(names));
+  }
+
+  /** Whether it has said that its cluster file lists them all. */
+  public boolean hasOnFile(String member, Collection<String> names) {
+    return saidBy(member).anyMatch(roster -> roster.listed().containsAll(names));
+  }
+
+  private Stream<Roster> saidBy(String member) {
+    return Stream.concat(Stream.of(own), rosters())
+        .filter(roster -> roster.speaker().name().equals(member));
   }
 
   /** The voters that are in touch, with the addresses that they gave. For any thread. */

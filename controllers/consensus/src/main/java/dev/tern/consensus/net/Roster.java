@@ -10,11 +10,19 @@ import java.util.TreeMap;
 /**
  * What one input controller says of itself and of the log. It ends a ping whenever it has changed,
  * where release 0.2.0 does not look. Releases up to 0.4.0 end it after the voters.
+ *
+ * @param listed the input controllers in its cluster file
  */
-public record Roster(Member speaker, List<String> voters, Map<String, Long> lives, Doubt doubt) {
+public record Roster(
+    Member speaker,
+    List<String> voters,
+    List<String> listed,
+    Map<String, Long> lives,
+    Doubt doubt) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
+    Wire.writeList(out, listed, Wire::writeString);
     writeLives(out, lives);
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
   }
@@ -23,8 +31,13 @@ public record Roster(Member speaker, List<String> voters, Map<String, Long> live
     Member speaker = Member.read(in);
     List<String> voters = Wire.readList(in, Wire::readString);
     return in.isReadable()
-        ? new Roster(speaker, voters, readLives(in), new Doubt(in.readLong(), Wire.readString(in)))
-        : new Roster(speaker, voters, Map.of(), Doubt.NONE);
+        ? new Roster(
+            speaker,
+            voters,
+            Wire.readList(in, Wire::readString),
+            readLives(in),
+            new Doubt(in.readLong(), Wire.readString(in)))
+        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE);
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {
