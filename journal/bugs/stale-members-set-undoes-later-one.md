@@ -9,7 +9,9 @@ member woke, and steered the cluster back to the first list.
 
 **Cause.** A member works towards its list for two minutes, whatever has happened meanwhile.
 
-**Fix.** The API drops a request that has lain unread, or whose client has left. A change that is under way ends with a 503 when its member finds
-that it was paused for a second, or refuses requests for want of a leader. It looks before every step.
+**Fix.** The API drops a request that has lain unread, or whose client has left. One that is taken carries the index at which the log stood.
+The leader refuses it, with a 503, if it would reverse a member's joining or leaving that came after that (`Moves`).
 
-**Test.** `ReplacementTest.aChangeAtAPausedMemberDoesNotGoOnWhenThatWakes`, which fails without it (`tools/mutants 1 ending-a-change-after-a-pause`).
+The first attempt ended a change whose member had been paused for a second. Two commands fitted in a shorter pause.
+
+**Test.** `ReplacementTest.aChangeAtAPausedMemberDoesNotUndoALaterOne`, which fails without it (`tools/mutants 1 refusing-a-stale-change`).

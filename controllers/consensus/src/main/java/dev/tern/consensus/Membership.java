@@ -11,6 +11,7 @@ import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.Loop;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,9 +39,6 @@ final class Membership {
 
   private static final long RETRY_NANOS = 50_000_000;
 
-  /** Clients turn to another member after so long. */
-  private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
-
   private static final long HAND_OVER_REST_NANOS = 1_000_000_000;
 
   private final Loop loop;
@@ -49,8 +47,8 @@ final class Membership {
   private final Peers peers;
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
-  private @Nullable Change changing;
-  private long nextTickNanos;
+  private final Moves moves = new Moves();
+  private boolean changing;
   private long nextHandOverNanos;
   private int handOvers;
 
@@ -67,29 +65,22 @@ final class Membership {
     this.peers = peers;
     this.leader = leader;
     this.handOver = handOver;
-    nextHandOverNanos = nextTickNanos = loop.nanoTime();
+    nextHandOverNanos = loop.nanoTime();
   }
 
   void change(Set<String> wanted, CompletableFuture<Void> done) {
-    if (changing != null) {
+    if (changing) {
       done.completeExceptionally(
           new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
-    changing = new Change(wanted, done);
-    changing.ask();
+    changing = true;
+    new Change(wanted, done).ask();
   }
 
-  /**
-   * A member that is out of touch ends its change, since the operator may go on at another.
-   *
-   * @param outOfTouch why it is, or null
-   */
-  void tick(long periodNanos, @Nullable String outOfTouch) {
-    if (changing != null && !changing.endIfPaused() && outOfTouch != null) {
-      changing.end(new RejectedException(Kind.UNAVAILABLE, outOfTouch));
-    }
-    nextTickNanos = loop.nanoTime() + periodNanos;
+  /** Takes the voters as this member's log has them, at least once in each tick. */
+  void noteVoters(Collection<String> voters) {
+    moves.note(voters, node::getLastLogIndex);
   }
 
   /** One request, on the member that took it. */
@@ -102,30 +93,17 @@ final class Membership {
 
     Change(Set<String> wanted, CompletableFuture<Void> done) {
       this.done = done;
+      // The leader's id is of no use here, and carries where the log stood. Up to 0.4.0 it is
+      // empty.
       request =
           ChangePeersRequest.newBuilder()
               .setGroupId(node.getGroupId())
-              .setLeaderId("")
+              .setLeaderId(Long.toString(node.getLastLogIndex()))
               .addAllNewPeers(wanted)
               .build();
     }
 
-    void end(@Nullable RejectedException failure) {
-      changing = null;
-      var _ = failure == null ? done.complete(null) : done.completeExceptionally(failure);
-    }
-
-    boolean endIfPaused() {
-      if (!done.isDone() && loop.nanoTime() - nextTickNanos > LONGEST_PAUSE_NANOS) {
-        end(new RejectedException(Kind.UNAVAILABLE, self + " was paused"));
-      }
-      return done.isDone();
-    }
-
     void ask() {
-      if (endIfPaused()) {
-        return;
-      }
       Closure next = status -> loop.execute(() -> answered(status));
       Leader current = leader.get();
       // A member that was just removed follows no one, and asks the others in turn.
@@ -139,18 +117,21 @@ final class Membership {
     }
 
     private void answered(Status status) {
-      if (done.isDone()) {
-        return;
-      }
       objections = status.getRaftError() == RaftError.EINVAL ? objections + 1 : 0;
       if (!status.isOk()
+          && status.getRaftError() != RaftError.ESTALE
           && objections < MOST_OBJECTIONS
           && TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - startNanos) < PATIENCE_MILLIS) {
         loop.schedule(RETRY_NANOS, this::ask);
         return;
       }
-      Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
-      end(status.isOk() ? null : new RejectedException(kind, status.getErrorMsg()));
+      changing = false;
+      if (status.isOk()) {
+        done.complete(null);
+      } else {
+        Kind kind = objections > 0 ? Kind.INVALID : Kind.UNAVAILABLE;
+        done.completeExceptionally(new RejectedException(kind, status.getErrorMsg()));
+      }
     }
   }
 
@@ -168,6 +149,12 @@ final class Membership {
     }
     Set<String> wanted = Set.copyOf(request.getNewPeersList());
     Set<String> next = new TreeSet<>(PeerNames.names(node.getCurrentConf()));
+    noteVoters(next);
+    if (!request.getLeaderId().isEmpty()
+        && moves.undoneBy(wanted, Long.parseLong(request.getLeaderId()))) {
+      done.run(new Status(RaftError.ESTALE, "the members have been set otherwise meanwhile"));
+      return;
+    }
     List<String> added = wanted.stream().filter(name -> !next.contains(name)).sorted().toList();
     List<String> staying = next.stream().filter(wanted::contains).toList();
     for (String name : added) {

@@ -186,6 +186,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     }
     List<String> members = doorkeeper.members();
     peers.noteVoters(members);
+    membership.noteVoters(members);
     roundTrips.tick(members, peers.congested());
     int timeoutMillis =
         Math.max(
@@ -213,8 +214,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       proposer.giveUpAll(reason);
       barriers.refuseAll(reason);
     }
-    // A member that has removed itself must still learn that the change is over.
-    membership.tick(settings.tickNanos(), leader == null && members.contains(self) ? reason : null);
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();

@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.node.Loop;
-import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,24 +87,23 @@ class ReplacementTest {
   }
 
   @Test
-  void aChangeAtAPausedMemberDoesNotGoOnWhenThatWakes() throws Exception {
+  void aChangeAtAPausedMemberDoesNotUndoALaterOne() throws Exception {
+    String leader = members.leader();
     String paused = members.followers().getFirst();
+    String other = members.followers().getLast();
     var woken = new CompletableFuture<Void>();
     members.read(paused);
     members.describe("a", "b", "c", "d");
-    var change = members.log(paused).changeMembers(Set.of("a", "b", "c", "d"));
-    Pause.sleep(Duration.ofMillis(200));
+    var change = members.log(paused).changeMembers(Set.of(leader, paused, "d"));
     members.part(paused, "loop", Loop.class).execute(woken::join);
     try {
-      Pause.sleep(Duration.ofMillis(2500));
       members.start("d");
-      Pause.sleep(Duration.ofMillis(500));
+      members.log(leader).changeMembers(Set.of(leader, other)).join();
     } finally {
       woken.complete(null);
     }
-    assertThatThrownBy(change::join).hasMessageContaining("was paused");
-    members.read(paused);
-    assertThat(members.log(paused).status().members()).containsExactly("a", "b", "c");
+    assertThatThrownBy(change::join).hasMessageContaining("set otherwise meanwhile");
+    assertThat(members.log(leader).status().members()).containsExactlyInAnyOrder(leader, other);
   }
 
   @Test
