@@ -11,4 +11,7 @@ kept the old rules.
 
 **Fix** From feature level 6 they also wait for one that has a deleted switch's name or address, until that has confirmed its first group.
 
+The first version moved what waited for the deleted switch on to the new one. The simulation showed that to be wrong when the two are
+different machines, so such changes now wait for both.
+
 **Test** `DeletedSwitchesTest.earlierChangesWaitForABridgeUnderItsNewDatapathId`. It fails without the fix.

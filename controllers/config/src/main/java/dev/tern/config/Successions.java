@@ -17,7 +17,10 @@ import java.util.stream.IntStream;
 final class Successions {
   private List<Succession> open = List.of();
 
-  /** The heir has taken the tombstone's datapath, which may be behind on these tenants' rules. */
+  /**
+   * The heir may be the tombstone's bridge, which may be behind on these tenants' rules. Unless it
+   * has taken the datapath too, what waits for the tombstone goes on waiting.
+   */
   void add(Switch tombstone, Switch heir, IntStream tenants) {
     var formerKeys = new TreeSet<>(List.of(tombstone.key()));
     var allTenants = new TreeSet<>(tenants.boxed().toList());
@@ -26,7 +29,8 @@ final class Successions {
       if (earlier.heir() == tombstone.key()) {
         formerKeys.addAll(earlier.formerKeys());
         allTenants.addAll(earlier.tenants());
-      } else {
+      }
+      if (earlier.heir() != tombstone.key() || heir.datapathId() != tombstone.datapathId()) {
         next.add(earlier);
       }
     }

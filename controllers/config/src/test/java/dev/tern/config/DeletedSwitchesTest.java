@@ -79,4 +79,16 @@ class DeletedSwitchesTest {
     driver.settle(old);
     assertThat(driver.machine.appliedLog().successions()).isEmpty();
   }
+
+  @Test
+  void whatWaitsForADatapathGoesOnWaitingWhenAnotherTakesItsName() {
+    driver.accept(
+        "delete switch hv-1",
+        "put switch hv-1 {address: 'tcp:h:1', datapath_id: '0000000000000001', tunnel_ip: '172.16.0.1'}");
+    int again = driver.saved("switch hv-1").key();
+    driver.accept("patch switch hv-1 {datapath_id: '00000000000000aa', address: 'tcp:h:9'}");
+    assertThat(driver.machine.appliedLog().successions())
+        .extracting(Succession::heir)
+        .containsExactly(again, driver.saved("switch hv-1").key());
+  }
 }
