@@ -149,38 +149,40 @@ final class Fleet {
     return Math.min(head, store.waiting().firstGroup() - 1);
   }
 
-  /** Judges the twin, which hears how things stand as soon as the drivers have said. */
-  void tick(Pulse pulse, long nowNanos) {
+  /** Adds the oldest group of each switch that has one to write, and returns how many it has. */
+  int addUnwritten(LongArrayList groups) {
+    for (Post post : posts) {
+      if (post.survey != null) {
+        groups.addAll(post.survey.unwritten());
+      }
+    }
+    return tables.size();
+  }
+
+  /**
+   * Judges the twin, which hears how things stand as soon as the drivers have said.
+   *
+   * @param mostLack the oldest group that most of the node's switches have yet to write
+   */
+  void tick(Pulse pulse, long mostLack, long nowNanos) {
     twin.judge(cluster, head, whole(), pulse);
     hearTwin();
     long oldest = Long.MAX_VALUE;
-    var unwritten = new LongArrayList();
     var answering = new LongArrayList();
     for (Post post : posts) {
       if (post.survey != null) {
         oldest = Math.min(oldest, post.survey.oldestInLine());
-        unwritten.addAll(post.survey.unwritten());
         answering.addAll(post.survey.answering());
       }
     }
     oldestUnwritten =
         Math.min(
-            Math.min(oldest, median(unwritten)),
+            Math.min(oldest, mostLack),
             starvation.oldest(answering, tables.size(), head, nowNanos));
     if (surveysOwed >= 0) {
       reportToTwin(); // A driver is late.
     }
     surveysOwed = posts.size();
-  }
-
-  /** Over all switches, where those that are not listed wait for nothing. */
-  private long median(LongArrayList groups) {
-    int middle = tables.size() / 2;
-    if (groups.size() <= middle) {
-      return Long.MAX_VALUE;
-    }
-    groups.unstableSort(null);
-    return groups.getLong(middle);
   }
 
   /** Passes the twin's latest word on to the drivers. */
@@ -242,7 +244,8 @@ final class Fleet {
         unconfirmed,
         forgotAt,
         chain,
-        held > head ? held : 0);
+        held > head ? held : 0,
+        whole());
   }
 
   private void setLagging(int switchKey, @Nullable LaggingSwitch entry) {

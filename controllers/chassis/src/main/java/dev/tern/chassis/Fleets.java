@@ -14,6 +14,7 @@ import dev.tern.node.Loop;
 import dev.tern.node.Shard;
 import dev.tern.stream.Position;
 import dev.tern.universal.ChassisRecord.SwitchPut;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -126,7 +127,8 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void tick() {
     pulse.tick(context.loop.nanoTime());
-    all.forEach(fleet -> fleet.tick(pulse, context.loop.nanoTime()));
+    long mostLack = mostLack();
+    all.forEach(fleet -> fleet.tick(pulse, mostLack, context.loop.nanoTime()));
     long whole = all.getFirst().whole();
     pinger = (pinger + 1) % drivers.size();
     for (int i = 0; i < drivers.size(); i++) {
@@ -135,6 +137,24 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
           .tick(new Driver.Tick(whole, pulse.pathNanos(), commitPoints.overdue(), i == pinger));
     }
     flush();
+  }
+
+  /**
+   * The median over all the node's switches, since a shard may have just one. A single switch says
+   * nothing of the load, however few there are.
+   */
+  private long mostLack() {
+    var groups = new LongArrayList();
+    int switches = 0;
+    for (Fleet fleet : all) {
+      switches += fleet.addUnwritten(groups);
+    }
+    int middle = Math.max(1, switches / 2);
+    if (groups.size() <= middle) {
+      return Long.MAX_VALUE;
+    }
+    groups.unstableSort(null);
+    return groups.getLong(middle);
   }
 
   /** Lets go of every switch. */

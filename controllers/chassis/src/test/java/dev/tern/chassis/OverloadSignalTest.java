@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What input controllers refuse changes by: the oldest update that waits for its turn. */
 class OverloadSignalTest {
@@ -48,6 +50,17 @@ class OverloadSignalTest {
           many.status().reporters().stream().mapToLong(Reporter::written).max().orElse(0);
       assertThat(group - written).as("at step %d", step).isLessThanOrEqualTo(4);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aPausedSwitchThatIsAloneInItsShardDoesNotHoldItBack(int switches) {
+    var few = new Bed(1, switches, Map.of());
+    few.converge();
+    few.machine(switches == 3 ? 2 : 1).host().pause();
+    long group = few.plug(1, switches == 3 ? 2 : 1, 1);
+    few.world.run(Duration.ofSeconds(1));
+    assertThat(few.status().reporters()).allMatch(reporter -> reporter.written() == group);
   }
 
   @Test

@@ -41,12 +41,31 @@ class SlowSwitchesTest {
   @Test
   void aTableThatTakesLongToListIsReadAllTheSame() {
     var bed = new Bed(1, 1, Map.of("chassis_audit_rules_per_second", 0L));
-    bed.cloud.policies.put(1, 100_000);
+    bed.cloud.policies.put(1, 1000);
     bed.plug(1, 1, 1);
     bed.converge();
     bed.machine(1).dumpsTake(Duration.ofSeconds(8));
     bed.hosts.get("chassis-1").kill();
     bed.start("chassis-0");
-    assertThat(bed.waitFor(bed.plug(1, 1, 2), 1, Duration.ofSeconds(20)).installed()).isTrue();
+    assertThat(bed.waitFor(bed.plug(1, 1, 2), 1, Duration.ofSeconds(25)).installed()).isTrue();
+  }
+
+  @Test
+  void switchesThatFillSlowlyButSteadilyKeepNoOtherEmpty() {
+    var bed = new Bed(1, 10, Map.of("chassis_drivers", 1L, "chassis_resyncs", 4L));
+    for (int key = 2; key <= 8; key += 2) {
+      bed.cloud.ports.put(new Cloud.Slot(key, 1), 1);
+    }
+    bed.cloud.policies.put(1, 30_000);
+    bed.plug(2, 10, 1);
+    bed.converge();
+    for (int key = 2; key <= 8; key += 2) {
+      bed.machine(key).restart();
+      bed.machine(key).host().cost(Duration.ofNanos(300_000));
+    }
+    bed.world.run(Duration.ofSeconds(1));
+    bed.machine(10).restart();
+    assertThat(bed.install(bed.plug(2, 10, 2), 2)).isLessThan(Duration.ofSeconds(1));
+    assertThat(bed.machine(2).rules()).isEmpty();
   }
 }

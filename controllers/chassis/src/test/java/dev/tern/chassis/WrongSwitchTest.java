@@ -336,6 +336,26 @@ class WrongSwitchTest {
     assertThat(machine.fullDumps()).isEqualTo(dumps);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FLUSH", "ADD"})
+  void anEditIsLoggedAsRepairedThoughAChangeWasOnItsWay(Edit edit) {
+    PrintStream original = System.err;
+    var log = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(log, true, UTF_8));
+    try {
+      machine.afterCommit(_ -> {});
+      machine.reject(rule -> rule.table() != Version.TABLE);
+      bed.plug(1, 2, 3);
+      bed.world.run(ofMillis(500));
+      edit.make.accept(this);
+      machine.reject(_ -> false);
+      bed.converge();
+    } finally {
+      System.setErr(original);
+    }
+    assertThat(log.toString(UTF_8)).contains("repaired switch hv-2");
+  }
+
   /** A driver that cannot ask for the commit point leaves the fill to its twin, and watches. */
   @Test
   void aTwinsFirstFillRaisesNoAlarmButAnEditDoes() {

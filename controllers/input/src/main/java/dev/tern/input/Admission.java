@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  *       {@link Payer}'s line, and the payers that have lately caused the least work are served
  *       first. What could not be served within the {@link Deadlines} is refused, the heaviest
  *       payers' first.
+ *   <li>A tenant whose large parts are late waits for the {@link BulkLane}.
  *   <li>The state machine may find a change large, and defer it. It then waits for {@link Turns}.
  * </ul>
  *
@@ -114,6 +115,7 @@ final class Admission {
   private final Set<String> wide = ConcurrentHashMap.newKeySet();
   private final Map<Long, Waiter> byTicket = new ConcurrentHashMap<>();
   private final Queue<Runnable> messages = new ConcurrentLinkedQueue<>();
+  private final BulkLane bulk = new BulkLane();
   private final AtomicLong room = new AtomicLong();
   private final AtomicInteger unsaved = new AtomicInteger();
   private final AtomicInteger saved = new AtomicInteger();
@@ -147,7 +149,7 @@ final class Admission {
   private long lastShedNanos;
   private long sweptNanos;
   private boolean deaf;
-  private boolean nobodyBelow = true;
+  private boolean hearsNobody = true;
 
   /**
    * @param log has every controller {@link #heard hear} a budget, this one too
@@ -208,7 +210,9 @@ final class Admission {
   CompletableFuture<Result> admit(Ask ask, LongFunction<CompletableFuture<Result>> save) {
     var waiter = new Waiter(ask, save);
     Payer tenant = ask.byOperator ? null : payer(ask.tenant, false);
-    if ((tenant == null || (!tenant.hasLine && hasSeat(tenant))) && room.decrementAndGet() >= 0) {
+    if ((tenant == null || (!tenant.hasLine && hasSeat(tenant)))
+        && !bulk.restrains(ask.tenant)
+        && room.decrementAndGet() >= 0) {
       send(waiter, tenant, 0);
     } else {
       messages.add(() -> queue(waiter));
@@ -324,6 +328,7 @@ final class Admission {
     if (cost.result() instanceof Result.Accepted answer) {
       payer.lastGroup = newestGroup = answer.group();
       newChanges++;
+      bulk.charge(cost.tenant(), cost.rules(), now);
       newUnits += Unwritten.unitsOf(cost.rules());
       if (footprint != null && !footprint.bySwitch().isEmpty()) {
         debts.add(Reach.of(answer), footprint.bySwitch(), now);
@@ -364,12 +369,17 @@ final class Admission {
    */
   long lowerLayers(long through, long installed, boolean outOfDate) {
     readMessages();
-    deaf = outOfDate;
-    nobodyBelow = through == ChassisProgress.NOBODY;
-    backlog.heard(Math.min(through, newestGroup));
-    debts.update(installed, nobodyBelow, now);
+    hearsNobody = through == ChassisProgress.NOBODY;
+    deaf = outOfDate || hearsNobody;
+    backlog.heard(hearsNobody ? 0 : Math.min(through, newestGroup));
+    debts.update(installed, hearsNobody, now);
     serve();
     return backlog.units();
+  }
+
+  /** Takes {@link ChassisProgress#heldNanos}. */
+  void largePartsTrail(long heldNanos) {
+    bulk.update(heldNanos, nanoTime.getAsLong());
   }
 
   /** Whether changes wait for word of progress. */
@@ -392,7 +402,8 @@ final class Admission {
     serveDue.set(false);
     int underWay = unsaved.get();
     readMessages();
-    backlog.heard(nobodyBelow ? newestGroup : 0);
+    // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
+    backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
     backlog.update(
         shedding() ? Deadlines.FLOOD_BACKLOG : Deadlines.BACKLOG,
         deaf || debts.total() >= Debts.FULL,
@@ -413,7 +424,9 @@ final class Admission {
     waiting.removeIf(payer -> !payer.hasLine);
     byTicket.values().removeIf(waiter -> expire(waiter, NO_TURN, InputMetrics.TURN));
     debts.time(now);
-    Budget budget = turns.next(deaf, nobodyBelow ? 0 : written, this::fade, now);
+    Budget budget =
+        turns.next(
+            deaf, hearsNobody && backlog.units() > 0, hearsNobody ? 0 : written, this::fade, now);
     if (budget != null) {
       log.accept(budget);
     }
@@ -443,7 +456,10 @@ final class Admission {
       for (Payer payer : round) {
         Waiter next = payer.line.peek();
         boolean modest = !payer.operator && (payer.work < light || payer.nothingUnderWay(written));
-        if (next != null && sent < (modest ? stretched : plain) && hasSeat(payer)) {
+        if (next != null
+            && sent < (modest ? stretched : plain)
+            && hasSeat(payer)
+            && bulk.admits(next.ask.tenant, payer)) {
           if (!expire(payer.line.remove(), NO_TURN, InputMetrics.TURN)) {
             send(next, payer, 0);
             sent++;

@@ -4,6 +4,7 @@ import dev.tern.confirm.InstallStatus.Reporter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * How far the lower layers have come, for judging overload. It goes by the oldest update that waits
@@ -16,41 +17,65 @@ record ChassisProgress(List<Reporter> reporters) {
 
   /** The slowest shard of the fastest tier, each shard judged by its faster replica. */
   long written() {
-    return tiers().values().stream()
-        .mapToLong(shards -> shards.values().stream().mapToLong(group -> group).min().orElseThrow())
+    return slowest(Reporter::written);
+  }
+
+  private long slowest(ToLongFunction<Reporter> measure) {
+    return tiers(measure).values().stream()
+        .mapToLong(shards -> shards.values().stream().mapToLong(each -> each).min().orElseThrow())
         .max()
         .orElse(NOBODY);
   }
 
   /** Whether {@link #written} is held back only by replicas that have fallen silent. */
   boolean outOfDate() {
-    var heard = new ChassisProgress(reporters.stream().filter(each -> !each.silent()).toList());
-    return heard.written() > written();
+    return heard().written() > written();
+  }
+
+  private ChassisProgress heard() {
+    return new ChassisProgress(reporters.stream().filter(each -> !each.silent()).toList());
   }
 
   /** How long the oldest group that is not written has waited, as far as the history tells. */
   long ageNanos(GroupHistory history, long nowNanos) {
-    long written = Math.min(written(), history.newest());
-    GroupHistory.Entry waiting = history.find(Math.max(written + 1, history.oldest()));
+    return Math.max(waited(written(), history, nowNanos), heldNanos(history, nowNanos));
+  }
+
+  /** By how long large parts trail the groups that announced them. {@link #written} omits them. */
+  long heldNanos(GroupHistory history, long nowNanos) {
+    long ahead =
+        heard()
+            .slowest(
+                each ->
+                    each.whole() == each.head()
+                        ? 0
+                        : waited(each.head(), history, nowNanos)
+                            - waited(each.whole(), history, nowNanos));
+    return Math.max(0, -ahead);
+  }
+
+  private static long waited(long done, GroupHistory history, long nowNanos) {
+    long next = Math.min(done, history.newest()) + 1;
+    GroupHistory.Entry waiting = history.find(Math.max(next, history.oldest()));
     return waiting == null ? 0 : Math.max(0, nowNanos - waiting.appliedNanos());
   }
 
   /** The fewest shards that any tier lacks, given the shard count to expect if none is heard. */
   int unservedShards(int expected) {
-    return tiers().entrySet().stream()
+    return tiers(Reporter::written).entrySet().stream()
         .mapToInt(tier -> tier.getKey() - tier.getValue().size())
         .min()
         .orElse(expected);
   }
 
-  /** From shard count to shard to the newest group that a loaded replica has written. */
-  private Map<Integer, Map<Integer, Long>> tiers() {
+  /** From shard count to shard to the most that a loaded replica has by the measure. */
+  private Map<Integer, Map<Integer, Long>> tiers(ToLongFunction<Reporter> measure) {
     Map<Integer, Map<Integer, Long>> tiers = new HashMap<>();
     for (Reporter reporter : reporters) {
       if (reporter.loaded()) {
         tiers
             .computeIfAbsent(reporter.shards(), _ -> new HashMap<>())
-            .merge(reporter.shard(), reporter.written(), Math::max);
+            .merge(reporter.shard(), measure.applyAsLong(reporter), Math::max);
       }
     }
     return tiers;

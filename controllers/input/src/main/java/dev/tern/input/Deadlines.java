@@ -19,7 +19,10 @@ final class Deadlines {
   /** The same while changes are refused. Layers that keep up with a delay need the rest. */
   static final long FLOOD_BACKLOG = millis(2000);
 
-  /** The same for this controller's changes that are on their way to the log. */
+  /** Large parts that trail their groups by this long hold back the tenants that make them. */
+  static final long HELD = millis(500);
+
+  /** Like {@link #BACKLOG}, for this controller's changes that are on their way to the log. */
   static final long UNSAVED = millis(125);
 
   /** The longest that a request waits before it is sent on, or refused. */

@@ -3,6 +3,7 @@ package dev.tern.input;
 import dev.tern.config.Budget;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.Group;
 import dev.tern.config.Result;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
@@ -97,6 +98,7 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.CONFIRMATIONS),
               machine::appliedLog,
               this::fetchCommitPoint);
+      installs.historyBeganAt(machine::historyBegan);
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       admission =
           new Admission(
@@ -118,11 +120,7 @@ public final class InputController implements AutoCloseable {
               history,
               recent,
               trail,
-              sampler
-                  .andThen(migrations)
-                  .andThen(
-                      group ->
-                          installs.applied(group.position().group(), group.position().chain())),
+              sampler.andThen(migrations).andThen(group -> tellOf(group, installs)),
               meter,
               installs::highestHeard);
 
@@ -232,6 +230,16 @@ public final class InputController implements AutoCloseable {
     } catch (RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  private static void tellOf(Group group, Installs installs) {
+    long number = group.position().group();
+    installs.applied(number, group.position().chain());
+    for (int i = 0; i < group.answers().size(); i++) {
+      if (group.altered().get(i).isNothing(group.changes().get(i).ops().size())) {
+        installs.unchanged(number, group.answers().get(i).tenants());
+      }
     }
   }
 

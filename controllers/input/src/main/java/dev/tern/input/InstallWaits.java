@@ -118,6 +118,12 @@ record InstallWaits(Installs installs, Configuration configuration) {
         .thenApplyAsync(
             leavers -> {
               names.addAll(carriers(catalog, reach, pending::undecided));
+              if (installs.mayHoldLostRules() && !reach.tenants().isEmpty()) {
+                configuration
+                    .switches()
+                    .filter(node -> pending.undecided(node.key()))
+                    .forEach(node -> names.add(node.name()));
+              }
               leavers
                   .of(catalog, reach.group(), reach.tenants(), reach.switches())
                   .filter(node -> pending.undecided(node.key()))

@@ -146,6 +146,7 @@ final class Monitor {
     installed = installedThrough;
 
     var progress = new ChassisProgress(reporters);
+    admission.largePartsTrail(progress.heldNanos(state.history(), System.nanoTime()));
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);

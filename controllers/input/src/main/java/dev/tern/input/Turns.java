@@ -52,10 +52,14 @@ final class Turns {
   private long restUntilNanos;
   private long seen;
 
+  /** Since when the budgets have told nothing of the layers below. */
+  private long deafSinceNanos;
+
   Turns(String self, Debts debts, long nowNanos) {
     this.self = self;
     this.debts = debts;
     heardNanos = sentNanos = quietNanos = restUntilNanos = nowNanos;
+    deafSinceNanos = nowNanos - Deadlines.LASTING;
   }
 
   /** A large change, or one with a ticket, has kept the apply thread for so long. */
@@ -72,7 +76,17 @@ final class Turns {
     waiting.put(needs.number(), new Deferred(payer, needs, needs.rules(), now));
   }
 
+  /** Whether no controller has told of the layers below, though any could have stepped in. */
+  boolean allDeaf(long now) {
+    return !informed() && now - deafSinceNanos >= Deadlines.BUDGET + Deadlines.STEP_IN;
+  }
+
+  private boolean informed() {
+    return last != null && !last.notice().deaf() && last.notice().written() > 0;
+  }
+
   void heard(Budget budget, long now) {
+    deafSinceNanos = informed() ? now : deafSinceNanos;
     last = budget;
     heardNanos = quietNanos = now;
     sending &= !budget.notice().author().equals(self);
@@ -87,15 +101,20 @@ final class Turns {
   /**
    * The budget that this controller should log now, if any.
    *
+   * @param blocked whether it waits for word that only a budget can bring. It then says that it is
+   *     deaf, and any controller that is not answers
    * @param fade brings a payer's counts up to date
    */
-  @Nullable Budget next(boolean deaf, long written, Consumer<Payer> fade, long now) {
+  @Nullable Budget next(
+      boolean deaf, boolean blocked, long written, Consumer<Payer> fade, long now) {
     waiting.values().removeIf(change -> now - change.sinceNanos > Deadlines.WAIT);
     called.values().removeIf(change -> now - change.sinceNanos > Deadlines.TURN);
     boolean news =
         last == null
             || !waiting.isEmpty()
             || seen > last.seen()
+            || (blocked && informed())
+            || (last.notice().deaf() && !deaf)
             || written > last.notice().written()
             || last.queueing()
             || last.owedInAll() > 0

@@ -353,4 +353,40 @@ class AdmissionTest {
         .max()
         .orElseThrow();
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"wide", "/wide"})
+  void largePartsCannotPileUpBeforeABystander(String payer) {
+    cluster.bulkMs = 300;
+    var wide = new Job(payer, false, 50, IntStream.range(0, 100).toArray(), 50, true);
+    List<List<Sent>> flood =
+        IntStream.range(0, 3).mapToObj(node -> cluster.keepSending(node, wide, false)).toList();
+    List<Sent> near = cluster.keepSending(1, Job.small("near", 1));
+    cluster.run(60_000);
+    assertThat(near).noneMatch(Sent::refused);
+    assertThat(near).allMatch(it -> (it.endMs < 0 ? cluster.ms : it.endMs) - it.startMs < 7000);
+    assertThat(flood.stream().flatMap(List::stream).filter(Sent::installed))
+        .hasSizeGreaterThan(150);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aControllerWhoseLinksBelowHaveClosedAdmitsNoMoreThanTheyWrite(int cutOff) {
+    cluster.changesWrittenASecond = 1000;
+    cluster.send(0, Job.small("first", 0));
+    cluster.run(1000);
+    cluster.cutOff = cutOff;
+    cluster.run(5000);
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < 20_000; ms++) {
+      for (int i = 0; i < 3; i++) {
+        load.add(cluster.send(cutOff, Job.small("/t" + ms % 500, ms % 50)));
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(load)
+        .allMatch(it -> it.refused() || (it.installed() && it.endMs - it.startMs < 10_000));
+    assertThat(load.stream().filter(Sent::installed)).hasSizeGreaterThan(15_000);
+  }
 }

@@ -78,6 +78,9 @@ final class ModelCluster {
     }
   }
 
+  private record BulkPart(long savedMs, long doneMs) {}
+
+  private final ArrayDeque<BulkPart> bulkParts = new ArrayDeque<>();
   private final List<Admission> nodes;
   private final PriorityQueue<Event> events = new PriorityQueue<>();
   private final Map<Integer, Double> switchFreeMs = new HashMap<>();
@@ -95,7 +98,12 @@ final class ModelCluster {
 
   int dead = -1;
   int deaf = -1;
+  int cutOff = -1;
   int deadSwitch = -1;
+
+  /** What each change of over 2,048 rules takes in a lane of its own, which progress omits. */
+  int bulkMs;
+
   Condition liveCondition = Condition.SOUND;
   double changesSavedASecond = 1e9;
   double changesWrittenASecond = 1e9;
@@ -155,10 +163,14 @@ final class ModelCluster {
       while (!computedMs.isEmpty() && computedMs.element() <= ms) {
         computedMs.remove();
       }
+      bulkParts.removeIf(part -> part.doneMs <= ms);
       long written = reported.applyAsLong(group - computedMs.size());
       for (int i = 0; i < nodes.size(); i++) {
         if (ms % 50 == i || (ms % 10 == i && nodes.get(i).waitsForProgress())) {
-          nodes.get(i).lowerLayers(i == deaf ? 0 : written, 0, i == deaf);
+          long held = bulkParts.isEmpty() ? 0 : ms - bulkParts.element().savedMs;
+          nodes.get(i).largePartsTrail(MILLISECONDS.toNanos(held));
+          long through = i == cutOff ? ChassisProgress.NOBODY : i == deaf ? 0 : written;
+          nodes.get(i).lowerLayers(through, 0, i == deaf);
         } else if (ms % 10 == i) {
           nodes.get(i).serve();
         }
@@ -258,9 +270,16 @@ final class ModelCluster {
     if (job.valid) {
       layersFreeMs = Math.max(layersFreeMs, (double) ms) + 1000 / changesWrittenASecond;
       computedMs.add(layersFreeMs);
+      long laneFreeMs = bulkParts.isEmpty() ? ms : bulkParts.getLast().doneMs;
+      if (bulkMs > 0 && job.rules * job.switches.length > 2048) {
+        laneFreeMs += bulkMs;
+        bulkParts.add(new BulkPart(ms, laneFreeMs));
+      }
       Map<Integer, Double> done = new HashMap<>();
       for (int key : job.switches) {
-        double free = Math.max(layersFreeMs, switchFreeMs.getOrDefault(key, 0.0));
+        double free =
+            Math.max(
+                Math.max(layersFreeMs, (double) laneFreeMs), switchFreeMs.getOrDefault(key, 0.0));
         done.put(key, key == deadSwitch ? 1e12 : free + (double) job.rules / rulesPerMs);
       }
       switchFreeMs.putAll(done);

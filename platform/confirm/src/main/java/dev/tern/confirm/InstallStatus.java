@@ -64,6 +64,7 @@ public record InstallStatus(
    *
    * @param silent it has said nothing for a second, so its word is old
    * @param written see {@link Progress#written}
+   * @param whole see {@link Progress#whole}
    */
   public record Reporter(
       String node,
@@ -72,5 +73,19 @@ public record InstallStatus(
       boolean loaded,
       boolean silent,
       long written,
-      long installed) {}
+      long installed,
+      long head,
+      long whole) {
+    /** One that holds no large part. */
+    public Reporter(
+        String node,
+        int shard,
+        int shards,
+        boolean loaded,
+        boolean silent,
+        long written,
+        long installed) {
+      this(node, shard, shards, loaded, silent, written, installed, written, written);
+    }
+  }
 }

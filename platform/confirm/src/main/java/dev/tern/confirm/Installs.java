@@ -9,10 +9,12 @@ import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,7 @@ public final class Installs {
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
   private final AwaitedGroups demand = new AwaitedGroups();
+  private final Repeats repeats = new Repeats();
   private final SeatReports seats;
   private final Divergences divergences;
   private final AdoptionQuestions adoptions;
@@ -44,6 +47,8 @@ public final class Installs {
   private Runnable seatsTick = () -> {};
   private boolean reviewDue;
 
+  private LongSupplier historyBegan = () -> 0;
+  private volatile boolean mayHoldLostRules;
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
   private int ticksHeldByAbsent;
@@ -96,6 +101,21 @@ public final class Installs {
     tiers.chains.add(group, chain);
   }
 
+  /** Call for each change of those groups that changed nothing, before anybody waits for it. */
+  public void unchanged(long group, List<Integer> tenants) {
+    repeats.add(group, tenants);
+  }
+
+  /** Gives the group with which a new history began, or 0. It is read often, on the loop. */
+  public void historyBeganAt(LongSupplier group) {
+    loop.execute(() -> historyBegan = group);
+  }
+
+  /** Whether some switch may still hold rules of a lost history, and so of any tenant. */
+  public boolean mayHoldLostRules() {
+    return mayHoldLostRules;
+  }
+
   /** Has the listener told, on the loop, of each witness, again and again while it lasts. */
   public void onDivergence(Consumer<Divergence> listener) {
     loop.execute(() -> divergences.tellTo(listener));
@@ -141,7 +161,7 @@ public final class Installs {
     loop.execute(
         () -> {
           demand.await(change.group(), since);
-          add(new Waits.Wait(change, since, timeoutNanos, abandoned, answer), since);
+          add(new Waits.Wait(repeats.mark(change), since, timeoutNanos, abandoned, answer), since);
         });
   }
 
@@ -149,11 +169,14 @@ public final class Installs {
   public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
-        () -> add(new Waits.Wait(change, since, timeoutNanos, () -> false, answer), since));
+        () ->
+            add(
+                new Waits.Wait(repeats.mark(change), since, timeoutNanos, () -> false, answer),
+                since));
   }
 
   private void add(Waits.Wait wait, long since) {
-    tiers.follow(log.get());
+    followLog();
     waits.add(wait, since);
   }
 
@@ -161,8 +184,8 @@ public final class Installs {
   public void ask(AwaitedChange change, Consumer<Boolean> answer) {
     loop.execute(
         () -> {
-          tiers.follow(log.get());
-          answer.accept(waits.installed(change, 0, new ArrayList<>()));
+          followLog();
+          answer.accept(waits.installed(repeats.mark(change), 0, new ArrayList<>()));
         });
   }
 
@@ -230,7 +253,7 @@ public final class Installs {
       loop.execute(
           () -> {
             reviewDue = false;
-            tiers.follow(log.get());
+            followLog();
             waits.review();
           });
     }
@@ -263,8 +286,17 @@ public final class Installs {
     }
   }
 
-  private void raiseFrontier() {
+  private void followLog() {
     tiers.follow(log.get());
+    long began = historyBegan.getAsLong();
+    boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
+    long passed = Math.max(installedOnLive, ours ? Objects.requireNonNull(recalled).group() : 0);
+    mayHoldLostRules = passed < began;
+    tiers.distrustBefore(passed < began ? began : 0);
+  }
+
+  private void raiseFrontier() {
+    followLog();
     long confirmed = waits.raiseFrontier();
     installedThrough = tiers.anySpoiled() ? 0 : confirmed;
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());

@@ -11,7 +11,9 @@ public record Lack(int tenant, long from, long through) {
   public static final int ANY_TENANT = Integer.MAX_VALUE;
   public static final long OPEN = Long.MAX_VALUE;
 
-  boolean covers(int changed, long group) {
-    return (tenant == changed || tenant == ANY_TENANT) && from <= group && group <= through;
+  boolean covers(int changed, AwaitedChange change) {
+    return (tenant == changed || tenant == ANY_TENANT)
+        && from <= change.group()
+        && change.reachesBackTo(through);
   }
 }

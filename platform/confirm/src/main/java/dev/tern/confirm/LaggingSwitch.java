@@ -82,7 +82,7 @@ public record LaggingSwitch(
     }
     for (int tenant : change.tenants()) {
       for (Lack lack : lacks) {
-        if (lack.covers(tenant, change.group())
+        if (lack.covers(tenant, change)
             && (lack.tenant() == tenant || mayHaveCarried(tenant, lack.through(), departures))) {
           return true;
         }

@@ -21,6 +21,7 @@ import java.util.List;
  * @param forgotAt the last group that dropped a switch, or that the replica loaded. Whoever has not
  *     come this far may still count on a switch that the report leaves out
  * @param chain the hash of the history through the head, or 0 if it is not told
+ * @param whole the group through which it holds no large part that has yet to reach the switches
  * @param held the highest group of this cluster that it has found on a switch beyond its head, or 0
  */
 public record Progress(
@@ -30,11 +31,12 @@ public record Progress(
     Int2LongMap inFlight,
     long forgotAt,
     long chain,
-    long held) {
+    long held,
+    long whole) {
   public static final Progress COLD = new Progress(0, 0, 0, Int2LongMaps.EMPTY_MAP, 0);
 
   public Progress(long cluster, long head, long written, Int2LongMap inFlight, long forgotAt) {
-    this(cluster, head, written, inFlight, forgotAt, 0, 0);
+    this(cluster, head, written, inFlight, forgotAt, 0, 0, head);
   }
 
   /** The group through which every prompt switch has confirmed. */
@@ -67,13 +69,21 @@ public record Progress(
     Wire.writeList(out, doneSince(before.inFlight), (to, tenant) -> Wire.writeVarLong(to, tenant));
     Wire.writeVarLong(out, head - frontier);
     Wire.writeVarLong(out.writeLong(chain), held);
+    Wire.writeVarLong(out, head - whole);
   }
 
   /** Reads the end of such a frame, which releases up to 0.4.0 neither write nor read. */
   Progress withEnd(ByteBuf in) {
     return in.isReadable()
         ? new Progress(
-            cluster, head, written, inFlight, forgotAt, in.readLong(), Wire.readVarLong(in))
+            cluster,
+            head,
+            written,
+            inFlight,
+            forgotAt,
+            in.readLong(),
+            Wire.readVarLong(in),
+            head - Wire.readVarLong(in))
         : this;
   }
 

@@ -334,7 +334,7 @@ public final class ReplicaView {
         return key;
       }
     }
-    return change.group() <= anyThrough ? firstNamed(Lack.ANY_TENANT, test) : NO_SWITCH;
+    return change.reachesBackTo(anyThrough) ? firstNamed(Lack.ANY_TENANT, test) : NO_SWITCH;
   }
 
   private int firstNamed(int tenant, IntPredicate test) {

@@ -148,7 +148,7 @@ final class Tier {
     if (change.switches().length > 0) {
       addMentions(AwaitedChange.SYSTEM_TENANT, found);
     }
-    if (change.group() <= anyThrough) {
+    if (change.reachesBackTo(anyThrough)) {
       addMentions(Lack.ANY_TENANT, found);
     }
     return found;

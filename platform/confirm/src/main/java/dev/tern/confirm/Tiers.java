@@ -64,6 +64,9 @@ final class Tiers {
 
   private int oldestRecent;
 
+  /** The start of a new history that some switch has yet to confirm, or 0. */
+  private long distrustedBefore;
+
   Tiers(News news) {
     this.news = news;
     this.spoiled = new SpoiledTables(this::witnesses, news::ofSwitch);
@@ -88,6 +91,30 @@ final class Tiers {
 
   void follow(Departures known) {
     departures = known;
+  }
+
+  void distrustBefore(long group) {
+    distrustedBefore = group;
+  }
+
+  /**
+   * The switches that hold up a change because they have confirmed nothing of a new history. The
+   * lost one may have put any tenant there.
+   */
+  private Stream<LaggingSwitch> strays(Tier tier, AwaitedChange change) {
+    if (distrustedBefore == 0 || change.tenants().length == 0) {
+      return Stream.empty();
+    }
+    return tier.shards.stream()
+        .flatMap(replicas -> replicas.valid.stream())
+        .flatMap(voice -> voice.view().lagging().stream())
+        .filter(entry -> !entry.deleted() && !confirmed(entry.key(), distrustedBefore));
+  }
+
+  private boolean confirmed(int switchKey, long group) {
+    return tiers.stream()
+        .anyMatch(
+            tier -> tier.owner(switchKey).any(view -> view.confirmedThrough(switchKey) >= group));
   }
 
   AppliedLog log() {
@@ -270,7 +297,12 @@ final class Tiers {
       return new Obstacle(SHARD, tier.count(), tier.owner(heirs.getFirst().heir()).shard.index());
     }
     List<LaggingSwitch> spoiling = spoiling(change);
-    return spoiling.isEmpty() ? null : Obstacle.ofSwitch(spoiling.getFirst().key());
+    if (!spoiling.isEmpty()) {
+      return Obstacle.ofSwitch(spoiling.getFirst().key());
+    }
+    return distrustedBefore == 0
+        ? null
+        : strays(tier, change).findFirst().map(it -> Obstacle.ofSwitch(it.key())).orElse(null);
   }
 
   private @Nullable Obstacle obstacle(Replicas replicas, AwaitedChange change) {
@@ -310,6 +342,7 @@ final class Tiers {
   private Pending pending(Tier tier, AwaitedChange change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
     switches.addAll(spoiling(change));
+    strays(tier, change).forEach(switches::add);
     BitSet undecided = tier.behind(change.group());
     BitSet concerned = tier.concerned(change);
     for (int i = -1; (i = concerned.nextSetBit(i + 1)) >= 0; ) {
@@ -510,7 +543,9 @@ final class Tiers {
         ours(view),
         !view.fresh(),
         view.written(),
-        Math.max(0, view.frontier()));
+        Math.max(0, view.frontier()),
+        view.head(),
+        view.progress().whole());
   }
 
   /**

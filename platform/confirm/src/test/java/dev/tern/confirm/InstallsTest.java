@@ -265,6 +265,28 @@ class InstallsTest {
   }
 
   @Test
+  void aWriteThatChangesNothingWaitsForTheSwitchesThatItsTenantIsStillLeaving() {
+    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    installs.unchanged(8, List.of(7));
+    installs.unchanged(9, List.of(6));
+    assertThat(pending(8, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+    assertThat(pending(9, 7).installed()).isTrue();
+    assertThat(pending(9, 6).installed()).isTrue();
+  }
+
+  @Test
+  void aSwitchThatHasConfirmedNothingOfANewHistoryMayHoldAnyTenant() {
+    installs.historyBeganAt(() -> 8);
+    Replica cold = new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+    assertThat(installs.mayHoldLostRules()).isTrue();
+    cold.lags(3, new Lack(6, 9, Lack.OPEN)).at(9, Map.of());
+    assertThat(pending(9, 7).installed()).isTrue();
+    cold.lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  @Test
   void aReportThatHasDroppedASwitchWaitsForTheLogToSayWhy() {
     var replica = new Replica(0, 1);
     replica.forgotAt = 10;
@@ -292,7 +314,7 @@ class InstallsTest {
   }
 
   private static Progress ofChain(long head, long chain, long held) {
-    return new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(), 0, chain, held);
+    return new Progress(CLUSTER, head, head, new Int2LongOpenHashMap(), 0, chain, held, head);
   }
 
   private List<Divergence> divergencesAt(long commitPoint) {

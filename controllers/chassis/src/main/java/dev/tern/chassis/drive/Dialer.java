@@ -16,6 +16,7 @@ final class Dialer {
 
   private final SwitchControl control;
   private @Nullable Session session;
+  private @Nullable Session earlier;
   private Loop.@Nullable Handle redial;
   private long redialNanos = FIRST_REDIAL_NANOS;
   private String disconnection = CONNECTING;
@@ -33,6 +34,10 @@ final class Dialer {
   void dial() {
     if (!active()) {
       session = control.driver.sessions.open(control.record, control);
+      if (earlier != null) {
+        session.succeed(earlier);
+      }
+      earlier = null;
     }
   }
 
@@ -51,6 +56,7 @@ final class Dialer {
   }
 
   void redial(String reason) {
+    earlier = session;
     session = null;
     disconnection = reason;
     // The key spreads the dials of switches that failed together.

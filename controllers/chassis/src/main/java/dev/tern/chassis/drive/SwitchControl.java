@@ -274,7 +274,7 @@ final class SwitchControl implements Session.Listener {
       if (!trust.wrong()) {
         LOG.warn("something else has written to switch {}", record.name());
       }
-      trust.foundWrong();
+      trust.foundEdited();
     }
     stir();
   }

@@ -26,6 +26,7 @@ final class Trust {
 
   private Level level = Level.BLIND;
   private boolean checking;
+  private boolean edited;
   private boolean overtakenOnce;
 
   boolean wrong() {
@@ -41,7 +42,18 @@ final class Trust {
     return level == Level.CHECKED;
   }
 
+  /** Whether it is wrong because something else was heard writing to it. */
+  boolean edited() {
+    return edited && wrong();
+  }
+
+  void foundEdited() {
+    foundWrong();
+    edited = true;
+  }
+
   void foundWrong() {
+    edited = edited();
     set(Level.WRONG);
   }
 

@@ -39,14 +39,21 @@ public sealed interface Job {
    *
    * @param from null for a switch with no version, which must hold the reservation
    * @param audit whether a table with no difference keeps its version too
+   * @param edited whether something else was heard writing to the table
    */
   record Resync(
       @Nullable Version from,
       @Nullable Reservation reservation,
       Version to,
       List<RuleEdit> fill,
-      boolean audit)
-      implements Job {}
+      boolean audit,
+      boolean edited)
+      implements Job {
+    /** Whether a difference is something else's doing, as far as is known. */
+    boolean repairs() {
+      return audit || edited;
+    }
+  }
 
   /**
    * Reads the whole table and writes nothing. The outcome's difference has all that the fill would
@@ -59,7 +66,7 @@ public sealed interface Job {
    *
    * @param versionTable the rules of the version's table after it
    * @param refusal why the switch refused a bundle, unless just because another writer came first
-   * @param difference what an audit found to differ, whether or not it could write that
+   * @param difference what a repair found to differ, whether or not it could write that
    * @param checked whether the whole table has been read, and is right now
    */
   record Outcome(

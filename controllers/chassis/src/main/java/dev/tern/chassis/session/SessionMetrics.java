@@ -51,7 +51,7 @@ final class SessionMetrics {
 
   static void committed(Job job, int rules) {
     if (job instanceof Job.Resync resync) {
-      (resync.audit() ? REPAIRED : resync.from() == null ? FILLED : RESYNCED).inc();
+      (resync.repairs() ? REPAIRED : resync.from() == null ? FILLED : RESYNCED).inc();
     } else {
       ADVANCED.inc();
     }
