@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +27,7 @@ final class Divergences {
 
   private final Executor loop;
   private final CommitPoint.Source commitPoints;
+  private final LongSupplier historyBegan;
   private final Set<String> logged = new HashSet<>();
   private Consumer<Divergence> listener = _ -> {};
   private int ticks;
@@ -33,7 +35,8 @@ final class Divergences {
   private volatile boolean suspects;
   private volatile long highestHeard;
 
-  Divergences(Executor loop, CommitPoint.Source commitPoints) {
+  Divergences(Executor loop, CommitPoint.Source commitPoints, LongSupplier historyBegan) {
+    this.historyBegan = historyBegan;
     this.loop = loop;
     this.commitPoints = commitPoints;
   }
@@ -86,10 +89,13 @@ final class Divergences {
     }
   }
 
+  /** What lies before a new history is known to be lost, and is no evidence against that one. */
   private void judge(Map<String, Suspicion> byNode, long cluster, CommitPoint point) {
     byNode.forEach(
         (node, found) -> {
-          if (point.cluster() == cluster && (found.forked || found.group > point.group())) {
+          if (point.cluster() == cluster
+              && found.group >= historyBegan.getAsLong()
+              && (found.forked || found.group > point.group())) {
             String witness = found.witness + found.group;
             if (logged.add(node)) {
               LOG.error("{}, but the log ends at group {}", witness, point.group());

@@ -65,7 +65,7 @@ public final class Installs {
     this.loop = loop;
     this.log = log;
     this.seats = new SeatReports(loop);
-    this.divergences = new Divergences(loop, commitPoints);
+    this.divergences = new Divergences(loop, commitPoints, () -> historyBegan.getAsLong());
     this.adoptions = new AdoptionQuestions(loop::nanoTime);
     loop.execute(
         () -> {

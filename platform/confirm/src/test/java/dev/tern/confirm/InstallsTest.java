@@ -347,6 +347,16 @@ class InstallsTest {
   }
 
   @Test
+  void aReplicaOfALostHistoryIsNoEvidenceAgainstTheNewOne() {
+    installs.applied(9, 222);
+    new Replica(0, 1).says(ofChain(9, 111, 0));
+    assertThat(divergencesAt(9)).hasSize(1);
+    installs.historyBeganAt(() -> 1000);
+    log = new AppliedLog(CLUSTER, 1000, List.of());
+    assertThat(divergencesAt(1000)).isEmpty();
+  }
+
+  @Test
   void aReplicaThatIsOnlyAheadOfThisMemberIsNoEvidence() {
     new Replica(0, 1).lags(3).says(ofChain(24, 111, 25));
     assertThat(status().lagging()).extracting(LaggingSwitch::key).containsExactly(3);
