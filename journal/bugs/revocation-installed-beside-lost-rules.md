@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A switch that had not been read counted as lacking only the tenants that the kept state had there. The lost history may have put any there.
 
-**Fix.** Until a switch has confirmed a group of the new history, it holds up every tenant's changes.
+**Fix.** Until a switch has confirmed a group of the new history, it holds up every tenant's changes that cut traffic off, and writes that may repeat one. A first fix held up all changes, which made it impossible to adopt some switches and work on those; `RestoreTest` showed that. `RestoredNumbersTest` now deletes the five switches of its backup that it never starts.
 
 **Test.** `InstallsTest.aSwitchThatHasConfirmedNothingOfANewHistoryMayHoldAnyTenant`, which failed without the fix.
 
-**Cost.** After a restore or recovery, no tenant's change reads as installed until every switch is adopted and back, or deleted. Changes reach the other switches as before.
+**Cost.** After a restore or recovery, no revocation reads as installed until every switch is adopted and back, or deleted. Changes reach the other switches as before.

@@ -12,6 +12,7 @@ import java.util.List;
  * @param answers one for each change
  * @param callers who sent each change
  * @param altered one for each change
+ * @param revoking the places of the changes that cut traffic off, once there is a new history
  * @param records their net effect
  * @param encoded each of {@code records} as bytes
  * @param tokenActs the tokens that were issued or revoked in the same entry
@@ -23,6 +24,7 @@ public record Group(
     List<Result.Accepted> answers,
     List<Access> callers,
     List<Altered> altered,
+    List<Integer> revoking,
     List<ConfigRecord> records,
     List<byte[]> encoded,
     List<TokenAct> tokenActs) {}

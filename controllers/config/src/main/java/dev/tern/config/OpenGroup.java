@@ -34,6 +34,7 @@ final class OpenGroup implements Transaction.Effects {
   private final List<Result.Accepted> answers = new ArrayList<>();
   private final List<Access> callers = new ArrayList<>();
   private final List<Altered> altered = new ArrayList<>();
+  private final List<Integer> revoking = new ArrayList<>(0);
   private final List<TokenAct> tokenActs = new ArrayList<>();
   private final NetEffect effect = new NetEffect();
 
@@ -93,6 +94,9 @@ final class OpenGroup implements Transaction.Effects {
       transaction.commit(this);
       succeed();
       answers.add(transaction.answer());
+      if (state.historyBegan != 0 && transaction.takesAnythingAway()) {
+        revoking.add(altered.size());
+      }
       altered.add(transaction.altered(change.ops()));
     } catch (Refusal refusal) {
       throw new IllegalStateException("a change was refused after it took effect", refusal);
@@ -284,6 +288,7 @@ final class OpenGroup implements Transaction.Effects {
         answers,
         callers,
         altered,
+        revoking,
         records,
         encoded,
         tokenActs);

@@ -320,6 +320,10 @@ final class Transaction {
     return draft != null && draft.after != null && draft.after.revision() != revision;
   }
 
+  boolean takesAnythingAway() {
+    return drafts.all().stream().anyMatch(draft -> !isIdle(draft) && Revocations.takesAway(draft));
+  }
+
   private boolean onlyTakesAway() {
     List<Draft> changed = drafts.all().stream().filter(draft -> !isIdle(draft)).toList();
     return !changed.isEmpty() && changed.stream().allMatch(Revocations::takesAway);

@@ -236,6 +236,7 @@ public final class InputController implements AutoCloseable {
   private static void tellOf(Group group, Installs installs) {
     long number = group.position().group();
     installs.applied(number, group.position().chain());
+    group.revoking().forEach(i -> installs.revoking(number, group.answers().get(i).tenants()));
     for (int i = 0; i < group.answers().size(); i++) {
       if (group.altered().get(i).isNothing(group.changes().get(i).ops().size())) {
         installs.unchanged(number, group.answers().get(i).tenants());

@@ -118,7 +118,7 @@ record InstallWaits(Installs installs, Configuration configuration) {
         .thenApplyAsync(
             leavers -> {
               names.addAll(carriers(catalog, reach, pending::undecided));
-              if (installs.mayHoldLostRules() && !reach.tenants().isEmpty()) {
+              if (installs.meetsLostRules(reach.awaited())) {
                 configuration
                     .switches()
                     .filter(node -> pending.undecided(node.key()))

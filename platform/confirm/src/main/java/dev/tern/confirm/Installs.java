@@ -39,7 +39,7 @@ public final class Installs {
   private final Waits waits = new Waits();
   private final Tiers tiers = waits.tiers;
   private final AwaitedGroups demand = new AwaitedGroups();
-  private final Repeats repeats = new Repeats();
+  private final MarkedTenants repeats = new MarkedTenants();
   private final SeatReports seats;
   private final Divergences divergences;
   private final AdoptionQuestions adoptions;
@@ -48,7 +48,6 @@ public final class Installs {
   private boolean reviewDue;
 
   private LongSupplier historyBegan = () -> 0;
-  private volatile boolean mayHoldLostRules;
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
   private int ticksHeldByAbsent;
@@ -106,14 +105,19 @@ public final class Installs {
     repeats.add(group, tenants);
   }
 
+  /** The same for each change that cuts traffic off, once there is a new history. */
+  public void revoking(long group, List<Integer> tenants) {
+    tiers.revocations.add(group, tenants);
+  }
+
   /** Gives the group with which a new history began, or 0. It is read often, on the loop. */
   public void historyBeganAt(LongSupplier group) {
     loop.execute(() -> historyBegan = group);
   }
 
-  /** Whether some switch may still hold rules of a lost history, and so of any tenant. */
-  public boolean mayHoldLostRules() {
-    return mayHoldLostRules;
+  /** Whether the change must wait for any switch that may still hold rules of a lost history. */
+  public boolean meetsLostRules(AwaitedChange change) {
+    return tiers.meetsLostRules(marked(change));
   }
 
   /** Has the listener told, on the loop, of each witness, again and again while it lasts. */
@@ -161,7 +165,7 @@ public final class Installs {
     loop.execute(
         () -> {
           demand.await(change.group(), since);
-          add(new Waits.Wait(repeats.mark(change), since, timeoutNanos, abandoned, answer), since);
+          add(new Waits.Wait(marked(change), since, timeoutNanos, abandoned, answer), since);
         });
   }
 
@@ -169,10 +173,13 @@ public final class Installs {
   public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
-        () ->
-            add(
-                new Waits.Wait(repeats.mark(change), since, timeoutNanos, () -> false, answer),
-                since));
+        () -> add(new Waits.Wait(marked(change), since, timeoutNanos, () -> false, answer), since));
+  }
+
+  private AwaitedChange marked(AwaitedChange change) {
+    return change.tenants().length > 0 && repeats.count(change) == change.tenants().length
+        ? new AwaitedChange(change.group(), change.tenants(), change.switches(), true)
+        : change;
   }
 
   private void add(Waits.Wait wait, long since) {
@@ -185,7 +192,7 @@ public final class Installs {
     loop.execute(
         () -> {
           followLog();
-          answer.accept(waits.installed(repeats.mark(change), 0, new ArrayList<>()));
+          answer.accept(waits.installed(marked(change), 0, new ArrayList<>()));
         });
   }
 
@@ -291,7 +298,6 @@ public final class Installs {
     long began = historyBegan.getAsLong();
     boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
     long passed = Math.max(installedOnLive, ours ? Objects.requireNonNull(recalled).group() : 0);
-    mayHoldLostRules = passed < began;
     tiers.distrustBefore(passed < began ? began : 0);
   }
 

@@ -50,6 +50,7 @@ final class Tiers {
   private final Map<Integer, Tier> byShardCount = new TreeMap<>();
   private final Collection<Tier> tiers = byShardCount.values();
   final Chains chains = new Chains();
+  final MarkedTenants revocations = new MarkedTenants();
   private final News news;
   private final SpoiledTables spoiled;
   private final IntArrayList toReview = new IntArrayList();
@@ -65,7 +66,7 @@ final class Tiers {
   private int oldestRecent;
 
   /** The start of a new history that some switch has yet to confirm, or 0. */
-  private long distrustedBefore;
+  private volatile long distrustedBefore;
 
   Tiers(News news) {
     this.news = news;
@@ -97,12 +98,17 @@ final class Tiers {
     distrustedBefore = group;
   }
 
+  /** Lost rules may let through what a change cuts off. Any thread may call this. */
+  boolean meetsLostRules(AwaitedChange change) {
+    return distrustedBefore != 0 && (change.repeats() || revocations.count(change) > 0);
+  }
+
   /**
    * The switches that hold up a change because they have confirmed nothing of a new history. The
    * lost one may have put any tenant there.
    */
   private Stream<LaggingSwitch> strays(Tier tier, AwaitedChange change) {
-    if (distrustedBefore == 0 || change.tenants().length == 0) {
+    if (!meetsLostRules(change)) {
       return Stream.empty();
     }
     return tier.shards.stream()

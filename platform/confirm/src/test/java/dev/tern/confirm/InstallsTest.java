@@ -277,9 +277,10 @@ class InstallsTest {
   @Test
   void aSwitchThatHasConfirmedNothingOfANewHistoryMayHoldAnyTenant() {
     installs.historyBeganAt(() -> 8);
+    installs.revoking(9, List.of(7));
     Replica cold = new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
     assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
-    assertThat(installs.mayHoldLostRules()).isTrue();
+    assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
     cold.lags(3, new Lack(6, 9, Lack.OPEN)).at(9, Map.of());
     assertThat(pending(9, 7).installed()).isTrue();
     cold.lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());

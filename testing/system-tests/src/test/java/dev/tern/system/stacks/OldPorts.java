@@ -47,6 +47,10 @@ abstract class OldPorts {
       ops.add("{'op':'patch','kind':'switch','name':'hv-%d',%s}".formatted(number, fields));
     }
     ops.add("{'op':'delete','kind':'port','tenant':'shop','name':'db-1'}");
+    // After a restore, a switch that never returns would hold up every revocation.
+    for (int number = Rack.SWITCHES.size(); fromBackup && number < SWITCHES_IN_BACKUP; number++) {
+      ops.add("{'op':'delete','kind':'switch','name':'hv-%d'}".formatted(number));
+    }
 
     site.killControllers();
     Node input = site.cluster().local().node("input-0");
