@@ -192,6 +192,13 @@ class DataFolderTest {
   }
 
   @Test
+  void aFlippedBitInTheLastRecordIsDamageInAFolderThatHasNoMark() throws IOException {
+    Files.delete(data.resolve("log/end"));
+    flip(segments().getLast(), 90);
+    assertThatThrownBy(() -> open(true)).hasMessageContaining("entry 10 cannot be read");
+  }
+
+  @Test
   void aLogThatWasEmptiedOrCutOnPurposeIsNotDamaged() throws IOException {
     try (var folder = open(true)) {
       folder.dropAfter(3);
