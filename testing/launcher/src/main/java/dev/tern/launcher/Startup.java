@@ -9,11 +9,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
 
 /** Brings a local cluster up, new or resumed. If that fails, what it started is stopped again. */
 public final class Startup {
   private static final Duration INSTALL_LIMIT = Duration.ofMinutes(3);
+
+  /** The status's reasons that pass by themselves. It also lists filled switches, for a remark. */
+  private static final Pattern UNFILLED =
+      Pattern.compile(
+          "unknown|not connected|not answering|empty|being filled|catching up|its table");
 
   private Startup() {}
 
@@ -119,7 +125,13 @@ public final class Startup {
     Set<String> names = started.stream().map(Node::name).collect(toSet());
     if (!Waiting.until(
         INSTALL_LIMIT,
-        () -> lagging(client.get("/v1/status"), false).stream().noneMatch(names::contains))) {
+        () ->
+            client
+                .get("/v1/status")
+                .path("lagging_switches")
+                .valueStream()
+                .filter(each -> UNFILLED.matcher(each.path("reason").asString()).lookingAt())
+                .noneMatch(each -> names.contains(each.path("name").asString())))) {
       throw new IllegalStateException("the switches were not filled: " + client.get("/v1/status"));
     }
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.OpenVSwitch;
 import dev.tern.launcher.Processes;
 import dev.tern.launcher.Role;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Pause;
 import java.io.IOException;
@@ -33,6 +35,24 @@ class LocalProceduresTest {
           assertThat(Files.readAllLines(log).getLast()).doesNotContain("\"boot\"");
         }
       }
+    }
+  }
+
+  @Test
+  void upDoesNotWaitForARemarkOnAFilledSwitchToGo() {
+    try (var cluster = TestCluster.start(dir, 0, "--ovs=1", "--inputs=1")) {
+      new OpenVSwitch(cluster.local().node("hv-0"))
+          .vsctl(
+              List.of(
+                  "add-port br-int g2 -- set interface g2 type=geneve options:remote_ip=100.64.0.77"
+                      .split(" ")));
+      cluster.cli("down").ok();
+      cluster.cli("up").ok();
+      assertThat(
+              Waiting.until(
+                  Duration.ofSeconds(30),
+                  () -> !cluster.client().get("/v1/status").path("lagging_switches").isEmpty()))
+          .isTrue();
     }
   }
 
