@@ -31,25 +31,44 @@ public final class Upgrade {
       Resize.startTier(cluster, chaos, spec, Resize.newTier(cluster, spec));
       Takeover.awaitWritten(client, laggingBefore, new ProgressNotes(progress));
       Resize.finish(cluster, chaos, oldTier);
+      attachAgain(cluster); // Now that the rules are this release's, the guard of 0.3.0 can go.
     }
   }
 
-  /** A switch, or its agent, knows only what its own release uses. It starts again empty. */
+  /**
+   * A simulated switch knows only what its own release uses, so it starts again empty. So does a
+   * paused one. Open vSwitch otherwise keeps running, and gets this release's agent.
+   */
   private static void renewSwitches(
       LocalCluster cluster, Chaos chaos, TernClient client, Consumer<String> progress) {
     UnaryOperator<Node> renewed = cluster.layout().renewal();
     List<Node> outdated =
         Processes.running(cluster.nodes(Role.SWITCH)).stream()
             .filter(node -> !renewed.apply(node).equals(node))
+            .filter(node -> !attachable(node))
             .toList();
     Processes.stop(outdated);
     cluster.update(manifest -> manifest.withNodes(manifest.nodes().stream().map(renewed).toList()));
+    attachAgain(cluster);
     if (!outdated.isEmpty()) {
       Set<String> laggingBefore = Takeover.lagging(client);
       outdated.forEach(node -> laggingBefore.remove(node.name()));
       chaos.note("restart", outdated);
       cluster.start(outdated.stream().map(renewed).toList());
       Takeover.awaitWritten(client, laggingBefore, new ProgressNotes(progress));
+    }
+  }
+
+  private static boolean attachable(Node running) {
+    return OpenVSwitch.is(running) && !Processes.paused(running);
+  }
+
+  private static void attachAgain(LocalCluster cluster) {
+    for (Node node : Processes.running(cluster.nodes(Role.SWITCH))) {
+      if (attachable(node)) {
+        var words = node.command().stream().takeWhile(word -> !word.startsWith("--")).toList();
+        Shell.run(Shell.quote(words) + " renew");
+      }
     }
   }
 }
