@@ -24,7 +24,7 @@ import java.util.List;
  */
 final class SharedAddresses {
   private static final long PREFIX_MASK = 0xffff_0000_0000L;
-  private static final long SHARED_PREFIX = 0x0e74_0000_0000L;
+  private static final long SHARED_PREFIX = Question.SHARED_MACS;
   private static final long SLOT_PREFIX = Packets.TO_A_SLOT.value(ETH_DST);
   private static final Slice SLOT_BYTE = ETH_DST.slice(Integer.SIZE, Byte.SIZE);
   private static final long VRRP_MAC = 0x0100_5e00_0012L;

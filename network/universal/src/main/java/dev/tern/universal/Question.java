@@ -27,6 +27,12 @@ public enum Question {
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;
 
+  /** Sends a frame to wherever its MAC is in its {@link #NETWORK}. */
+  public static final int LOCATE = 20;
+
+  /** With a shared address added, the MAC whose frames are copied to each port that lists it. */
+  public static final long SHARED_MACS = 0x0e74_0000_0000L;
+
   /** Has one rule for each outside address of the switch, which loads {@link #MAC}. */
   public static final int OUTSIDE = 60;
 
@@ -42,6 +48,7 @@ public enum Question {
   /** The agent's. Sets {@link #HUSHED} for an {@link #ASKER} that asks too often. */
   public static final int QUIET = 245;
 
+  public static final Slice NETWORK = MatchField.REG0.all();
   public static final Slice CODE = MatchField.REG9.slice(8, 4);
   public static final Slice HUSHED = MatchField.REG9.slice(3, 1);
   public static final Slice ASKER = MatchField.REG3.slice(16, 16);

@@ -15,8 +15,13 @@ final class DhcpServer {
    */
   private static final int LEASE_SECONDS = 600;
 
-  private static final int RENEW_SECONDS = 30;
-  private static final int REBIND_SECONDS = 40;
+  private static final int RENEW_SECONDS = 15;
+
+  /**
+   * After a move only a broadcast reaches the server, and dhclient sends none before its next
+   * retry, which may be 22 s after this.
+   */
+  private static final int REBIND_SECONDS = 16;
 
   /** That of every gateway. */
   private static final long SERVER_MAC = 0x0274_7200_0000L;

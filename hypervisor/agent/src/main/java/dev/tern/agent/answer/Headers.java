@@ -15,8 +15,11 @@ final class Headers {
   static final int IP_PROTOCOL = IP + 9;
   static final int IP_SOURCE = IP + 12;
   static final int IP_DESTINATION = IP + 16;
+  static final int ARP_OPERATION = 20;
   static final int ARP_SENDER_MAC = 22;
   static final int ARP_SENDER_IP = 28;
+  static final int ARP_TARGET_MAC = 32;
+  static final int ARP_TARGET_IP = 38;
 
   private static final int TTL = 64;
 
@@ -38,8 +41,12 @@ final class Headers {
   }
 
   static byte[] arpRequest(long to, long mac, int ip, int target) {
-    ByteBuf out = ethernet(to, mac, 0x0806).writeLong(0x0001_0800_0604_0001L);
-    writeMac(out, mac).writeInt(ip).writeZero(6).writeInt(target);
+    return arp(to, 1, mac, ip, 0, target);
+  }
+
+  static byte[] arp(long to, int operation, long mac, int ip, long targetMac, int target) {
+    ByteBuf out = ethernet(to, mac, 0x0806).writeLong(0x0001_0800_0604_0000L | operation);
+    writeMac(writeMac(out, mac).writeInt(ip), targetMac).writeInt(target);
     return ByteBufUtil.getBytes(out.writeZero(18));
   }
 

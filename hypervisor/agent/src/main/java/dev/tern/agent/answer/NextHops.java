@@ -10,8 +10,10 @@ import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
@@ -61,6 +63,16 @@ final class NextHops {
 
   boolean busy() {
     return !wanted.isEmpty() || !known.isEmpty();
+  }
+
+  /**
+   * Removes the rules that an earlier agent learned, or that were put back after a restart. Nobody
+   * would ask for those hosts again.
+   */
+  void tableHas(List<EncodedRule> rules) {
+    Set<EncodedRule> own = new HashSet<>();
+    known.forEach((key, neighbour) -> own.add(key.rule(neighbour.mac)));
+    rules.stream().filter(rule -> !own.contains(rule)).forEach(out::remove);
   }
 
   void wanted(PacketIn packet, long now) {

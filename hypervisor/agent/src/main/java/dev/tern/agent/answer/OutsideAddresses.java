@@ -1,22 +1,23 @@
 package dev.tern.agent.answer;
 
 import dev.tern.openflow.Action;
-import dev.tern.openflow.Messages;
-import dev.tern.openflow.Reply;
+import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
-import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The outside addresses that this switch is the gateway for. Each that comes is announced on its
- * uplink, so that the physical network learns where its MAC now is.
+ * uplink, so that the physical network learns where its MAC now is. Each that leaves is asked for.
+ * This switch may have spoken for it after it had moved, as one does that wakes from a pause, and
+ * the present gateway's answer sets the physical network right.
  */
 final class OutsideAddresses {
   /** An address on the uplink with this mark. */
@@ -26,28 +27,20 @@ final class OutsideAddresses {
     }
   }
 
-  private static final int XID = 2;
-  private static final int ANNOUNCEMENTS = 3;
+  private static final int CALLS = 3;
   private static final long APART_MILLIS = 500;
 
-  private final ByteBuf link;
+  /** Turns an address's MAC into one that is no address's. */
+  private static final long ASKER_BIT = 1L << 44;
+
   private final Outbox out;
-  private final Map<Address, Integer> toAnnounce = new HashMap<>();
+  private final Map<Address, Integer> callsLeft = new HashMap<>();
   private Set<Address> held = Set.of();
   private Map<Long, Address> byUplink = Map.of();
+  private long calledAt;
 
-  /** Null unless the table is being read. */
-  private @Nullable Set<Address> reading;
-
-  private boolean outdated;
-  private boolean unmonitored;
-  private long announcedAt;
-
-  OutsideAddresses(ByteBuf link, Outbox out) {
-    this.link = link;
+  OutsideAddresses(Outbox out) {
     this.out = out;
-    Messages.monitorTable(link, XID, Question.OUTSIDE);
-    read();
   }
 
   /** Any one of those on an uplink. */
@@ -56,62 +49,43 @@ final class OutsideAddresses {
   }
 
   boolean busy() {
-    return unmonitored || outdated || !toAnnounce.isEmpty();
+    return !callsLeft.isEmpty();
   }
 
-  void handle(Reply reply, long now) {
-    switch (reply) {
-      case Reply.Edits _ -> outdated = true;
-      case Reply.Failure _ -> unmonitored = true;
-      case Reply.Flows part when reading != null -> {
-        part.rules().stream()
+  void tick(long now) {
+    if (Math.abs(now - calledAt) >= APART_MILLIS) {
+      calledAt = now;
+      callsLeft.keySet().forEach(this::call);
+      callsLeft.replaceAll((_, left) -> left - 1);
+      callsLeft.values().removeIf(left -> left == 0);
+    }
+  }
+
+  void tableHas(List<EncodedRule> rules, long now) {
+    Set<Address> before = held;
+    held =
+        rules.stream()
             .flatMap(rule -> rule.decode().stream())
             .flatMap(OutsideAddresses::given)
-            .forEach(reading::add);
-        if (!part.more()) {
-          take(reading, now);
-          reading = null;
-        }
-      }
-      default -> {}
-    }
-  }
-
-  /** Reading waits for this, so a stream of edits costs the switch only a few dumps a second. */
-  void tick(long now) {
-    if ((outdated || unmonitored) && reading == null) {
-      read();
-    }
-    if (Math.abs(now - announcedAt) >= APART_MILLIS) {
-      announcedAt = now;
-      toAnnounce.keySet().forEach(this::announce);
-      toAnnounce.replaceAll((_, left) -> left - 1);
-      toAnnounce.values().removeIf(left -> left == 0);
-    }
-  }
-
-  private void read() {
-    outdated = false;
-    reading = new HashSet<>();
-    Messages.dumpFlows(link, XID, Question.OUTSIDE);
-  }
-
-  private void take(Set<Address> addresses, long now) {
-    toAnnounce.keySet().retainAll(addresses);
+            .collect(Collectors.toSet());
     byUplink = new HashMap<>();
-    for (Address address : addresses) {
-      byUplink.put(address.mark, address);
-      if (!held.contains(address)) {
-        announce(address);
-        announcedAt = toAnnounce.isEmpty() ? now : announcedAt;
-        toAnnounce.put(address, ANNOUNCEMENTS - 1);
+    held.forEach(address -> byUplink.put(address.mark, address));
+    for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {
+      if (before.contains(address) != held.contains(address)) {
+        call(address);
+        calledAt = callsLeft.isEmpty() ? now : calledAt;
+        callsLeft.put(address, CALLS - 1);
       }
     }
-    held = addresses;
   }
 
-  private void announce(Address address) {
-    out.toInterface(address.mark, address.ask(Headers.BROADCAST, address.ip));
+  /** The question has no sender's address, so no ARP cache learns from it. */
+  private void call(Address address) {
+    out.toInterface(
+        address.mark,
+        held.contains(address)
+            ? address.ask(Headers.BROADCAST, address.ip)
+            : Headers.arpRequest(Headers.BROADCAST, address.mac ^ ASKER_BIT, 0, address.ip));
   }
 
   private static Stream<Address> given(Rule rule) {

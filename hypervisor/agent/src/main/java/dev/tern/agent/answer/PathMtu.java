@@ -23,7 +23,9 @@ final class PathMtu {
     ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
     int mtu = (int) packet.get(Question.MTU);
     int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
-    if ((flags & DONT_FRAGMENT) == 0) {
+    if (frame.getUnsignedShort(Headers.IP_LENGTH) <= mtu) {
+      out.resume(packet, Question.TOO_LARGE, packet.frame()); // It goes with its datagram's others.
+    } else if ((flags & DONT_FRAGMENT) == 0) {
       fragments(frame, mtu).forEach(each -> out.resume(packet, Question.TOO_LARGE, each));
     } else if ((flags & OFFSET) == 0) {
       out.resume(packet, Question.ERROR, error(frame, mtu));
@@ -43,14 +45,18 @@ final class PathMtu {
         icmp);
   }
 
-  /** They are of about one size, since Open vSwitch drops a small one that is not the last. */
-  private static List<byte[]> fragments(ByteBuf frame, int mtu) {
+  /**
+   * Open vSwitch drops a small one that is not its datagram's last. So the end of a datagram is cut
+   * into full pieces and a rest, and any other part into pieces of about one size.
+   */
+  static List<byte[]> fragments(ByteBuf frame, int mtu) {
     int start = Headers.payload(frame);
     int header = start - Headers.IP;
     int bytes = frame.getUnsignedShort(Headers.IP_LENGTH) - header;
     int flags = frame.getUnsignedShort(Headers.IP_FRAGMENT);
-    int count = Math.max(1, Math.ceilDiv(bytes, (mtu - header) / UNIT * UNIT));
-    int each = UNIT * Math.ceilDiv(bytes, count * UNIT);
+    int most = (mtu - header) / UNIT * UNIT;
+    int count = Math.max(1, Math.ceilDiv(bytes, most));
+    int each = (flags & MORE_FRAGMENTS) == 0 ? most : UNIT * Math.ceilDiv(bytes, count * UNIT);
     List<byte[]> fragments = new ArrayList<>(count);
     for (int from = 0; from < bytes; from += each) {
       int length = Math.min(each, bytes - from);

@@ -4,17 +4,12 @@ import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.node.Pause;
 import dev.tern.openflow.Action;
-import dev.tern.openflow.EncodedRule;
-import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
-import dev.tern.openflow.Messages;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Reply;
-import dev.tern.openflow.Rule;
 import dev.tern.universal.Lease;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +27,7 @@ public final class Responder implements Runnable {
   private static final long IDLE_MILLIS = 60_000;
 
   private final LocalSwitch ovs;
+  private final Sharers sharers = new Sharers(System::currentTimeMillis);
 
   public Responder(LocalSwitch ovs) {
     this.ovs = ovs;
@@ -41,49 +37,67 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out()).serve(link);
+        new Session(link.out(), sharers).serve(link);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
     }
   }
 
-  /** All that is known ends with the connection, since the switch may have restarted. */
+  /** What is known of uplinks ends with the connection, since the switch may have restarted. */
   static final class Session {
     private final Outbox out;
     private final Allowances allowances;
     private final OutsideAddresses addresses;
     private final NextHops neighbours;
+    private final Sharers sharers;
+    private final List<TableWatch> tables;
 
-    Session(ByteBuf unsent) {
+    Session(ByteBuf unsent, Sharers sharers) {
+      this.sharers = sharers;
       out = new Outbox(unsent);
       allowances = new Allowances(out);
-      addresses = new OutsideAddresses(unsent, out);
+      addresses = new OutsideAddresses(out);
       neighbours = new NextHops(out, addresses);
+      tables =
+          List.of(
+              new TableWatch(unsent, Question.OUTSIDE, addresses::tableHas),
+              new TableWatch(unsent, Question.NEIGHBOURS, (rules, _) -> neighbours.tableHas(rules)),
+              new TableWatch(
+                  unsent, Question.STANDBY, (rules, now) -> sharers.tableHas(rules, now, out)));
+    }
+
+    private static long now() {
+      return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+
+    private boolean busy() {
+      return addresses.busy()
+          || neighbours.busy()
+          || sharers.busy()
+          || tables.stream().anyMatch(TableWatch::busy);
     }
 
     void serve(SwitchLink link) throws IOException {
       PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
-      // What an earlier agent learned may have changed unheard since.
-      Messages.dumpFlows(link.out(), Outbox.XID, Question.NEIGHBOURS);
-      Messages.dumpFlows(link.out(), Outbox.XID, Question.STANDBY);
+      sharers.connected(now());
       long tickedAt = 0;
       while (true) {
-        Reply reply =
-            link.receive(addresses.busy() || neighbours.busy() ? BUSY_MILLIS : IDLE_MILLIS);
-        long now = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+        Reply reply = link.receive(busy() ? BUSY_MILLIS : IDLE_MILLIS);
+        long now = now();
         switch (reply) {
           case PacketIn packet -> answer(packet, now);
-          case Reply.Flows part when part.xid() == Outbox.XID -> part.rules().forEach(out::remove);
           case Reply.Failure failure when failure.xid() == Outbox.XID ->
               LOG.warn("the switch refuses an answer: {}", failure.error());
           case null -> {}
-          default -> addresses.handle(reply, now);
+          default -> tables.forEach(table -> table.handle(reply, now));
         }
         if (Math.abs(now - tickedAt) >= BUSY_MILLIS) {
           tickedAt = now;
+          tables.forEach(TableWatch::tick);
           addresses.tick(now);
           neighbours.tick(now);
+          sharers.tick(now, out);
         }
       }
     }
@@ -100,7 +114,7 @@ public final class Responder implements Runnable {
         }
         switch (question) {
           case DHCP -> answerDhcp(packet);
-          case ANNOUNCED -> noteAnnouncement(packet);
+          case ANNOUNCED -> sharers.heard(packet, now, out);
           case NEIGHBOUR_WANTED -> neighbours.wanted(packet, now);
           case NEIGHBOUR_FOUND -> neighbours.found(packet, now);
           case TOO_LARGE -> PathMtu.answer(packet, out);
@@ -119,24 +133,6 @@ public final class Responder implements Runnable {
               packet.frame(), Lease.decode(packet.note()), (int) packet.get(Question.MTU));
       if (reply != null) {
         out.send(List.of(Action.output((int) packet.fields().value(MatchField.IN_PORT))), reply);
-      }
-    }
-
-    /**
-     * The frame comes from the announcing port's MAC, and the register has the listening port's.
-     */
-    private void noteAnnouncement(PacketIn packet) {
-      ByteBuf frame = Unpooled.wrappedBuffer(packet.frame());
-      Match slot =
-          Match.ANY
-              .with(Question.OWNER, packet.get(Question.OWNER))
-              .with(MatchField.ETH_DST, Headers.mac(frame, 0));
-      EncodedRule standby =
-          Rule.of(Question.STANDBY, 0, slot, Action.set(Question.HUSHED, 1)).encode();
-      if (Headers.mac(frame, Headers.SOURCE_MAC) == packet.get(Question.MAC)) {
-        out.remove(standby);
-      } else {
-        out.add(standby.expiring(Character.MAX_VALUE, 0));
       }
     }
   }

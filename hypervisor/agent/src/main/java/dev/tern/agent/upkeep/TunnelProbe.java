@@ -20,6 +20,7 @@ import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.universal.AgentReport;
 import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
 import dev.tern.universal.Seat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -47,9 +48,6 @@ public final class TunnelProbe implements Runnable {
 
   /** The end of the source MAC says who was asked. */
   private static final int PEER_AT = 8;
-
-  /** The table whose rules say where each port is. */
-  private static final int LOCATE = 20;
 
   private static final Duration ROUND = Duration.ofSeconds(3);
   private static final Duration ROUND_IN_DOUBT = Duration.ofSeconds(1);
@@ -147,7 +145,7 @@ public final class TunnelProbe implements Runnable {
 
   /** Reads who the peers are, and returns how many rules that took. */
   private static long list(SwitchLink link, TunnelPeers peers) throws IOException {
-    Messages.barrier(Messages.dumpFlows(link.out(), XID, LOCATE), XID);
+    Messages.barrier(Messages.dumpFlows(link.out(), XID, Question.LOCATE), XID);
     Set<Integer> listed = new HashSet<>();
     long rules = 0;
     for (Reply reply = null;

@@ -17,7 +17,7 @@ class ResponderTest {
   private static final byte[] LEASE = new Lease(2, 24, 1, true, List.of(), List.of()).encode();
 
   private final ByteBuf out = Unpooled.buffer();
-  private final Responder.Session session = new Responder.Session(out);
+  private final Responder.Session session = new Responder.Session(out, new Sharers(() -> 0));
   private long now;
 
   @Test

@@ -1,0 +1,69 @@
+package dev.tern.agent.answer;
+
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.FlowEvent;
+import dev.tern.openflow.Messages;
+import dev.tern.openflow.Reply;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one table of the switch, and again whenever another connection has edited it. */
+final class TableWatch {
+  private final ByteBuf link;
+  private final int table;
+  private final ObjLongConsumer<List<EncodedRule>> listener;
+
+  /** Null unless the table is being read. */
+  private @Nullable List<EncodedRule> reading;
+
+  private boolean outdated;
+  private boolean unmonitored;
+
+  /** The listener gets the rules and the time. Requests have the table's number as their xid. */
+  TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
+    this.link = link;
+    this.table = table;
+    this.listener = listener;
+    Messages.monitorTable(link, table, table);
+    read();
+  }
+
+  boolean busy() {
+    return unmonitored || outdated;
+  }
+
+  void handle(Reply reply, long now) {
+    switch (reply) {
+      case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(this::concerns);
+      case Reply.Failure failure -> unmonitored |= failure.xid() == table;
+      case Reply.Flows part when part.xid() == table && reading != null -> {
+        reading.addAll(part.rules());
+        if (!part.more()) {
+          listener.accept(reading, now);
+          reading = null;
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private boolean concerns(FlowEvent event) {
+    return event.table() == table || event.kind() == FlowEvent.Kind.RESUMED;
+  }
+
+  /** Reading waits for this, so a stream of edits costs the switch only a few dumps a second. */
+  void tick() {
+    if (busy() && reading == null) {
+      read();
+    }
+  }
+
+  private void read() {
+    outdated = false;
+    reading = new ArrayList<>();
+    Messages.dumpFlows(link, table, table);
+  }
+}

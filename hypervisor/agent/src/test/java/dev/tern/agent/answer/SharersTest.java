@@ -1,0 +1,136 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.openflow.Match;
+import dev.tern.openflow.PacketIn;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Three agents, each with one port of the address, whose frames arrive in any order. */
+class SharersTest {
+  private static final int IP = 0x0a00_0164;
+  private static final long SLOTS = 0x0e80_0000_0000L;
+  private static final int PACKET_OUT = 13;
+  private static final int FLOW_MOD = 14;
+  private static final int FRAME_BYTES = 60;
+
+  private final Random random = new Random(1);
+  private final List<Host> hosts =
+      List.of(new Host(1, 0), new Host(2, 60_000), new Host(3, -60_000));
+  private long now = 1_000_000;
+
+  private final class Host {
+    final int number;
+    final Sharers sharers;
+    final Outbox out = new Outbox(Unpooled.buffer());
+    final List<Queue<byte[]>> bySender =
+        List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
+    boolean standsBy;
+
+    Host(int number, long skew) {
+      this.number = number;
+      sharers = new Sharers(() -> now + skew);
+    }
+
+    void announce() {
+      send(Headers.arpRequest(Question.SHARED_MACS | IP, number, IP, IP));
+    }
+
+    void send(byte[] frame) {
+      long to = Headers.mac(Unpooled.wrappedBuffer(frame), 0);
+      for (Host host : hosts) {
+        long slot = SLOTS | (long) host.number << 32 | IP;
+        if (to == slot || to == (Question.SHARED_MACS | IP)) {
+          byte[] copy = frame.clone();
+          Unpooled.wrappedBuffer(copy).setShort(0, (int) (slot >> 32));
+          host.bySender.get(number - 1).add(copy);
+        }
+      }
+    }
+
+    void hear(byte[] frame) {
+      Match fields = Match.ANY.with(Question.OWNER, number).with(Question.MAC, number);
+      sharers.heard(new PacketIn(0, frame, fields, new byte[1]), now, out);
+      obey();
+    }
+
+    /** Plays the switch. A rule that is added with an instruction hushes the port. */
+    void obey() {
+      for (ByteBuf bytes = out.bytes(); bytes.isReadable(); ) {
+        ByteBuf message = bytes.readSlice(bytes.getUnsignedShort(bytes.readerIndex() + 2));
+        int length = message.writerIndex();
+        if (message.getByte(1) == PACKET_OUT) {
+          send(ByteBufUtil.getBytes(message, length - FRAME_BYTES, FRAME_BYTES));
+        } else if (message.getByte(1) == FLOW_MOD) {
+          standsBy = length > 48 + ((message.getUnsignedShort(50) + 7) & ~7) + 8;
+        }
+      }
+    }
+  }
+
+  private void deliver() {
+    while (hosts.stream().flatMap(host -> host.bySender.stream()).anyMatch(q -> !q.isEmpty())) {
+      Host host = hosts.get(random.nextInt(3));
+      byte[] frame = host.bySender.get(random.nextInt(3)).poll();
+      if (frame != null) {
+        host.hear(frame);
+      }
+    }
+  }
+
+  private void pass(int seconds, List<Host> awake) {
+    for (int i = 0; i < seconds; i++) {
+      now += 1000;
+      for (Host host : awake) {
+        host.sharers.tick(now, host.out);
+        host.obey();
+      }
+      deliver();
+    }
+  }
+
+  private List<Host> receivers() {
+    return hosts.stream().filter(host -> !host.standsBy).toList();
+  }
+
+  @Test
+  void announcementsThatCrossLeaveOneOfTheirPortsWithTheAddress() {
+    for (int round = 0; round < 300; round++) {
+      List<Host> both = List.of(hosts.get(round % 3), hosts.get((round + 1) % 3));
+      both.forEach(Host::announce);
+      deliver();
+      assertThat(receivers()).hasSize(1).isSubsetOf(both);
+      List<Host> owner = receivers();
+      pass(7, hosts);
+      assertThat(receivers()).isEqualTo(owner);
+    }
+  }
+
+  @Test
+  void theLastAnnouncementWinsWhateverTheClocksSay() {
+    for (int round = 0; round < 300; round++) {
+      Host last = hosts.get(random.nextInt(3));
+      last.announce();
+      deliver();
+      assertThat(receivers()).containsExactly(last);
+      pass(random.nextInt(3), hosts);
+      assertThat(receivers()).containsExactly(last);
+    }
+  }
+
+  @Test
+  void nobodyStandsByForAClaimThatHasEnded() {
+    hosts.getFirst().announce();
+    deliver();
+    pass(7, hosts.subList(1, 3));
+    assertThat(receivers()).isEqualTo(hosts);
+  }
+}
