@@ -67,9 +67,8 @@ def quoted(host):
 
 @story
 def up_first(host):
-    """The same, but the new tap is set up before it is labelled, once the switch has missed the old one."""
-    return none_crossed([replace(host, *host.running(), 0.25 * host.slowness, up_first=True)
-                         for _ in range(args.trials)])
+    """The same, but the new tap is set up before it is labelled, 250 ms after the old one went."""
+    return none_crossed([replace(host, *host.running(), 0.25, up_first=True) for _ in range(args.trials)])
 
 
 @story

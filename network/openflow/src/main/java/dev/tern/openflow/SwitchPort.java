@@ -9,8 +9,8 @@ import io.netty.buffer.ByteBuf;
  * An interface as OpenFlow describes it, and the messages about interfaces.
  *
  * @param shortName the first 15 bytes of its name
- * @param muted whether the switch neither takes packets from it nor sends it any. That lasts until
- *     it gets another number, or the switch restarts
+ * @param muted whether the switch takes no packets from it, or sends it none. That lasts until it
+ *     gets another number, or the switch restarts
  * @param down whether its device is set down
  */
 public record SwitchPort(int number, String shortName, long mac, boolean muted, boolean down) {
@@ -62,7 +62,7 @@ public record SwitchPort(int number, String shortName, long mac, boolean muted, 
     long mac = in.skipBytes(2).readLong() >>> 16;
     String name = in.readCharSequence(NAME_BYTES, ISO_8859_1).toString().split("\0", 2)[0];
     int config = in.readInt();
-    boolean muted = (config & NO_RECEIVE_AND_NO_FORWARD) == NO_RECEIVE_AND_NO_FORWARD;
+    boolean muted = (config & NO_RECEIVE_AND_NO_FORWARD) != 0;
     in.skipBytes(4 + length - FIXED_BYTES);
     return new SwitchPort(number, name, mac, muted, (config & DOWN) != 0);
   }

@@ -58,9 +58,13 @@ public final class InterfaceMap {
           : null;
     }
 
-    /** Whether the port at its number is still its interface. A vanished device's MAC is 0. */
+    /**
+     * Whether the port at its number is still its interface, and carries packets. A vanished
+     * device's MAC is 0.
+     */
     public boolean fits(@Nullable SwitchPort port) {
       return port != null
+          && !port.muted()
           && (device == named(port) || (device != 0 && device == port.mac() && !port.down()));
     }
 

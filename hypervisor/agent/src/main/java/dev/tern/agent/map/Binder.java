@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +34,9 @@ public final class Binder implements Runnable {
   private final Complaints complaints;
   private final Set<EncodedRule> standing;
   private final Runnable alive;
-  private final Mapper mapper = new Mapper();
+  private final Notes notes;
+  private final NoFlooding noFlooding;
+  private final Mapper mapper;
   private final CachedVerdicts verdicts = new CachedVerdicts();
 
   private volatile @Nullable SwitchLink link;
@@ -57,6 +60,9 @@ public final class Binder implements Runnable {
     this.database = database;
     this.complaints = complaints;
     this.alive = alive;
+    this.noFlooding = new NoFlooding(ovs);
+    this.notes = new Notes(ovs.ownFile("guests"));
+    this.mapper = new Mapper(notes.lines());
     database.onNews(this::wake);
     complaints.onChange(this::wake);
   }
@@ -103,6 +109,7 @@ public final class Binder implements Runnable {
         Database.Reading reading = database.reading();
         if (news) {
           look(view, reading, reopener);
+          noFlooding.flag(view.takeNewcomers());
         }
       }
       alive.run();
@@ -120,18 +127,15 @@ public final class Binder implements Runnable {
     Set<Entry> held = view.entries();
     Set<Entry> entries = new HashSet<>(held);
     entries.removeIf(entry -> !entry.fits(view.ports().get(entry.number())));
+    IntPredicate readSince = number -> reading != null && view.ticket(number) <= reading.ticket();
     if (reading != null) {
-      entries =
-          mapper.entries(
-              reading.bridge().interfaces(),
-              view.ports(),
-              number -> view.ticket(number) <= reading.ticket(),
-              entries);
+      entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
     entries.forEach(entry -> rules.addAll(entry.rules()));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     view.write(rules);
+    notes.keep(mapper.memory());
     for (Entry entry : entries) {
       SwitchPort port = view.ports().get(entry.number());
       if (port != null && !held.contains(entry)) {
@@ -141,7 +145,7 @@ public final class Binder implements Runnable {
     view.unmuteSeats();
     verdicts.mapped(entries, view.ports());
     if (reading != null) {
-      reopener.look(reading.bridge(), view.ports());
+      reopener.look(reading.bridge(), view.ports(), readSince);
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Decides which interface has which label.
@@ -21,10 +22,20 @@ import java.util.function.IntPredicate;
  * that was read after that.
  */
 final class Mapper {
-  /** The rows whose device has been seen to be the tap that libvirt made for their guest. */
-  private Set<Guest> ownTaps = Set.of();
+  /**
+   * What neither the switch nor its database says. A line names a row whose device has been seen to
+   * be the tap that libvirt made for its guest, or one that was the last to hold its label.
+   */
+  private Set<String> memory;
 
-  private record Guest(String row, long mark, String mac) {}
+  /** Starts with an earlier one's {@link #memory}. */
+  Mapper(Set<String> memory) {
+    this.memory = memory;
+  }
+
+  Set<String> memory() {
+    return memory;
+  }
 
   /**
    * Works out the whole map.
@@ -37,14 +48,14 @@ final class Mapper {
       Map<Integer, SwitchPort> ports,
       IntPredicate readSince,
       Set<Entry> held) {
-    Map<Long, Entry> byMark = new HashMap<>();
-    Set<Guest> stillOwn = new HashSet<>();
+    Map<Long, Map.Entry<Interface, Entry>> byMark = new HashMap<>();
+    Set<String> kept = new HashSet<>();
     for (Interface row : rows) {
-      var guest = new Guest(row.uuid(), row.mark(), row.attachedMac());
-      if (ownTaps.contains(guest)) {
-        stillOwn.add(guest);
-      }
       SwitchPort port = ports.get(row.ofport());
+      boolean hadOwnTap = row.isDevice() && memory.contains(tapNote(row));
+      if (hadOwnTap) {
+        kept.add(tapNote(row));
+      }
       if (row.mark() == Seat.UNMARKED
           || row.ofport() <= 0
           || row.ofport() >= Seat.TUNNEL
@@ -52,22 +63,45 @@ final class Mapper {
           || !port.isNamed(row.name())) {
         continue;
       }
-      if (madeByLibvirt(port) && madeFor(port, guest)) {
-        stillOwn.add(guest);
-      } else if (madeByLibvirt(port) && ownTaps.contains(guest)) {
+      if (madeByLibvirtFor(row, port)) {
+        kept.add(tapNote(row));
+      } else if (hadOwnTap) {
         continue; // Another guest's, set up before it is labelled.
       }
       Entry entry =
           row.isDevice() ? Entry.ofDevice(port, row.mark()) : Entry.madeBySwitch(port, row.mark());
       boolean mapped = isAmong(held, entry);
-      if (entry.fits(port) && mapped) {
-        byMark.put(entry.mark(), entry);
-      } else if (entry.fits(port) && readSince.test(entry.number())) {
-        byMark.putIfAbsent(entry.mark(), entry);
+      if (!entry.fits(port)) {
+        continue;
+      }
+      Map.Entry<Interface, Entry> rival = byMark.get(entry.mark());
+      boolean first = memory.contains(holderNote(row));
+      if (mapped
+          || (rival == null
+              ? first || readSince.test(entry.number())
+              : first && !isAmong(held, rival.getValue()))) {
+        byMark.put(entry.mark(), Map.entry(row, entry));
       }
     }
-    ownTaps = stillOwn;
-    return Set.copyOf(byMark.values());
+    for (Interface row : rows) {
+      Map.Entry<Interface, Entry> holder = byMark.get(row.mark());
+      if (holder == null ? memory.contains(holderNote(row)) : holder.getKey().equals(row)) {
+        kept.add(holderNote(row));
+      }
+    }
+    memory = kept;
+    return byMark.values().stream()
+        .map(Map.Entry::getValue)
+        .filter(entry -> isAmong(held, entry) || readSince.test(entry.number()))
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private static String tapNote(Interface row) {
+    return "tap " + row.uuid() + " " + row.mark() + " " + row.attachedMac().hashCode();
+  }
+
+  private static String holderNote(Interface row) {
+    return "holder " + row.uuid() + " " + row.mark();
   }
 
   /** A takeover cannot tell what kind an interface is, so its entries may differ in that. */
@@ -78,15 +112,14 @@ final class Mapper {
   }
 
   /**
-   * libvirt gives a tap its guest's MAC, with one of these for the first byte. A random MAC can
-   * start so too, which is why a row is held to this only after it has had such a tap.
+   * libvirt gives a tap its guest's MAC, but for the first byte. Others name a guest's MAC too,
+   * which is why a row is held to this only after it has had such a tap.
    */
-  private static boolean madeByLibvirt(SwitchPort port) {
-    return port.mac() >>> 40 == 0xfe || port.mac() >>> 40 == 0xfa;
-  }
-
-  private static boolean madeFor(SwitchPort tap, Guest guest) {
-    String end = HexFormat.of().toHexDigits(tap.mac(), 10);
-    return guest.mac().replace(":", "").toLowerCase(Locale.ROOT).endsWith(end);
+  private static boolean madeByLibvirtFor(Interface row, SwitchPort tap) {
+    String guest = row.attachedMac().replace(":", "").toLowerCase(Locale.ROOT);
+    String first = guest.startsWith("fe") ? "fa" : "fe";
+    return row.isDevice()
+        && guest.length() == 12
+        && HexFormat.of().toHexDigits(tap.mac(), 12).equals(first + guest.substring(2));
   }
 }

@@ -17,6 +17,7 @@ import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,6 +51,7 @@ final class SwitchView {
   private final Complaints complaints;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
   private final Map<Integer, Long> ticketOfPort = new HashMap<>();
+  private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
 
   private boolean called;
@@ -122,7 +124,10 @@ final class SwitchView {
   }
 
   private void put(SwitchPort port) {
-    ports.put(port.number(), port);
+    SwitchPort before = ports.put(port.number(), port);
+    if (before == null || before.mac() != port.mac()) {
+      newcomers.add(port);
+    }
     ticketOfPort.put(port.number(), tickets.getAsLong());
   }
 
@@ -147,6 +152,13 @@ final class SwitchView {
 
   Map<Integer, SwitchPort> ports() {
     return ports;
+  }
+
+  /** The ports that have come, or got another MAC, since the last call. */
+  List<SwitchPort> takeNewcomers() {
+    List<SwitchPort> taken = List.copyOf(newcomers);
+    newcomers.clear();
+    return taken;
   }
 
   /** The database's ticket that was taken after this port last changed. */

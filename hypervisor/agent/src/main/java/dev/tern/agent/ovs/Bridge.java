@@ -9,18 +9,20 @@ import org.jspecify.annotations.Nullable;
  * What the database says of Tern's bridge.
  *
  * @param datapathType {@code system} for the kernel's
+ * @param protocols the versions of OpenFlow that it is limited to, if any
  * @param geneve the interfaces of any bridge that receive Geneve on the usual UDP port
  * @param keys null unless the bridge listens with TLS
  */
 public record Bridge(
     String datapathType,
     String failMode,
+    List<String> protocols,
     Map<String, String> externalIds,
     List<Interface> interfaces,
     List<Interface> geneve,
     @Nullable Keys keys) {
-  /** The files of the switch's identity. */
-  public record Keys(Path key, Path certificate) {}
+  /** The files of the switch's identity, and of whom it trusts. */
+  public record Keys(Path key, Path certificate, Path authorities) {}
 
   /** Its datapath, as {@code dpctl} names it. */
   public String datapath() {

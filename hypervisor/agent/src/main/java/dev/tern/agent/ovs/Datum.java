@@ -19,6 +19,10 @@ final class Datum {
     return members(datum).stream().map(uuid -> uuid.path(1).asString()).toList();
   }
 
+  static List<String> texts(JsonNode datum) {
+    return members(datum).stream().map(JsonNode::asString).toList();
+  }
+
   /** Zero if it is not set. */
   static int number(JsonNode datum) {
     return members(datum).stream().map(JsonNode::asInt).findFirst().orElse(0);

@@ -21,7 +21,11 @@ public record LocalSwitch(Path folder, String bridge) {
   }
 
   public SwitchLink openFlow() throws IOException {
-    return new SwitchLink(folder.resolve(bridge + ".mgmt"));
+    return new SwitchLink(openFlowSocket());
+  }
+
+  public Path openFlowSocket() {
+    return folder.resolve(bridge + ".mgmt");
   }
 
   Path database() {

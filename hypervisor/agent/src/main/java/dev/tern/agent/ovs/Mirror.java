@@ -15,11 +15,11 @@ final class Mirror {
   /** What to monitor. Counters and link states change often, and are left out. */
   static final Map<String, Object> COLUMNS =
       Map.of(
-          "Bridge", columns("name datapath_type fail_mode external_ids ports controller"),
+          "Bridge", columns("name datapath_type fail_mode protocols external_ids ports controller"),
           "Port", columns("interfaces"),
           "Interface", columns(Interface.COLUMNS),
           "Controller", columns("target"),
-          "SSL", columns("private_key certificate"));
+          "SSL", columns("private_key certificate ca_cert"));
 
   private final Map<String, JsonNode> bridges = new HashMap<>();
   private final Map<String, List<String>> ports = new HashMap<>();
@@ -42,7 +42,8 @@ final class Mirror {
         (_, row) ->
             new Bridge.Keys(
                 Path.of(Datum.text(row.path("private_key"))),
-                Path.of(Datum.text(row.path("certificate")))));
+                Path.of(Datum.text(row.path("certificate"))),
+                Path.of(Datum.text(row.path("ca_cert")))));
   }
 
   private static <T> void update(
@@ -69,6 +70,7 @@ final class Mirror {
     return new Bridge(
         type.isEmpty() ? "system" : type,
         Datum.text(row.path("fail_mode")),
+        Datum.texts(row.path("protocols")),
         Datum.map(row.path("external_ids")),
         Datum.uuids(row.path("ports")).stream()
             .flatMap(port -> ports.getOrDefault(port, List.of()).stream())

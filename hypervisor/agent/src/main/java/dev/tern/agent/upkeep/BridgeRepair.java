@@ -15,12 +15,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives the bridge the tunnel and the {@code fail_mode} that the rules need. */
+/** Gives the bridge the tunnel, the protocols and the {@code fail_mode} that the rules need. */
 final class BridgeRepair implements Upkeep.Chore {
   private static final Logger LOG = LoggerFactory.getLogger(BridgeRepair.class);
   private static final String NAME = "tern-tunnel";
   private static final String TYPE = "geneve";
   private static final Map<String, String> OPTIONS = Map.of("remote_ip", "flow", "key", "flow");
+
+  /** Each of these options cuts the tunnel off from its peers, unless it has this value. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of("dst_port", "6081", "in_key", "flow", "out_key", "flow", "packet_type", "legacy_l2");
+
+  private static final List<String> PROTOCOLS = List.of("OpenFlow10", "OpenFlow15");
 
   private final LocalSwitch ovs;
 
@@ -55,6 +61,10 @@ final class BridgeRepair implements Upkeep.Chore {
     if (!bridge.failMode().equals("secure")) {
       words.addAll(List.of("--", "set-fail-mode", ovs.bridge(), "secure"));
     }
+    if (!bridge.protocols().isEmpty() && !bridge.protocols().containsAll(PROTOCOLS)) {
+      words.addAll(List.of("--", "add", "bridge", ovs.bridge(), "protocols"));
+      words.addAll(PROTOCOLS);
+    }
     for (Interface each : bridge.interfaces()) {
       if (each.request() == Seat.TUNNEL && !each.equals(tunnel)) {
         words.addAll(List.of("--", "clear", "interface", each.uuid(), "ofport_request"));
@@ -70,6 +80,14 @@ final class BridgeRepair implements Upkeep.Chore {
       words.addAll(List.of("--", "set", "interface", tunnel == null ? NAME : tunnel.uuid()));
       words.addAll(List.of("type=" + TYPE, "ofport_request=" + Seat.TUNNEL));
       OPTIONS.forEach((key, value) -> words.add("options:" + key + "=" + value));
+    }
+    if (tunnel != null) {
+      DEFAULTS.forEach(
+          (key, value) -> {
+            if (!tunnel.options().getOrDefault(key, value).equals(value)) {
+              words.addAll(List.of("--", "remove", "interface", tunnel.uuid(), "options", key));
+            }
+          });
     }
     return words;
   }

@@ -32,6 +32,7 @@ public final class Upkeep implements Runnable {
         Map.of(
             "bridge", new BridgeRepair(ovs),
             "certificate", new Renewal(),
+            "authorities", new Retirement(ovs),
             "connection table", connections);
   }
 

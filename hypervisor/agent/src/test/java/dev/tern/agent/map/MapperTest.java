@@ -16,7 +16,7 @@ class MapperTest {
   private static final long OWN_TAP = 0xfe_54_00_00_00_0aL;
   private static final long OTHER_TAP = 0xfe_54_00_00_00_0bL;
 
-  private final Mapper mapper = new Mapper();
+  private final Mapper mapper = new Mapper(Set.of());
 
   private static Interface row(String type) {
     return new Interface("row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "");
@@ -57,5 +57,31 @@ class MapperTest {
     assertThat(mapper.entries(List.of(row("")), Map.of(), _ -> true, Set.of())).isEmpty();
     assertThat(entries(row(""), port(OTHER_TAP, false))).isEmpty();
     assertThat(entries(row(""), port(OWN_TAP, false))).hasSize(1);
+  }
+
+  @Test
+  void aRowThatHasHadItsOwnTapTakesNoOtherDeviceEvenUnderTheNextAgent() {
+    entries(row(""), port(OWN_TAP, false));
+    var next = new Mapper(mapper.memory());
+    for (long mac : List.of(OTHER_TAP, 0x36_11_22_33_44_55L)) {
+      assertThat(next.entries(List.of(row("")), Map.of(1, port(mac, false)), _ -> true, Set.of()))
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void anInternalInterfaceWithSuchAMacStaysMappedInAnotherNamespace() {
+    entries(row("internal"), port(OWN_TAP, false));
+    assertThat(entries(row("internal"), port(0, true))).hasSize(1);
+  }
+
+  @Test
+  void aSecondInterfaceWaitsThoughTheSwitchHasForgottenTheFirst() {
+    entries(row(""), port(OWN_TAP, false));
+    var rows = List.of(new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, ""), row(""));
+    var ports = Map.of(1, port(OWN_TAP, false), 2, new SwitchPort(2, "a", 5, false, false));
+    assertThat(mapper.entries(rows, ports, number -> number == 2, Set.of())).isEmpty();
+    assertThat(mapper.entries(rows, ports, _ -> true, Set.of()))
+        .containsExactly(new Entry(1, MARK, OWN_TAP));
   }
 }

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.Cli;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
@@ -272,21 +274,70 @@ class PluggingTest {
   }
 
   /** libvirt gives a tap its guest's MAC, but for the first byte. */
-  @Test
-  void anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled() {
+  private String ownTap() {
+    return "ip link set %s address fe" + database.mac().substring(2);
+  }
+
+  private Vm runningUnderLibvirt() {
     Vm vm = site.unplugged(database.bind("hv-1"), "hv-1");
-    String ownTap = "ip link set %s address fe" + database.mac().substring(2);
-    vm.onHypervisor(ownTap);
+    vm.onHypervisor(ownTap());
     vm.plugWith(labelled(database.label()), "external_ids:attached-mac=\"" + database.mac() + "\"");
     database.awaitUp();
+    return vm;
+  }
+
+  /** Nothing tells it from the same guest's device after a soft reboot. */
+  @Test
+  @KnownBug("namesake-gets-old-labels-traffic")
+  void aTapThatIsSetUpUnderTheLabelOfOneWithNoKnownMacGetsNothing() {
+    Vm vm = running();
     vm.crash();
     database.awaitDown();
     vm.startNamesake();
-    vm.onHypervisor("ip link set %s address fe:00:00:00:00:01 up");
+    vm.setUp();
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    KnownBugs.demand(() -> assertThat(vm.mappedAs(database.label())).isFalse());
+  }
+
+  /** The switch serves the new device at the old number before anybody can strike that out. */
+  @Test
+  @KnownBug(value = "replaced-tap-keeps-its-number", sometimes = true)
+  void aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing() {
+    Vm vm = runningUnderLibvirt();
+    Vm sender = site.vm("bank", "sender", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    var packet = new Datagram(Kind.UDP, sender.port().end(source++), database.end(9), Datagram.TTL);
+    sender.floodDuring(
+        List.of(packet.bytes()),
+        () -> {
+          site.rack().call("signal_switch", "hv-1", "SIGSTOP");
+          try {
+            vm.crash();
+            vm.startNamesake();
+            vm.setUp();
+          } finally {
+            site.rack().call("signal_switch", "hv-1", "SIGCONT");
+          }
+          database.awaitDown();
+        });
+    long crossed = vm.overheard().stream().filter(Frames::isIp).count();
+    KnownBugs.demand(() -> assertThat(crossed).isZero());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"fe:00:00:00:00:01,false", "36:00:00:00:00:01,false", "fe:00:00:00:00:01,true"})
+  void anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled(String mac, boolean newAgent) {
+    Vm vm = runningUnderLibvirt();
+    vm.crash();
+    database.awaitDown();
+    if (newAgent) {
+      site.withoutAgent("hv-1", () -> {});
+    }
+    vm.startNamesake();
+    vm.onHypervisor("ip link set %s address " + mac + " up");
     site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
     assertGetsNothing(vm);
 
-    vm.onHypervisor(ownTap);
+    vm.onHypervisor(ownTap());
     database.awaitUp();
   }
 

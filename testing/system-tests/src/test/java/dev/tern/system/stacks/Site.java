@@ -164,6 +164,20 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
         .toList();
   }
 
+  String shell(String switchName, String script) {
+    return rack.run(switchName, List.of("sh", "-ec", script));
+  }
+
+  /** Kills a hypervisor's agent, and starts another after the work. */
+  void withoutAgent(String switchName, Runnable work) {
+    shell(switchName, "kill -KILL $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\")");
+    try {
+      work.run();
+    } finally {
+      rack.attachWith(switchName, "--limits-only");
+    }
+  }
+
   /** What the status says is wrong with any switch. */
   String troubles() {
     return client().get("/v1/status").path("lagging_switches").toString();

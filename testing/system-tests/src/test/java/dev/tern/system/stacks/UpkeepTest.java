@@ -127,10 +127,24 @@ class UpkeepTest {
       assertThat(shell("ovs-vsctl get-manager -- get-controller br-int")).doesNotContain("7640");
       assertThat(refusal("--no-tls --openflow-port 7641 --listen 198.18.0.99"))
           .contains("does not listen");
+      assertThat(shell("ss -Hltn")).contains("0.0.0.0:6653");
     } finally {
       shell("ovs-appctl -t ovsdb-server ovsdb-server/remove-remote ptcp:7640:127.0.0.1");
       site.rack().attachWith("hv-0", "--no-tls");
     }
+  }
+
+  @Test
+  void attachingAgainKeepsTheListenerOrMovesItAsTold() {
+    try {
+      site.rack().attachWith("hv-0", "--no-tls", "--listen", "127.0.0.1");
+      site.rack().attachWith("hv-0", "--no-tls", "--openflow-port", "7642");
+      site.rack().attachWith("hv-0", "--no-tls");
+      assertThat(shell("ss -Hltn")).contains("127.0.0.1:7642");
+    } finally {
+      site.rack().attachWith("hv-0", "--no-tls", "--listen", "0.0.0.0", "--openflow-port", "6653");
+    }
+    assertThat(shell("ss -Hltn")).contains("0.0.0.0:6653");
   }
 
   private static String refusal(String options) {

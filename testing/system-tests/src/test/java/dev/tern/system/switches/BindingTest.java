@@ -3,6 +3,7 @@ package dev.tern.system.switches;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.launcher.Authority;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.OpenVSwitch;
@@ -225,6 +226,8 @@ class BindingTest {
       strings = {
         "del-port tern-tunnel",
         "set interface tern-tunnel options:key=7",
+        "set interface tern-tunnel options:dst_port=6082",
+        "set bridge br-int protocols=OpenFlow13",
         "set interface tern-tunnel type=vxlan",
         "set interface tern-tunnel ofport_request=9000",
         "del-port tern-tunnel -- add-port br-int spy -- set interface spy type=dummy ofport_request=65279",
@@ -240,6 +243,8 @@ class BindingTest {
         "it is whole",
         () ->
             vsctl(find).equals("tern-tunnel")
+                && !vsctl("get interface tern-tunnel options").contains("dst_port")
+                && vsctl("get bridge br-int protocols").matches("\\[\\]|.*OpenFlow15.*")
                 && vsctl("get-fail-mode br-int").equals("secure")
                 && answersArp(witness, witness));
   }
@@ -252,6 +257,66 @@ class BindingTest {
         .contains("tern-tunnel");
     assertThatThrownBy(() -> ovs.ofctl((credentials("hv-1") + " show " + openFlow).split(" ")))
         .isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void aBridgeThatHasLostItsFailModePassesNothing() {
+    List<String> ports = List.of("loose-a", "loose-b");
+    ports.forEach(BindingTest::letAgentAct);
+    await(
+        "they are flagged",
+        () ->
+            ports.stream()
+                .allMatch(
+                    port ->
+                        ovs.ofctl(
+                                "-O", "OpenFlow10", "dump-ports-desc", "br-int", "" + number(port))
+                            .contains("NO_FLOOD")));
+    signal("STOP", AGENT);
+    cluster.chaos().inflict(Fault.PAUSE, cluster.local().controllers());
+    vsctl("set bridge br-int fail_mode=standalone");
+    assertThat(ovs.ofctl("dump-flows", "br-int")).contains("NORMAL");
+    ovs.appctl("ofproto/trace", "br-int", "in_port=loose-b,dl_src=02:00:00:00:00:0b", "--generate");
+    for (String to : List.of("02:00:00:00:00:0b", "ff:ff:ff:ff:ff:ff")) {
+      assertThat(answers("dl_src=02:00:00:00:00:0a,dl_dst=" + to, "loose-a")).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no-forward", "no-receive"})
+  void aPortIsDownWhileItsInterfaceIsMutedByHand(String flag) {
+    bind(flag);
+    plugIn(flag);
+    ovs.ofctl("mod-port", "br-int", flag, flag);
+    await("it is down", () -> !up(flag));
+    ovs.ofctl("mod-port", "br-int", flag, flag.substring("no-".length()));
+    awaitUp(flag);
+  }
+
+  @Test
+  void anOpenConnectionEndsWhenAnAuthorityIsRetired(@TempDir Path other) throws Exception {
+    Path trusted = certificate("hv-0").authority();
+    String kept = Files.readString(trusted);
+    Authority.open(other);
+    String both = kept + Files.readString(other.resolve("ca.pem"));
+    Files.writeString(trusted, both);
+    Path noted = ovs.folder().resolve(AGENT + ".authorities");
+    await("the agent has seen both", () -> noted.toFile().length() > kept.length());
+    String monitor =
+        "ovs-ofctl %s monitor ssl:127.0.0.1:%d"
+            .formatted(credentials("chassis-0"), ovs.node().port());
+    var builder = new ProcessBuilder((monitor + " watch:").split(" ")).redirectErrorStream(true);
+    builder.environment().put("OVS_RUNDIR", other.toString());
+    Process open = builder.start();
+    try {
+      assertThat(open.inputReader().readLine()).contains("FLOW_MONITOR reply");
+      Files.writeString(trusted, kept);
+      Thread.ofVirtual().start(() -> open.inputReader().lines().forEach(_ -> {}));
+      await("it has ended", () -> !open.isAlive());
+    } finally {
+      open.destroyForcibly();
+    }
+    letAgentAct("after-retiring");
   }
 
   private static Tls certificate(String name) {

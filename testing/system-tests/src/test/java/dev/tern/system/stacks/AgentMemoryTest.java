@@ -1,0 +1,221 @@
+package dev.tern.system.stacks;
+
+import static dev.tern.system.Fabric.labelled;
+import static dev.tern.system.stacks.Rules.ALL_IN;
+import static dev.tern.system.stacks.Rules.ALL_OUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Pause;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.End;
+import dev.tern.system.packets.Datagram.Kind;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** What an agent has learned outlasts restarts, and ends with what it describes. */
+@RealStacks
+class AgentMemoryTest {
+  private static final String SHARED = "10.0.1.100";
+  private static final String SHARED_MAC = "0e:74:0a:00:01:64";
+
+  @RegisterExtension static final Site site = new Site();
+
+  private static final Outside outside = new Outside(site);
+
+  private static int source = 20_000;
+  private Vm client;
+
+  @BeforeAll
+  static void addOutside() {
+    outside.build();
+  }
+
+  @BeforeEach
+  void makeTenant() {
+    site.tenant("red");
+    client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
+  }
+
+  @Test
+  void aSharedAddressStaysWithItsOwnerAsPortsJoinAndAgentsAndSwitchesRestart() {
+    Vm owner = sharer("owner", "10.0.1.3", "hv-1");
+    announce(owner);
+    Vm late = sharer("late", "10.0.1.4", "hv-2");
+    awaitOnly(owner, late);
+
+    for (String name : List.of("hv-1", "hv-2")) {
+      site.withoutAgent(name, () -> {});
+    }
+    assertThat(receivers(owner, late)).containsExactly(owner);
+    site.restart("hv-2");
+    awaitOnly(owner, late);
+
+    owner.port().delete();
+    Site.await("the last port gets it", () -> !receivers(late).isEmpty());
+  }
+
+  @Test
+  void aSharedAddressFollowsItsOwnerBackToWhereThatStoodBy() {
+    Vm first = sharer("first", "10.0.1.3", "hv-0");
+    Vm second = sharer("second", "10.0.1.4", "hv-1");
+    announce(first);
+    awaitOnly(first, second);
+    second.migrate("hv-2");
+    announce(second);
+    awaitOnly(second, first);
+    second.migrate("hv-1");
+    awaitOnly(second, first);
+  }
+
+  @Test
+  void aGuestThatRebootsWhileTheAgentIsAwayWorksAgain() {
+    Vm vm = site.vm("red", "vm", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          vm.crash();
+          vm.startNamesake();
+          vm.setUp();
+          site.shell(
+              "hv-1", "ovs-vsctl wait-until interface %s admin_state=up".formatted(vm.device()));
+        });
+    awaitAnswer(vm, client.port().ip());
+  }
+
+  @Test
+  void aDeviceThatReturnsFromAnotherNamespaceWorksAgain() {
+    Vm vm = site.vm("red", "vm", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
+    site.shell(
+        "hv-1",
+        """
+        unshare --net sh -ec '
+          nsenter --target $0 --net ip link set %1$s netns $$
+          ovs-vsctl wait-until interface %1$s admin_state!=up
+          ip link set %1$s netns $0 up' $$
+        """
+            .formatted(vm.device()));
+    awaitAnswer(vm, client.port().ip());
+  }
+
+  @Test
+  void ofTwoInterfacesWithOneLabelTheFirstStaysThroughARestartOfSwitchAndAgent() {
+    Port port = site.port("red", "vm", "10.0.1.3", ALL_IN, ALL_OUT).bind("hv-1");
+    List<Vm> byName =
+        Stream.generate(() -> site.unplugged(port, "hv-1"))
+            .limit(2)
+            .sorted((one, other) -> one.device().compareTo(other.device()))
+            .toList();
+    byName.getLast().plug();
+    byName.getFirst().plugWith(labelled(port.label()));
+    site.withoutAgent("hv-1", () -> site.rack().restart("hv-1"));
+    Site.await("one is mapped", () -> byName.stream().anyMatch(vm -> vm.mappedAs(port.label())));
+    assertThat(byName.getLast().mappedAs(port.label())).isTrue();
+  }
+
+  @Test
+  void aGatewayFollowsItsNextHopAfterSavedRulesWerePutBack() {
+    outside.open("['hv-1']");
+    assertThat(client.pings(Outside.FAR, 56)).isTrue();
+    String restore =
+        site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    site.restart("hv-1");
+    site.shell("hv-1", restore);
+    try {
+      outside.run("ip link set eth0 address 52:54:00:ff:00:02");
+      awaitAnswer(client, Outside.FAR);
+    } finally {
+      outside.run("ip link set eth0 address " + Outside.as("", 0).mac());
+    }
+  }
+
+  /**
+   * The former gateway may have drawn the address to itself meanwhile, by rules that were stale.
+   */
+  @Test
+  void aGatewayThatLosesAnAddressHasThePresentOneSpeakForIt() {
+    outside.open("['hv-1']");
+    outside.floatTo("client");
+    assertThat(outside.pings(Outside.FLOATING, 56, Site.PATIENCE_SECONDS)).isTrue();
+    site.rack().call("hold_controllers", "hv-1", true);
+    try {
+      site.client()
+          .change(
+              List.of(
+                  Map.of(
+                      "op",
+                      "patch",
+                      "kind",
+                      "external_network",
+                      "name",
+                      "public",
+                      "switches",
+                      List.of("hv-2"))));
+      Site.await(
+          "hv-2 has it",
+          () ->
+              site.shell("hv-2", "ovs-ofctl -O OpenFlow15 dump-flows br-int table=60")
+                  .contains("0xcb00711e"));
+      Pause.sleep(Duration.ofSeconds(2)); // Its own announcements end.
+      String stale = "ffffffffffff0a74cb00711e0806" + "00".repeat(46);
+      site.shell(
+          "hv-1",
+          "ovs-ofctl -O OpenFlow15 packet-out br-int packet=%s,actions=output:out"
+              .formatted(stale));
+    } finally {
+      site.rack().call("hold_controllers", "hv-1", false);
+    }
+    Site.await(
+        "hv-1 has caught up",
+        () ->
+            !site.shell("hv-1", "ovs-ofctl -O OpenFlow15 dump-flows br-int table=60")
+                .contains("0xcb00711e"));
+    Site.await(
+        "the floating IP is reached",
+        () -> {
+          var packet =
+              new Datagram(
+                  Kind.UDP,
+                  Outside.as(Outside.UPSTREAM, source++),
+                  Outside.floating(9),
+                  Datagram.TTL);
+          client.overheard();
+          outside.inject(packet.bytes());
+          return client.overheard().stream().anyMatch(Frames::isIp);
+        });
+  }
+
+  private static void awaitAnswer(Vm vm, String ip) {
+    Site.await(
+        vm + " is answered by " + ip,
+        () -> site.rack().call("ping", vm.device(), ip, 56, Site.SILENCE_SECONDS).asBoolean());
+  }
+
+  private static Vm sharer(String name, String ip, String switchName) {
+    Vm vm = site.vm("red", name, ip, switchName, ALL_IN, ALL_OUT);
+    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+    return vm;
+  }
+
+  private static void announce(Vm vm) {
+    var everyone = new End(Datagram.BROADCAST, SHARED, 0);
+    vm.inject(
+        new Datagram(Kind.ARP_REQUEST, new End(vm.port().mac(), SHARED, 0), everyone, 0).bytes());
+  }
+
+  private void awaitOnly(Vm owner, Vm other) {
+    Site.await("only " + owner + " gets it", () -> receivers(owner, other).equals(List.of(owner)));
+  }
+
+  private List<Vm> receivers(Vm... vms) {
+    Stream.of(vms).forEach(Vm::overheard);
+    var to = new End(SHARED_MAC, SHARED, 9);
+    client.inject(new Datagram(Kind.UDP, client.port().end(source++), to, Datagram.TTL).bytes());
+    return Stream.of(vms).filter(vm -> vm.overheard().stream().anyMatch(Frames::isIp)).toList();
+  }
+}
