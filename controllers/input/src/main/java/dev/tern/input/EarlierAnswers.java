@@ -40,7 +40,8 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
   /**
    * A lower feature level saves a request without what it ignores, and remembers it so.
    *
-   * @param reused the refusal of the key, which stands unless the change was saved at such a level
+   * @param reused the refusal of the key, which stands unless the change was answered at such a
+   *     level
    */
   CompletableFuture<Result> atLowerLevels(Call call, Change change, Result reused) {
     return below(configuration.levels().current(), change.ops(), call, change, reused);
@@ -58,10 +59,21 @@ record EarlierAnswers(Configuration configuration, Workers workers) {
     return ask(call, new Change(ops, change.idempotencyKey()))
         .thenCompose(
             result ->
-                result instanceof Result.Accepted saved
-                        && configuration.levels().at(saved.group()) < level
+                isFromBelow(level, result)
                     ? completedFuture(result)
                     : below(level - 1, ops, call, change, reused));
+  }
+
+  /** A refusal has no group. It counts if the cluster ever was below the level. */
+  private boolean isFromBelow(int level, Result result) {
+    return switch (result) {
+      case Result.Accepted saved -> configuration.levels().at(saved.group()) < level;
+      case Result.Refused(Problem problem) ->
+          !problem.temporary()
+              && problem.code() != Problem.Code.KEY_REUSED
+              && configuration.levels().at(1) < level;
+      default -> false;
+    };
   }
 
   private CompletableFuture<Result> ask(Call call, Change change) {

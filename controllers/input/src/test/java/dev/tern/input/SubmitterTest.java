@@ -195,4 +195,15 @@ class SubmitterTest {
     assertThat(machine.count(Kind.TENANT)).isZero();
     assertThat(Responses.failure(refusal).status()).isEqualTo(503);
   }
+
+  @Test
+  void aRetryAfterTheLevelHasRisenGetsTheFirstRefusalToo() {
+    machine.takeId(1);
+    var _ = machine.begin(FeatureLevel.HISTORY);
+    send(null, put("tenant", "t", ""), group("put", ""));
+    String[] ops = {group("put", "'revision': 1"), put("tenant", "t", "'if_revision': 0")};
+    Result first = send("key", ops);
+    apply(new Command.RaiseLevel(FeatureLevel.TOP).encode());
+    assertThat(send("key", ops)).isInstanceOf(Result.Refused.class).isEqualTo(first);
+  }
 }
