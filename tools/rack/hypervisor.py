@@ -38,6 +38,7 @@ class Hypervisor(Host):
         self.folder, self.number, self.kernel = folder, number, kernel
         self.peers = [other for other in range(count) if other != number]
         self.daemons = {}
+        self.fixed_routes = False
         self.sysctl("ipv4/conf/all/arp_ignore", 1)
         underlay.ip(f"link add to{number} up master lan type veth peer uplink netns {self.netns}")
         self.ip("link set lo up", "link set uplink up")
@@ -79,11 +80,13 @@ class Hypervisor(Host):
         self._start("ovsdb-server", "--remote=punix:" + self._path("db.sock"))
 
     def start_switch(self):
-        self._start("ovs-vswitchd")
+        self._start("ovs-vswitchd", *(["--disable-system-route"] if self.fixed_routes else []))
         # This returns once the bridges that the database lists exist.
         self.run("ovs-vsctl", "set", "Open_vSwitch", ".", f"external_ids:started={time.monotonic_ns()}")
         if not self.kernel:
             self._address("br-phys")
+            if self.fixed_routes:
+                wait_for(lambda: self._answers("ovs/route/add", f"{tunnel_ip(self.number)}/24", "br-phys"), 120)
             # A user-space tunnel drops packets until it has a route and its peer's MAC.
             wait_for(lambda: "br-phys" in self.control("ovs/route/show"), 120)
             self.control("tnl/neigh/aging", "3600")

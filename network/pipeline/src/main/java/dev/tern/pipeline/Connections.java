@@ -93,9 +93,6 @@ final class Connections {
                 // It has the claim of a whole packet, which no fragment may have.
                 Table.CONNECTION.rule(5, fragment.and(Register.FRAGMENTED.is(0))),
                 Table.CONNECTION.rule(4, NOT_VALID.and(unfiltered), Table.PASSED.call()),
-                // A client that has crashed opens anew. The server's answer clears the old entry.
-                byHeaders(lateSyn.and(INBOUND.is(0)), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
-                byHeaders(lateSyn.and(INBOUND.is(1)), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),
                 Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
@@ -110,11 +107,41 @@ final class Connections {
       }
     }
     rules.addAll(recall());
+    rules.addAll(reopening());
     return rules;
   }
 
   /**
-   * Judges a TCP handshake's segment that the tracker calls invalid, and remembers nothing of it.
+   * A client that has crashed opens a connection that its server still has. The server answers the
+   * SYN with the old connection's ACK, and the client resets that. The SYN is out of the window of
+   * a tracker that knows the old connection, and the ACK of one that knows only the new.
+   */
+  private static List<Rule> reopening() {
+    Match in = NOT_VALID.and(INBOUND.is(1));
+    Match out = NOT_VALID.and(INBOUND.is(0));
+    Match vouchedAck = Packets.segment(Packets.ACK).and(VouchedRole.REPLY.made());
+    return List.of(
+        byHeaders(out.and(Packets.TCP_SYN), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
+        byHeaders(in.and(Packets.TCP_SYN), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),
+        Table.CONNECTION.rule(
+            3,
+            in.and(vouchedAck).and(Register.STORE.is(0)),
+            Register.STORE.set(1),
+            Table.FORGET.call()),
+        // Open vSwitch refuses this action in a rule that matches an invalid packet.
+        Table.FORGET.rule(
+            IP,
+            new Action.Ct(
+                /* commit= */ true,
+                /* force= */ true,
+                ZONE.slice(),
+                0,
+                Table.TRACKED.id(),
+                List.of())));
+  }
+
+  /**
+   * Judges a TCP segment that the tracker calls invalid, and remembers nothing of it.
    *
    * @param ingress 1 if the remote end is the opener
    */

@@ -48,7 +48,7 @@ public final class Packets {
   static final Match ARP = Match.ANY.with(MatchField.ETH_TYPE, ETH_TYPE_ARP);
 
   static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
-  static final Match TCP_SYN = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN, SYN | ACK | FIN | RST);
+  static final Match TCP_SYN = segment(SYN);
   static final Match TCP_SYN_ACK = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN | ACK, SYN | ACK);
 
   static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);
@@ -58,6 +58,11 @@ public final class Packets {
       Match.ANY.with(MatchField.ETH_DST, 0x0e80_0000_0000L, 0xfff0_0000_0000L);
 
   private Packets() {}
+
+  /** With just these among the flags that open, acknowledge and end a connection. */
+  static Match segment(int flags) {
+    return WHOLE_TCP.with(MatchField.TCP_FLAGS, flags, SYN | ACK | FIN | RST);
+  }
 
   static long unsigned(int ip) {
     return Integer.toUnsignedLong(ip);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -58,10 +59,11 @@ final class Plugging {
         .findAny();
   }
 
+  /** A switch that is held back may believe in a port that has moved, so a label can have two. */
   Optional<Machine> owner(Plug plug, Intent intent) {
-    return intent
-        .labelled(labels.get(plug))
-        .filter(port -> port.switchName().equals(plug.switchName()));
+    return intent.machinesOn(plug.switchName()).stream()
+        .filter(port -> port.label().equals(labels.get(plug)))
+        .findAny();
   }
 
   /** The interfaces that belong to no port, oldest first. */
@@ -88,7 +90,6 @@ final class Plugging {
         .filter(port -> of(port).isEmpty())
         .forEach(port -> add(port.switchName(), port.label(), port, port.ofport()));
     send();
-    fabric.settleNumbers();
     await(ports);
   }
 
@@ -138,9 +139,7 @@ final class Plugging {
     send();
     await(ports);
     // A port's "up" says nothing of the interface that it lost, so look at that on the switch.
-    awaitNone(
-        "relabelled interfaces that keep their label",
-        () -> evicted.stream().filter(plug -> !fabric.mapped(plug, labels.get(plug))).toList());
+    awaitMapped("relabelled interfaces that keep their label", evicted);
   }
 
   private void add(String switchName, String label, Machine pose, int ofport) {
@@ -164,8 +163,22 @@ final class Plugging {
   }
 
   private void send() {
+    Map<Plug, Integer> before = fabric.numbers();
     fabric.plug(unsent);
     unsent.clear();
+    fabric.settleNumbers();
+    Map<Plug, Integer> after = fabric.numbers();
+    // A port that was up stays so until the agent has noticed its new number.
+    List<Plug> renumbered =
+        labels.keySet().stream()
+            .filter(plug -> !Objects.equals(before.get(plug), after.get(plug)))
+            .toList();
+    awaitMapped("renumbered interfaces that lack their label", renumbered);
+  }
+
+  private void awaitMapped(String what, List<Plug> plugs) {
+    awaitNone(
+        what, () -> plugs.stream().filter(plug -> !fabric.mapped(plug, labels.get(plug))).toList());
   }
 
   /** Waits until exactly those of the ports are up that are enabled and have an interface. */

@@ -46,6 +46,7 @@ class GuestsTest {
   @BeforeAll
   static void addOutside() throws IOException {
     files = Files.createDirectories(Path.of("target/guests").toAbsolutePath());
+    site.fixTunnelRoutes();
     outside.build();
   }
 
@@ -261,7 +262,6 @@ class GuestsTest {
             open.forEach(each -> assertThat(each.ways()).allMatch(way -> way.carries(10_000)));
           }
         };
-    prepare(vm);
     site.rack().call("hold_controllers", "hv-0", lagging);
     try {
       JsonNode pings =
@@ -270,6 +270,7 @@ class GuestsTest {
               Site.PATIENCE_SECONDS,
               () -> {
                 vm.port().save("'migrating_to':'hv-2'");
+                vm.prepare("hv-2");
                 awaitRule("hv-1", RELAYING);
                 awaitRule("hv-2", "dl_dst=02:74:72:01");
                 talk.run();
@@ -301,13 +302,13 @@ class GuestsTest {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-2", ALL_OUT);
     Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22)).bind("hv-1"));
     Connection open = client.connect("tcp", vm, 22);
-    prepare(vm);
     JsonNode pings =
         client.pingDuring(
             vm.port().ip(),
             Site.PATIENCE_SECONDS,
             () -> {
               vm.port().patch("'migrating_to':'hv-2'");
+              vm.prepare("hv-2");
               assertThat(open.ways()).allMatch(way -> way.carries(10_000));
               vm.port().patch("'migrating_to':null");
               assertThat(open.ways()).allMatch(way -> way.carries(10_000));
@@ -480,15 +481,6 @@ class GuestsTest {
     server.port().allow(echo.formatted("ingress", 8));
     assertThat(client.pings(server)).isTrue();
     assertThat(client.pings(server.port().ip(), 3000)).isTrue();
-  }
-
-  /**
-   * A user-space switch drops tunnel traffic for some milliseconds whenever any device of its host
-   * changes, and Linux reports a change up to a second late. So that is over before pings count.
-   */
-  private static void prepare(Vm vm) {
-    vm.prepare("hv-2");
-    Pause.sleep(Duration.ofMillis(1200));
   }
 
   private static Vm sharer(String name, String ip, String switchName) {

@@ -2,6 +2,7 @@ package dev.tern.system.stacks;
 
 import dev.tern.system.Fabric;
 import dev.tern.system.packets.Datagram.End;
+import dev.tern.universal.Seat;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -18,6 +19,7 @@ record Outside(Site site) {
 
   static final String FLOATING = "203.0.113.30";
 
+  private static final String LABEL = "uplink/public";
   private static final String MAC = "52:54:00:ff:00:01";
 
   /** Makes it, once for the site. */
@@ -26,8 +28,14 @@ record Outside(Site site) {
     site.rack().call("add_outside", MACHINE, "out", gateways);
     site.rack().call("configure", MACHINE, MAC, UPSTREAM + "/24", "203.0.113.254");
     run("ip address add " + FAR + "/32 dev eth0");
-    String plug = "add-port br-int out -- set interface out " + Fabric.labelled("uplink/public");
-    gateways.forEach(name -> site.rack().vsctl(name, List.of(plug.split(" "))));
+    String plug = "add-port br-int out -- set interface out " + Fabric.labelled(LABEL);
+    String mark = Long.toHexString(Seat.mark(LABEL));
+    for (String name : gateways) {
+      site.rack().vsctl(name, List.of(plug.split(" ")));
+      Site.await(
+          name + " has its uplink",
+          () -> site.rack().appctl(name, "bridge/dump-flows", "br-int").contains(mark));
+    }
   }
 
   /** Gives red's router a way out through these switches. */

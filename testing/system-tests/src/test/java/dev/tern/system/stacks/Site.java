@@ -155,6 +155,16 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
     forgetCachedVerdicts();
   }
 
+  /** Sets user-space switches up as the manual says for live migration. */
+  void fixTunnelRoutes() {
+    if (!Rack.KERNEL) {
+      for (String name : Rack.SWITCHES) {
+        rack.call("fix_routes", name);
+        restart(name);
+      }
+    }
+  }
+
   private List<String> rules(String switchName) {
     return rack.appctl(switchName, "bridge/dump-flows", "br-int")
         .lines()

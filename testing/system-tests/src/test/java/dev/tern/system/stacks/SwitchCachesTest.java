@@ -4,7 +4,10 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
+import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
@@ -15,6 +18,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.JsonNode;
 
 /** What Open vSwitch keeps between packets: verdicts, and the fragments of unfinished datagrams. */
 @RealStacks
@@ -111,6 +117,47 @@ class SwitchCachesTest {
     far.overheard();
     client.inject(syn);
     assertThat(far.overheard()).isEmpty();
+  }
+
+  @ParameterizedTest(name = "on {0}")
+  @ValueSource(strings = {"hv-0", "hv-2"})
+  void aClientThatStartsAgainConnectsFromTheSamePort(String switchName) {
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", Rules.in("tcp", 2050));
+    client.connect("tcp", 700, far, 2050);
+    client.unplug();
+    client.port().awaitDown();
+    Vm again = site.boot(client.port().bind(switchName));
+    assertThat(again.connect("tcp", 700, far, 2050).backwards().carries(100)).isTrue();
+  }
+
+  @Test
+  @KnownBug(value = "device-change-drops-tunnel-traffic", sometimes = true)
+  void aTunnelLosesNothingWhileDevicesOfItsHostComeAndGo() {
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN);
+    assertThat(client.pings(far)).isTrue();
+    JsonNode pings =
+        client.pingDuring(
+            far.port().ip(),
+            1,
+            () -> {
+              for (int round = 0; round < (Rack.KERNEL ? 3 : 60); round++) {
+                far.onHypervisor("ip link add x%1$s up type veth peer y%1$s");
+                far.onHypervisor("ip link delete x%s");
+              }
+            });
+    KnownBugs.demand(() -> assertThat(pings.get("lost")).isEmpty());
+  }
+
+  @Test
+  @KnownBug("allowed-flow-blocked-by-revoked-reverse")
+  void aPeerMayOpenAFlowWhoseReverseWasRevoked() {
+    String vpn = Rules.in("udp", 51_820);
+    client.port().allow(vpn, ALL_OUT);
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", vpn, ALL_OUT);
+    Connection flow = client.connect("udp", 51_820, peer, 51_820);
+    assertThat(flow.backwards().carries(100)).isTrue();
+    peer.port().allow(ALL_OUT);
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(flow.backwards()))).hasSize(1));
   }
 
   @Test
