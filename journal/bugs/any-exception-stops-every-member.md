@@ -15,4 +15,5 @@ stops the process: going on could give wrong answers. A release that mends such 
 The project's generator had never found the triggers, since its changes seldom touched neighbours. `DenseChanges` draws every kind, verb and field
 over two or three names.
 
-**Test** `UnforeseenExceptionTest`, which fails without the fix, and `DenseChangesTest`.
+**Test** `UnforeseenExceptionTest`, which fails without the fix, and `DenseChangesTest`. One run of 600 seeds, or 2.4 million changes, met no
+exception and left no trace of a refusal.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix** A name whose hash is taken goes into a small map, which a look-up reads after a miss.
 
-**Test** `DirectoryTest`, with a hash of two values. It throws without the fix.
+**Test** `DirectoryTest`, with a hash of two values. It fails without the fix.

@@ -21,4 +21,5 @@ hash map keeps colliding ones in a tree. `Claim` uses the seeded hash in place o
 
 An operator could still name thousands of full groups in one short change. From feature level 6 that has a limit, of a million rules and routes.
 
-**Test** `WorkOfAChangeTest`, whose cases take from 4 s to over 40 s without the fix. The estimate's scan and the two hashes have no test of their own.
+**Test** `WorkOfAChangeTest`, whose cases take from 5 s to over 40 s without the fix, or are not refused. The 600 replaced groups went from
+2.4 s to 0.2 s, which was never past the bound of 3 s. The estimate's scan and the two hashes have no test of their own.

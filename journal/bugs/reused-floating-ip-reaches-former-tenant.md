@@ -16,8 +16,10 @@ its network's addresses.
 
 The tester of this fix found two faults in it. An address that moved to another external network was not checked. And an allocation that fell
 on a held address was a 503 at every retry, since a refusal does not move the place where the search starts. It now takes another address, and
-writes that into the recorded operation, so that a replay of the accepted changes gives the same.
+writes that into the recorded operation, so that a replay of the accepted changes gives the same. A third was that only addresses in use
+were held when the level rose, and not those given up earlier. Nothing tells which those were, so every free one is held.
 
 **Test** `ReleasedAddressesTest`. It fails without the fix.
 
 **Cost** A section in the snapshot. An address cannot pass between tenants within one change (409).
+If a gateway is down when an upgrade ends, its network gives out no address until it is back or forgotten.

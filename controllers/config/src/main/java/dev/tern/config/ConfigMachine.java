@@ -240,10 +240,11 @@ public final class ConfigMachine {
 
   /** Replays a group that was applied at this feature level, by a machine with this one's id. */
   public synchronized Applied replay(int level, List<Change> changes) {
-    state.settle(position().group(), IntSet.of());
+
     state.tombstones.replayed = true;
     OpenGroup group = new OpenGroup(state);
     group.raise(level, false);
+    state.settle(position().group(), IntSet.of());
     if (changes.isEmpty()) {
       group.keep();
     }

@@ -147,6 +147,14 @@ final class Outlets {
                   + " passes from one tenant to another; release it in an earlier change")
           .in(field);
     }
+    if (released.allUnsettled(network)) {
+      throw new Refusal(
+              Problem.Code.UNSETTLED,
+              "a gateway that was down at the upgrade may hold any free address of "
+                  + network.name()
+                  + "; retry once it is back, or is deleted and forgotten")
+          .in(field);
+    }
     if (released.unsettled(ip, tenant)) {
       throw new Refusal(
               Problem.Code.UNSETTLED,

@@ -28,6 +28,9 @@ import org.pcollections.TreePMap;
  * It is kept from {@link FeatureLevel#MENDED} on.
  */
 final class ReleasedAddresses implements Section {
+  /** No host has it. Its entries have an external network in place of a tenant. */
+  private static final int ANY_ADDRESS = 0;
+
   /** By datapath, and then by {@link #place}, the group that took the address from it. */
   private TreePMap<Long, TreePMap<Long, Long>> byDatapath = TreePMap.empty();
 
@@ -63,6 +66,7 @@ final class ReleasedAddresses implements Section {
         store.after(Resource.SYSTEM_TENANT, Kind.EXTERNAL_NETWORK, "").toList()) {
       for (int key : ((ExternalNetwork) network).downSwitches()) {
         long datapath = ((Switch) store.get(Kind.SWITCH, key)).datapathId();
+        release(datapath, ANY_ADDRESS, network.key(), group);
         for (Resource owner : store.referrers(network)) {
           if (!owner.bindings().isEmpty()) {
             release(datapath, requireNonNull(Outlets.outletOf(owner)).ip(), owner.tenant(), group);
@@ -77,6 +81,15 @@ final class ReleasedAddresses implements Section {
         byDatapath.plus(
             datapath,
             byDatapath.getOrDefault(datapath, TreePMap.empty()).plus(place(ip, tenant), group));
+  }
+
+  /**
+   * Whether a gateway has been down since a lower level, at which it may have lost any of the
+   * network's free addresses.
+   */
+  boolean allUnsettled(ExternalNetwork network) {
+    return byDatapath.values().stream()
+        .anyMatch(held -> held.containsKey(place(ANY_ADDRESS, network.key())));
   }
 
   /** Whether a gateway may still hold the address for another tenant. */

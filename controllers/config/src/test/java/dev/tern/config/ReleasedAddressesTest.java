@@ -82,10 +82,17 @@ class ReleasedAddressesTest {
     driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants().addWayOut();
     acmeHasTheAddress();
     failOver();
-    driver.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
     driver.accept("delete floating_ip acme/f");
+    ConfigMachine replay = driver.copy().machine;
+    driver.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
     driver.settle(first);
-    assertHeldBack();
+    driver.reload();
+    assertThat(driver.refuse(TAKE)).startsWith("503").contains("down at the upgrade");
+    driver.accept("patch router acme/edge {description: 'what has an address keeps it'}");
+    driver.settle();
+    driver.accept(TAKE);
+    Driver.accepted(
+        replay.replay(FeatureLevel.MENDED, driver.lastGroup.changes()).results().getFirst());
   }
 
   @Test

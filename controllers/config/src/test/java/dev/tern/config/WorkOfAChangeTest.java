@@ -79,15 +79,6 @@ class WorkOfAChangeTest {
   }
 
   @Test
-  void replacingGroupsThatManyLargeOnesReferTo() {
-    String[] small = ops(1_000, i -> "put security_group acme/s" + i);
-    driver.accept(small);
-    String rules = list(1_000, i -> "{direction: 'ingress', remote_group: 's" + i + "'}");
-    driver.accept(ops(199, i -> "put security_group acme/big" + i + " {rules: [" + rules + "]}"));
-    Driver.accepted(quickly(both(ops(1_000, i -> "delete security_group acme/s" + i), small)));
-  }
-
-  @Test
   void deletingALargeTenantOverAndOver() {
     String rules = list(1_000, i -> "{direction: 'ingress', protocol: 'tcp', port_min: " + i + "}");
     driver.accept(ops(100, i -> "put security_group acme/big" + i + " {rules: [" + rules + "]}"));
