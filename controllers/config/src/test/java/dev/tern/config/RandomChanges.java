@@ -197,11 +197,12 @@ public final class RandomChanges {
             .addObject()
             .put("direction", "egress")
             .put("protocol", pick(List.of(6, 47, 112, 253)));
-        ObjectNode icmp = rules.addObject().put("direction", "ingress").put("protocol", "icmp");
-        icmp.put("icmp_type", pick(List.of(0, 8)));
-        if (chance(50)) {
-          icmp.put("icmp_code", 0);
-        }
+        rules
+            .addObject()
+            .put("direction", "ingress")
+            .put("protocol", "icmp")
+            .put("icmp_type", pick(List.of(0, 8)))
+            .put("icmp_code", chance(50) ? 0 : null);
       }
     }
   }
