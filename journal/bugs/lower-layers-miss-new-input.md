@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** Chassis controllers learned the voters from the input layer, but logical controllers dialed only those in their cluster file.
 
-**Fix.** Each input controller names the voters on its group streams, and a logical controller also listens to every one that is named.
+**Fix.** Each input controller names the voters on its group streams, and a logical controller also listens to those that its file does not list. The first version dialed every address that was named, and so went past a proxy that the file gave for a known member; `SplitGroupTest` showed that.
 
 **Test.** `ChoosingSendersTest.aSenderThatIsNotInTheFileIsFollowedOnceAnotherHasNamedIt`, which failed without the fix.
 

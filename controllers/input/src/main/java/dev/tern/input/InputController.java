@@ -9,7 +9,6 @@ import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.ClusterFile;
-import dev.tern.node.Endpoint;
 import dev.tern.node.Fatal;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -21,6 +20,7 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.AdminRoutes;
 import dev.tern.node.http.HttpLimits;
 import dev.tern.node.http.HttpServer;
+import dev.tern.stream.Message;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -174,8 +174,18 @@ public final class InputController implements AutoCloseable {
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(100),
                 () -> {
-                  installs.announce(voters(cluster, log, Service.CONFIRMATIONS));
-                  publisher.announce(voters(cluster, log, Service.GROUPS));
+                  List<Member> voters = log.voters();
+                  installs.announce(
+                      voters.stream()
+                          .map(it -> cluster.endpoint(it, Service.CONFIRMATIONS))
+                          .toList());
+                  publisher.announce(
+                      voters.stream()
+                          .map(
+                              it ->
+                                  new Message.Sender(
+                                      it.name(), cluster.endpoint(it, Service.GROUPS)))
+                          .toList());
                 });
             loop.every(TimeUnit.SECONDS.toNanos(1), timeline::endSecond);
             var failover = new GatewayFailover(configuration, installs, deputy);
@@ -242,10 +252,6 @@ public final class InputController implements AutoCloseable {
         installs.unchanged(number, group.answers().get(i).tenants());
       }
     }
-  }
-
-  private static List<Endpoint> voters(ClusterFile cluster, ReplicatedLog<?> log, Service service) {
-    return log.voters().stream().map(voter -> cluster.endpoint(voter, service)).toList();
   }
 
   /** Until every member can read a budget, nothing is deferred. */

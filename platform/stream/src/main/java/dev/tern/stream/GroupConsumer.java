@@ -41,4 +41,9 @@ public interface GroupConsumer {
   default int layout() {
     return 0;
   }
+
+  /** Whether the cluster file gives this sender's address. Any other is dialed as it is named. */
+  default boolean listsSender(String name) {
+    return false;
+  }
 }

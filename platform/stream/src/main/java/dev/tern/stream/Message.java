@@ -61,8 +61,20 @@ public sealed interface Message {
    */
   record Relax(boolean relaxed) implements Message {}
 
-  /** Sender to receiver: where the stream's senders are now, whatever the receiver's file says. */
-  record Senders(List<Endpoint> endpoints) implements Message {}
+  /** Sender to receiver: who the stream's senders are now. */
+  record Senders(List<Sender> senders) implements Message {}
+
+  /** One of them. */
+  record Sender(String name, Endpoint endpoint) {
+    void write(ByteBuf out) {
+      Wire.writeString(out, name);
+      endpoint.write(out);
+    }
+
+    static Sender read(ByteBuf in) {
+      return new Sender(Wire.readString(in), Endpoint.read(in));
+    }
+  }
 
   enum Verdict {
     ACCEPTED,
@@ -98,7 +110,7 @@ public sealed interface Message {
       case Activity m -> Wire.frame(out, 7, _ -> writeActivity(out, m));
       case Relax m -> Wire.frame(out, 8, _ -> out.writeBoolean(m.relaxed));
       case Senders m ->
-          Wire.frame(out, 9, _ -> Wire.writeList(out, m.endpoints, (to, each) -> each.write(to)));
+          Wire.frame(out, 9, _ -> Wire.writeList(out, m.senders, (to, each) -> each.write(to)));
       case Marker m ->
           Wire.frame(
               out,
@@ -140,7 +152,7 @@ public sealed interface Message {
           case 6 -> new Subscribe(readRequest(in), Lane.BULK, readPosition(in));
           case 7 -> readActivity(in);
           case 8 -> new Relax(in.readBoolean());
-          case 9 -> new Senders(Wire.readList(in, Endpoint::read));
+          case 9 -> new Senders(Wire.readList(in, Sender::read));
           default -> throw new ProtocolException("unknown stream frame " + type);
         };
     if (in.isReadable()) {

@@ -21,7 +21,7 @@ final class SenderLink implements LinkHandler {
   private @Nullable Answer answer;
   private long sentThrough;
   private long head;
-  private List<Endpoint> named = List.of();
+  private List<Message.Sender> named = List.of();
   private Loop.@Nullable Handle dialing;
   private boolean takesRelax;
   private boolean relaxed;
@@ -47,7 +47,7 @@ final class SenderLink implements LinkHandler {
   }
 
   /** The senders that it has named on its present link. */
-  List<Endpoint> named() {
+  List<Message.Sender> named() {
     return named;
   }
 
@@ -74,7 +74,7 @@ final class SenderLink implements LinkHandler {
     } else if (message instanceof Message.Activity) {
       takesRelax = true;
     } else if (message instanceof Message.Senders senders) {
-      named = senders.endpoints();
+      named = senders.senders();
     }
     subscription.received(this, message);
   }

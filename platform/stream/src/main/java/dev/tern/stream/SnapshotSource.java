@@ -1,6 +1,5 @@
 package dev.tern.stream;
 
-import dev.tern.node.Endpoint;
 import dev.tern.node.Shard;
 import java.util.Iterator;
 import java.util.List;
@@ -40,7 +39,7 @@ public interface SnapshotSource {
   }
 
   /** All senders of the stream, if they can change and a receiver of this version can be told. */
-  default List<Endpoint> sendersFor(int consumedVersion) {
+  default List<Message.Sender> sendersFor(int consumedVersion) {
     return List.of();
   }
 

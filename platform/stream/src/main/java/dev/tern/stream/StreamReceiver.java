@@ -67,7 +67,14 @@ public final class StreamReceiver {
                 .map(
                     senders ->
                         new Subscription(
-                            loop, receiver, lane, senders, tuning, this::queueDrain, this::heard))
+                            loop,
+                            receiver,
+                            lane,
+                            senders,
+                            consumer::listsSender,
+                            tuning,
+                            this::queueDrain,
+                            this::heard))
                 .toList();
     this.streams = subscribe.apply(Lane.PROMPT);
     this.bulkLanes = consumer instanceof BulkConsumer ? subscribe.apply(Lane.BULK) : List.of();

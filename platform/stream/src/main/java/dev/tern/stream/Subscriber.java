@@ -1,6 +1,5 @@
 package dev.tern.stream;
 
-import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
@@ -45,7 +44,7 @@ final class Subscriber implements LinkHandler {
   private boolean sparse;
   private boolean relaxed;
   private long activitySent;
-  private List<Endpoint> sendersSent = List.of();
+  private List<Message.Sender> sendersSent = List.of();
 
   Subscriber(StreamSender sender, Loop loop, SnapshotSource snapshots) {
     this.sender = sender;
@@ -118,7 +117,7 @@ final class Subscriber implements LinkHandler {
   }
 
   void nameSenders() {
-    List<Endpoint> now = snapshots.sendersFor(recordVersion);
+    List<Message.Sender> now = snapshots.sendersFor(recordVersion);
     if (welcome && link != null && link.writable() && !now.equals(sendersSent)) {
       sendersSent = now;
       new Message.Senders(now).sendOn(link);

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ final class Subscription {
   private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
   private final List<Endpoint> listed;
+  private final Predicate<String> inFile;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
   private @Nullable WholeGroup snapshot;
@@ -76,6 +78,7 @@ final class Subscription {
       Receiver self,
       Lane lane,
       List<Endpoint> endpoints,
+      Predicate<String> inFile,
       Tuning tuning,
       Runnable onProgress,
       Consumer<Activity> onActivity) {
@@ -87,6 +90,7 @@ final class Subscription {
     this.maxQueuedBytes = tuning.get(Tunable.STREAM_QUEUE_KB) << 10;
     this.nextSnapshotSender = self.shard().index();
     this.listed = endpoints;
+    this.inFile = inFile;
     endpoints.forEach(this::addSender);
   }
 
@@ -95,10 +99,16 @@ final class Subscription {
     return senders.getLast();
   }
 
-  /** Listens to the senders of the cluster file, and to any other that one of them names. */
+  /**
+   * Listens to the senders of the cluster file, at the file's addresses, and to any other that one
+   * of them names.
+   */
   private void followSenders() {
     Set<Endpoint> wanted = new LinkedHashSet<>(listed);
-    senders.forEach(sender -> wanted.addAll(sender.named()));
+    senders.stream()
+        .flatMap(sender -> sender.named().stream())
+        .filter(named -> !inFile.test(named.name()))
+        .forEach(named -> wanted.add(named.endpoint()));
     for (SenderLink sender : List.copyOf(senders)) {
       if (!wanted.remove(sender.endpoint)) {
         senders.remove(sender);

@@ -25,7 +25,7 @@ class ChoosingSendersTest {
   private final SimWorld world = new SimWorld(1);
   private @Nullable Position loaded;
   private int captures;
-  private List<Endpoint> named = List.of();
+  private List<Message.Sender> named = List.of();
 
   @Test
   void aSnapshotThatTakesSecondsToCaptureStillArrives() {
@@ -84,7 +84,8 @@ class ChoosingSendersTest {
     Sender added = new Sender(3, OURS, Duration.ZERO);
     StreamReceiver receiver = startReceiver();
     world.run(ofSeconds(1));
-    named = List.of(endpoint(0), endpoint(3));
+    named =
+        List.of(new Message.Sender("listed", endpoint(0)), new Message.Sender("new", endpoint(3)));
     world.run(ofSeconds(1));
     listed.host.kill();
     var next = new Position(OURS.cluster(), OURS.group() + 1, 100);
@@ -92,7 +93,8 @@ class ChoosingSendersTest {
     assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
 
     new Sender(1, next, Duration.ZERO);
-    named = List.of(endpoint(1));
+    // The file has the say on where a sender that it lists is reached.
+    named = List.of(new Message.Sender("listed", endpoint(3)));
     world.run(ofSeconds(1));
     assertThat(receiver.status().sendersConnected()).containsExactly(1);
   }
@@ -104,6 +106,11 @@ class ChoosingSendersTest {
   private StreamReceiver startReceiver() {
     var consumer =
         new GroupConsumer() {
+          @Override
+          public boolean listsSender(String name) {
+            return name.equals("listed");
+          }
+
           @Override
           public void reset() {
             loaded = null;
@@ -162,7 +169,7 @@ class ChoosingSendersTest {
     }
 
     @Override
-    public List<Endpoint> sendersFor(int consumedVersion) {
+    public List<Message.Sender> sendersFor(int consumedVersion) {
       return named;
     }
 
