@@ -101,10 +101,11 @@ class WrongSwitchTest {
     assertThat(right()).isTrue();
   }
 
-  @Test
-  void aRuleThatNoDumpCanSpellGoesWithItsTable() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, Version.TABLE})
+  void aRuleThatNoDumpCanSpellGoesWithItsTable(int table) {
     machine.afterCommit(_ -> {}); // The first repair leaves it.
-    machine.addMisspelledByHand(STRAY);
+    machine.addMisspelledByHand(Rule.of(table, 9, Match.ANY).encode());
     assertThat(bed.world.runUntil(this::right, ofMillis(30))).isTrue();
     bed.converge();
   }

@@ -98,18 +98,17 @@ final class BundleWriter {
 
   /** A swap and a barrier. The monitors of older releases know only this as a replica's work. */
   static BundleWriter plain(EncodedRule from, Version to, Delta delta) {
-    return new BundleWriter(
-        out -> Swap.begin(from, into(out)), delta, out -> Swap.end(to.rule(), into(out)), false);
+    return emptying(Set.of(), from, to, delta);
   }
 
-  /** A swap that keeps the version, and empties these tables before the delta's rules go in. */
-  static BundleWriter rewriting(Version version, Set<Integer> tables, Delta delta) {
+  /** The same, and it empties these tables before the delta's rules go in. */
+  static BundleWriter emptying(Set<Integer> tables, EncodedRule from, Version to, Delta delta) {
     End head =
         out -> {
-          Swap.begin(version.rule(), into(out));
+          Swap.begin(from, into(out));
           tables.forEach(table -> add(out, DELETE, Rule.of(table, 0, Match.ANY).encode()));
         };
-    return new BundleWriter(head, delta, out -> Swap.end(version.rule(), into(out)), false);
+    return new BundleWriter(head, delta, out -> Swap.end(to.rule(), into(out)), false);
   }
 
   /** A sealed swap, and then a barrier, or the commit in the same trip. */
