@@ -12,6 +12,8 @@ allowed no ingress.
 **Fix.** The outside has an identity, so only what goes to the way out is vouched for. The gateway also drops what comes from the router's own
 subnets, which could otherwise meet a `remote_cidr`.
 
+At first that also dropped the ICMP errors of outside routers with such an address, which would have hidden a path's MTU. They pass.
+
 **Test.** `GatewayTest.anAnswerToTheOutsideOpensNoPortInside` and `nothingComesInFromOneOfTheRoutersOwnAddresses`. They fail without the fix.
 
 **Cost.** A gateway caches a verdict for each outside sender to a floating IP, as the port's switch already did.

@@ -45,6 +45,7 @@ final class Translations {
             false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
     Action inward = Table.INWARD.call();
     Action reply = VouchedRole.REPLY.make();
+    Action[] admit = {NETWORK.set(0), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()};
     return List.of(
         Table.REWRITE.rule(2, Register.LOOKING.is(1), Table.ADDRESSES.call()),
         Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, Table.TRANSLATE.call())),
@@ -61,8 +62,9 @@ final class Translations {
         Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
         Table.TRANSLATED.rule(1, IN.withCtState(CtState.REPLY, 0), reply, inward),
         Table.TRANSLATED.rule(IN, VouchedRole.EITHER.make(), inward),
-        Table.SOURCE.rule(
-            IP.and(NETWORK.is(0)), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()),
+        Table.SOURCE.rule(IP.and(NETWORK.is(0)), admit),
+        // A router on the way may have any private address, and its error is judged as the flow.
+        Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
         Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
         Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()));
   }

@@ -74,9 +74,14 @@ public record Datagram(Kind kind, End from, End to, int ttl) {
 
   /** The "port unreachable" error with which the receiver of this UDP packet refuses it. */
   public byte[] refusal() {
+    return refusalBy(to);
+  }
+
+  /** The same from somebody on the way. */
+  public byte[] refusalBy(End sender) {
     byte[] quoted = new byte[IP + UDP_OR_ICMP];
     ByteBuffer.wrap(bytes()).get(ETHERNET, quoted);
-    return new Datagram(kind, to, from, TTL).icmp(3 | 3 << 8, 0, quoted);
+    return new Datagram(kind, sender, from, TTL).icmp(3 | 3 << 8, 0, quoted);
   }
 
   private byte[] icmp(int codeAndType, int rest, byte[] data) {

@@ -114,6 +114,17 @@ class GatewayTest {
   }
 
   @Test
+  void anErrorComesInFromARouterWhoseAddressIsAlsoUsedInside() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    outside.floatTo("vm");
+    vm.inject(packet(Kind.UDP, vm.port().end(9), far(53)).bytes());
+    vm.overheard();
+    outside.inject(
+        packet(Kind.UDP, Outside.floating(9), far(53)).refusalBy(Outside.as("10.0.2.9", 0)));
+    assertThat(vm.overheard()).anyMatch(Frames::isIp);
+  }
+
+  @Test
   void anAnswerToTheOutsideOpensNoPortInside() {
     Vm web = site.vm("red", "web", "10.0.1.2", "hv-0", in("udp", 53));
     Vm closed = site.vm("red", "closed", "10.0.1.3", "hv-2", ALL_OUT);
