@@ -67,6 +67,23 @@ class WhoseWordCountsTest {
   }
 
   @Test
+  void aTenantsLeavingIsNotInstalledWhileAnOldTableIsBack() {
+    var saved = machine.saveByHand();
+    group = bed.unplug(2, 1);
+    bed.converge();
+    machine.reject(_ -> true);
+    machine.replaceByHand(saved);
+    bed.world.run(ofMillis(200));
+    expectNotInstalledFor(ofMillis(500));
+    machine.host().pause();
+    expectNotInstalledFor(ofSeconds(10));
+    machine.reject(_ -> false);
+    machine.host().resume();
+    bed.converge();
+    assertThat(installed()).isTrue();
+  }
+
+  @Test
   void aReplicaThatLostAWrongSwitchYieldsToTheOneThatRepairedIt() {
     emptyForGood();
     bed.world.cut("chassis-0", "chassis-1");

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param foreignCluster the id of the other cluster whose rules it holds, or 0
  * @param deleted whether it is a deleted switch that has yet to be emptied
  * @param driven whether the reporter is the replica that writes to it
- * @param spoiled the tenants that it carries, if its table is known to be wrong. Their changes are
- *     not installed, whatever it once confirmed
+ * @param spoiled the tenants that it carries or has gone back to, if its table is known to be
+ *     wrong. Their changes are not installed, whatever it once confirmed
  */
 public record LaggingSwitch(
     int key,

@@ -16,7 +16,11 @@ final class Diagnosis {
    * @param twins what the twin has found, if this replica only passes that on
    */
   private record Finding(
-      Trouble trouble, String detail, boolean speaks, boolean spoiled, @Nullable Hearsay twins) {}
+      Trouble trouble,
+      String detail,
+      boolean speaks,
+      List<Integer> spoiled,
+      @Nullable Hearsay twins) {}
 
   private record Hearsay(String reason, long foreignCluster, Condition condition) {}
 
@@ -74,7 +78,7 @@ final class Diagnosis {
     LaggingSwitch twins = trouble == Trouble.NONE ? twinsTrouble() : null;
     if (twins != null) {
       var hearsay = new Hearsay(twins.reason(), twins.foreignCluster(), twins.condition());
-      return new Finding(trouble, "", false, !twins.spoiled().isEmpty(), hearsay);
+      return new Finding(trouble, "", false, twins.spoiled(), hearsay);
     } else if (trouble == Trouble.NONE && !control.backlog.lagging()) {
       return null;
     }
@@ -86,7 +90,10 @@ final class Diagnosis {
           case FOREIGN -> "%016x".formatted(foreignCluster());
           default -> "";
         };
-    boolean spoiled = control.trust.wrong() && trouble != Trouble.GONE;
+    List<Integer> spoiled =
+        control.trust.wrong() && trouble != Trouble.GONE
+            ? control.table.tenantsSince(control.lastRead)
+            : List.of();
     return new Finding(trouble, detail, control.speaks(), spoiled, null);
   }
 
@@ -131,7 +138,7 @@ final class Diagnosis {
         twins != null ? twins.foreignCluster : foreignCluster(),
         record.deleted(),
         reported.speaks,
-        reported.spoiled ? List.copyOf(control.table.tenants) : List.of(),
+        reported.spoiled,
         twins != null ? twins.condition : reported.trouble.condition());
   }
 }

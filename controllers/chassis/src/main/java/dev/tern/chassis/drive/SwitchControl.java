@@ -73,6 +73,9 @@ final class SwitchControl implements Session.Listener {
   Author author = Author.UNKNOWN;
   @Nullable Version version;
 
+  /** The group of the last version that was seen, which an old table that is put back lowers. */
+  long lastRead = Long.MAX_VALUE;
+
   /** Its place in the {@link Rounds}. */
   int place;
 
@@ -312,6 +315,7 @@ final class SwitchControl implements Session.Listener {
     jobs.advanced(job);
     if (mode == Mode.WRITING) {
       version = job.to();
+      lastRead = job.to().group();
       backlog.confirm(job.to().group());
       if (backlog.hasUpdates()) {
         queue();
@@ -348,6 +352,7 @@ final class SwitchControl implements Session.Listener {
   private void holds(@Nullable Version held) {
     author = Author.of(held, driver.writer, record.adoptFrom());
     version = held;
+    lastRead = held != null && author == Author.US ? held.group() : Long.MAX_VALUE;
     if (held != null && held.cluster() == driver.writer.cluster() && held.group() > sector.head) {
       sector.foundAhead(held.group());
     }
