@@ -2,6 +2,7 @@ package dev.tern.agent;
 
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.map.Binder;
+import dev.tern.agent.map.Rollback;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
@@ -37,11 +38,15 @@ public final class Agent {
     }
     var complaints = new Complaints();
     var database = new Database(ovs, complaints);
-    var binder = new Binder(ovs, database, complaints, TunnelProbe.RULES, supervisor::alive);
+    var rollback = new Rollback(ovs, complaints);
+    var binder =
+        new Binder(
+            ovs, database, complaints, TunnelProbe.RULES, rollback::behind, supervisor::alive);
     var zones = new Zones(ovs);
     var upkeep = new Upkeep(ovs, database, zones, complaints);
     start("database", database);
     start("map", binder);
+    start("rollback", rollback);
     start("zones", zones);
     start("upkeep", upkeep);
     start("answers", new Responder(ovs));

@@ -26,6 +26,9 @@ public final class InterfaceMap {
   /** The tables up to this one are kept for the agent's other jobs. */
   private static final int LAST = 249;
 
+  /** The controllers'. Its one rule says what the others stand for, and the agent only reads it. */
+  public static final int VERSION = 250;
+
   public static final MatchField MARK = MatchField.XREG6;
 
   /**

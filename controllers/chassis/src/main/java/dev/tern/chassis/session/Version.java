@@ -4,6 +4,7 @@ import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param created the group that created the switch; from rules 5 on, its low 48 bits
  */
 public record Version(long cluster, int rules, long group, long digest, long created) {
-  public static final int TABLE = 250;
+  public static final int TABLE = InterfaceMap.VERSION;
   static final int PRIORITY = 1;
   private static final int CREATED_BITS = 48;
   private static final int SPILLING_RULES = 4;

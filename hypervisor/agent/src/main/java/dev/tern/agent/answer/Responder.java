@@ -2,6 +2,7 @@ package dev.tern.agent.answer;
 
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
+import dev.tern.agent.ovs.TableWatch;
 import dev.tern.node.Pause;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.MatchField;

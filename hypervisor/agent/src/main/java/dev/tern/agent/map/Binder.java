@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,6 +34,7 @@ public final class Binder implements Runnable {
   private final Database database;
   private final Complaints complaints;
   private final Set<EncodedRule> standing;
+  private final BooleanSupplier withheld;
   private final Runnable alive;
   private final Notes notes;
   private final NoFlooding noFlooding;
@@ -47,6 +49,7 @@ public final class Binder implements Runnable {
    * Nothing happens until it is run.
    *
    * @param standing further rules to keep in the map's tables
+   * @param withheld whether to map nothing. It changes only with the complaints
    * @param alive is run at least every two seconds
    */
   public Binder(
@@ -54,7 +57,9 @@ public final class Binder implements Runnable {
       Database database,
       Complaints complaints,
       Set<EncodedRule> standing,
+      BooleanSupplier withheld,
       Runnable alive) {
+    this.withheld = withheld;
     this.standing = standing;
     this.ovs = ovs;
     this.database = database;
@@ -130,6 +135,9 @@ public final class Binder implements Runnable {
     IntPredicate readSince = number -> reading != null && view.ticket(number) <= reading.ticket();
     if (reading != null) {
       entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
+    }
+    if (withheld.getAsBoolean()) {
+      entries = Set.of();
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
     entries.forEach(entry -> rules.addAll(entry.rules()));

@@ -1,4 +1,4 @@
-package dev.tern.agent.answer;
+package dev.tern.agent.ovs;
 
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.FlowEvent;
@@ -11,7 +11,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one table of the switch, and again whenever another connection has edited it. */
-final class TableWatch {
+public final class TableWatch {
   private final ByteBuf link;
   private final int table;
   private final ObjLongConsumer<List<EncodedRule>> listener;
@@ -23,7 +23,7 @@ final class TableWatch {
   private boolean unmonitored;
 
   /** The listener gets the rules and the time. Requests have the table's number as their xid. */
-  TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
+  public TableWatch(ByteBuf link, int table, ObjLongConsumer<List<EncodedRule>> listener) {
     this.link = link;
     this.table = table;
     this.listener = listener;
@@ -31,11 +31,11 @@ final class TableWatch {
     read();
   }
 
-  boolean busy() {
+  public boolean busy() {
     return unmonitored || outdated;
   }
 
-  void handle(Reply reply, long now) {
+  public void handle(Reply reply, long now) {
     switch (reply) {
       case Reply.Edits edits -> outdated |= edits.events().stream().anyMatch(this::concerns);
       case Reply.Failure failure -> unmonitored |= failure.xid() == table;
@@ -55,7 +55,7 @@ final class TableWatch {
   }
 
   /** Reading waits for this, so a stream of edits costs the switch only a few dumps a second. */
-  void tick() {
+  public void tick() {
     if (busy() && reading == null) {
       read();
     }
