@@ -18,6 +18,8 @@ import dev.tern.confirm.SwitchRules;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -131,6 +133,25 @@ class DutiesTest {
     JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
     assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
     assertThat(waiting.get("changes").get(0).get("group").asLong()).isEqualTo(confirmed + 1);
+  }
+
+  @Test
+  @KnownBug("repeated-switch-write-says-installed")
+  void aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid() {
+    api.change(
+            "",
+            put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'"),
+            put("port", "acme/b", "'subnet': 'web', 'switch': 'hv-1'"))
+        .ok();
+    long next = inputs.controller(0).configuration().group() + 1;
+    chassis.lost("hv-1", new Lack(key(ResourceName.ofTenant("acme")), next, Lack.OPEN));
+    chassis.reportTo(inputs.cluster().inputs());
+    String move = "{'op': 'patch', 'kind': 'switch', 'name': 'hv-0', 'tunnel_ip': '172.16.9.9'}";
+    Supplier<Boolean> installed =
+        () -> api.change("?wait=installed&timeout=2s", move).ok().get("installed").asBoolean();
+    assertThat(installed.get()).isFalse();
+    boolean again = installed.get();
+    KnownBugs.demand(() -> assertThat(again).isFalse());
   }
 
   @Test
