@@ -16,6 +16,12 @@ import java.util.random.RandomGenerator;
  *     another history must follow
  */
 public record HistoryOpening(long timeMillis, int level, List<Command> commands, boolean skips) {
+  /** Numbers keep close to a clock that may be right, since a restore has only that to go by. */
+  private static final long MARGIN_MILLIS = 1000;
+
+  /** A clock that trails the numbers by more than this is wrong, or has been. */
+  private static final long BEHIND_MILLIS = 10_000;
+
   /** In the year 2109. Numbers from then still fit a double, and at level 4 a version rule. */
   private static final long LAST_BELIEVED_MILLIS = 1L << 42;
 
@@ -36,9 +42,12 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
     if (witnessed / numbersPerMilli(level) < LAST_BELIEVED_MILLIS) {
       highest = Math.max(highest, witnessed);
     }
-    long clear = highest / numbersPerMilli(level) + strideMillis(level);
-    // At random, since a lost history may have begun from the same state.
-    long timeMillis = nowMillis >= clear ? nowMillis : clear + random.nextLong(strideMillis(level));
+    long reached = highest / numbersPerMilli(level);
+    // The stride has a random part, since a lost history may have begun from the same state.
+    long timeMillis =
+        nowMillis > reached - BEHIND_MILLIS
+            ? Math.max(nowMillis, reached + MARGIN_MILLIS)
+            : reached + strideMillis(level) + random.nextLong(strideMillis(level));
     return new HistoryOpening(timeMillis, level, commands, skips);
   }
 

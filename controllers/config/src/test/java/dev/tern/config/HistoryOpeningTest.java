@@ -35,7 +35,7 @@ class HistoryOpeningTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, NOW - 300_000, NOW + 1})
+  @ValueSource(longs = {0, NOW - 300_000, NOW - 11_000})
   void withAnyClockItClearsWhatMayBeLostAndWhatWasSeen(long clock) {
     Driver driver = Driver.withTenants();
     long kept = recover(driver, NOW, 0);
@@ -48,6 +48,14 @@ class HistoryOpeningTest {
   @Test
   void aRightClockIsLeftAloneAndNonsenseIsNotBelieved() {
     assertThat(recover(Driver.withTenants(), NOW, 1L << 53)).isEqualTo(1000 * NOW);
+  }
+
+  @Test
+  void quickRecoveriesKeepCloseToTheClock() {
+    Driver driver = Driver.withTenants();
+    long first = recover(driver, NOW, 0);
+    assertThat(recover(driver, NOW + 1, 0)).isEqualTo(first + 1_000_000);
+    assertThat(recover(driver, NOW + 5000, 0)).isEqualTo(1000 * (NOW + 5000));
   }
 
   @Test

@@ -111,6 +111,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     boolean cold = hadLog && !gate.confirmed() && System.nanoTime() - openedNanos < RECENT_NANOS;
     if ((corroborated || cold) && peers.doubt().era() < doubt.era()) {
       LOG.error("the log has lost saved changes: {}", doubt.evidence());
+      orStop(() -> folder.saveDoubt(doubt));
       peers.raise(doubt);
     }
   }
@@ -154,6 +155,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   }
 
   void tick() {
+    orStop(() -> folder.saveDoubt(peers.doubt()));
     noteEra();
     gate.saved(folder.promises().log());
     if (gate.state() != Gate.State.OPEN) {

@@ -52,6 +52,11 @@ final class Membership {
   private long nextHandOverNanos;
   private int handOvers;
 
+  /** The members that this leader was last asked for, and since when. */
+  private Set<String> latest = Set.of();
+
+  private long askedAtTick;
+
   Membership(
       Loop loop,
       String self,
@@ -148,6 +153,10 @@ final class Membership {
       return;
     }
     Set<String> wanted = Set.copyOf(request.getNewPeersList());
+    if (!wanted.equals(latest)) {
+      latest = wanted;
+      askedAtTick = peers.ticks();
+    }
     Set<String> next = new TreeSet<>(PeerNames.names(node.getCurrentConf()));
     noteVoters(next);
     if (!request.getLeaderId().isEmpty()
@@ -215,10 +224,11 @@ final class Membership {
     if (staying.stream().filter(this::running).allMatch(name -> peers.hasOnFile(name, wanted))) {
       return Status.OK();
     }
-    for (String name : staying) {
+    for (String name : members) {
       if (!running(name)) {
-        return invalid(name + " is not running; start it or remove it before the cluster grows");
-      } else if (!name.equals(self) && !peers.knows(name, members)) {
+        return invalid(name + " is not running; start it or replace it before the cluster grows");
+      } else if (!name.equals(self)
+          && !(peers.knows(name, members) && peers.heardSince(name, askedAtTick))) {
         return new Status(RaftError.EAGAIN, "%s has yet to catch up", name);
       }
     }

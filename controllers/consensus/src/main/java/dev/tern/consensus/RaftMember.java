@@ -155,6 +155,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           doorkeeper.gate.start();
           peers.start(cluster, doorkeeper.lives);
           peers.noteVoters(doorkeeper.members());
+          peers.raise(folder.doubt());
           loop.every(settings.tickNanos(), this::tick);
         });
   }

@@ -43,6 +43,11 @@ class NewHistoriesTest {
       assertThat(members.propose(name, "in doubt").join()).isInstanceOf(Outcome.Refused.class);
       assertThat(members.log(name).readBarrier()).isCompletedExceptionally();
     }
+    members.stop(names);
+    members.start(names);
+    for (String name : names) {
+      members.awaitWaiting(name, "a switch knows more");
+    }
     members.log(names[names.length - 1]).trustDisk().join();
     members.save("a", "after");
     members.log("a").doubt(era, "news that comes late", true);

@@ -3,8 +3,11 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +77,24 @@ class ReplacementTest {
     }
   }
 
+  /** As when an older release has filled an empty folder, and is then upgraded again. */
+  @Test
+  @KnownBug("upgrade-is-taken-for-a-second-process")
+  void aWholeFolderWithoutLivesCarriesOn() throws IOException {
+    members.stop("b");
+    Files.delete(members.data("b").resolve("lives"));
+    members.start("b");
+    ReplicatedLog<Integer> log = members.log("b");
+    members.await(
+        "b to be judged",
+        () -> log.ready() || String.valueOf(log.status().waitingFor()).contains("another process"));
+    boolean carriedOn = log.ready();
+    members.stop("b");
+    members.start("b");
+    assertThat(members.read("b")).containsExactly("before");
+    KnownBugs.demand(() -> assertThat(carriedOn).isTrue());
+  }
+
   @Test
   void theLeaderIsReplacedByAMachineThatDoesNotKnowIt() {
     String leader = members.leader();
@@ -126,6 +147,8 @@ class ReplacementTest {
     members.read("a");
     Set<String> five = Set.of("a", "b", "c", "d", "e");
     assertThatThrownBy(members.log("a").changeMembers(five)::join)
+        .hasMessageContaining("c is not running");
+    assertThatThrownBy(members.log("a").changeMembers(Set.of("a", "b", "d", "e"))::join)
         .hasMessageContaining("c is not running");
     members.start("c");
     members.log("a").changeMembers(five).join();

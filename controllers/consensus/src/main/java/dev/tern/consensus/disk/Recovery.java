@@ -6,6 +6,7 @@ import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 record Recovery(
     Vote vote,
     Map<String, Long> lives,
+    Doubt doubt,
     SnapshotMeta snapshot,
     @Nullable SnapshotFile state,
     LogScan log) {
@@ -50,7 +52,8 @@ record Recovery(
       found = read(folder, member);
     } catch (DamagedException e) {
       Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
-      for (String part : List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE)) {
+      for (String part :
+          List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE, DoubtFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
           Durable.rename(folder.resolve(part), aside.resolve(part));
         }
@@ -128,7 +131,7 @@ record Recovery(
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }
-    return new Recovery(vote, LivesFile.read(folder), snapshot, state, log);
+    return new Recovery(vote, LivesFile.read(folder), DoubtFile.read(folder), snapshot, state, log);
   }
 
   private static @Nullable Path newestSnapshot(Path snapshots) throws IOException {

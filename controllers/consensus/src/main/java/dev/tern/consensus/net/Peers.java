@@ -238,6 +238,15 @@ public final class Peers {
             .anyMatch(link -> link.name().equals(member) && ticks - link.heardAtTick < silentTicks);
   }
 
+  public long ticks() {
+    return ticks;
+  }
+
+  /** Whether it has sent anything well after this tick. */
+  public boolean heardSince(String peer, long tick) {
+    return open.stream().anyMatch(link -> link.name().equals(peer) && link.heardAtTick > tick + 1);
+  }
+
   /** The peers that were last turned away for having another cluster's id. */
   public Set<String> strangers() {
     return strangers;
