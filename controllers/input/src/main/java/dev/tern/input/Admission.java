@@ -393,7 +393,7 @@ final class Admission {
     for (Runnable message; (message = messages.poll()) != null; ) {
       message.run();
     }
-    backlog.add(newestGroup, newChanges, newUnits, own);
+    backlog.add(newestGroup, newChanges, newUnits, own, now);
     newChanges = newUnits = 0;
   }
 
@@ -554,7 +554,10 @@ final class Admission {
   }
 
   private boolean expire(Waiter waiter, Response refusal, CounterDataPoint cause) {
-    boolean over = waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > Deadlines.WAIT;
+    // The layers below may hold more than their share, as when one of them has just failed.
+    long left =
+        Math.clamp(Deadlines.DEADLINE - backlog.ageNanos(now), Deadlines.VERDICT, Deadlines.WAIT);
+    boolean over = waiter.ask.over.isDone() || now - waiter.ask.sinceNanos > left;
     if (over) {
       refuse(waiter, refusal, cause);
     }

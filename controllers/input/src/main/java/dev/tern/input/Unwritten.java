@@ -21,7 +21,7 @@ final class Unwritten {
    *
    * @param own how many of the changes came through this controller
    */
-  private record Saved(long group, long changes, long units, long own) {}
+  private record Saved(long group, long changes, long units, long own, long nanos) {}
 
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
   private final LastSecond unitsDrained;
@@ -51,9 +51,9 @@ final class Unwritten {
     return Math.clamp(rules / Payer.UNIT_RULES, 1, MOST_UNITS);
   }
 
-  void add(long group, long moreChanges, long moreUnits, long own) {
+  void add(long group, long moreChanges, long moreUnits, long own, long nowNanos) {
     if (moreChanges > 0 || own > 0) {
-      saved.add(new Saved(group, moreChanges, moreUnits, own));
+      saved.add(new Saved(group, moreChanges, moreUnits, own, nowNanos));
       changes += moreChanges;
       units += moreUnits;
     }
@@ -104,6 +104,11 @@ final class Unwritten {
   /** How this controller's own changes drain. */
   LastSecond own() {
     return ownDrained;
+  }
+
+  /** How long the oldest has waited, and so about how long one that is saved now will. */
+  long ageNanos(long nowNanos) {
+    return saved.isEmpty() ? 0 : nowNanos - saved.element().nanos;
   }
 
   boolean stalled(long nowNanos) {

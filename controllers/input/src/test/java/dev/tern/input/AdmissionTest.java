@@ -8,6 +8,8 @@ import dev.tern.config.Limits;
 import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.input.ModelCluster.Job;
 import dev.tern.input.ModelCluster.Sent;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -388,5 +390,37 @@ class AdmissionTest {
     assertThat(load)
         .allMatch(it -> it.refused() || (it.installed() && it.endMs - it.startMs < 10_000));
     assertThat(load.stream().filter(Sent::installed)).hasSizeGreaterThan(15_000);
+  }
+
+  @Test
+  void theOlderTheWorkBelowTheLessAChangeMayWait() {
+    cluster.reported = _ -> 0;
+    for (int ms = 0; ms < 200; ms++) {
+      cluster.send(0, Job.small("/t" + ms, 0));
+      cluster.run(1);
+    }
+    cluster.run(4800);
+    Sent late = cluster.send(0, Job.small("/late", 0));
+    cluster.run(1500);
+    cluster.reported = written -> written;
+    cluster.run(500);
+    assertThat(late.refused()).as("it had waited 1.5 s, with 6.5 s of work below").isTrue();
+  }
+
+  @Test
+  @KnownBug("overload-with-three-kills")
+  void whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood() {
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < 20_000; ms++) {
+      cluster.changesWrittenASecond = ms < 10_000 ? 1000 : 150;
+      for (int node = 0; node < 3; node++) {
+        load.add(cluster.send(node, Job.small("/t" + ms % 500, ms % 50)));
+      }
+      cluster.run(1);
+    }
+    cluster.run(30_000);
+    assertThat(load).allMatch(it -> it.refused() || it.installed());
+    long worst = load.stream().mapToLong(it -> it.endMs - it.startMs).max().orElseThrow();
+    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
   }
 }
