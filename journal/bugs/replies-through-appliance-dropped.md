@@ -9,7 +9,10 @@ Status: fixed
 **Cause.** The appliance's one zone sees each packet twice. Its entry named one remote port, so it relearnt each reply as a first packet, and claimed
 that its sender had opened the connection.
 
-**Fix.** An entry whose packet the appliance passes on to a third port is labelled as in transit. It names no remote port, and vouches for no reply.
-Only withholding the claim was tried first. That served an open appliance, but a filtered one still needed rules for replies.
+**Fix.** An entry whose packet the appliance passes on to a third port is marked as in transit, and then takes replies from the far end without
+relearning. Only withholding the claim was tried first. That served an open appliance, but a filtered one still needed rules for replies. The second
+try dropped the opener's identity, and with it all claims: another tester showed that a revoked connection then outlived the server's migration, and
+that a migrated client heard nothing until it sent. The label now keeps the opener, so the appliance claims as any port does.
 
-**Test.** `GuestsTest.repliesComeBackThroughAnAppliance`, routed and within one subnet. It fails without the fix.
+**Test.** `GuestsTest.repliesComeBackThroughAnAppliance`, routed and within one subnet, with migrations and revocations. It fails without the fix, and
+with the second try.

@@ -49,8 +49,11 @@ final class Connections {
 
   static final Slice LABEL = MatchField.CT_LABEL.slice(0, Long.SIZE);
 
-  /** The label of a connection that passes through an appliance. It is no port's identity. */
-  static final long IN_TRANSIT = Packets.BROADCAST;
+  /**
+   * Set for a connection that an appliance passes on, whose label then names only the opener. No
+   * identity has this bit.
+   */
+  static final Slice IN_TRANSIT = MatchField.CT_LABEL.slice(Packets.MULTICAST_BIT, 1);
 
   private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
@@ -213,10 +216,16 @@ final class Connections {
             Table.ADDRESSES.call(),
             LEFT.copyFrom(IDENTITY),
             RIGHT.copyFrom(LABEL),
+            Action.set(RIGHT.bits(IN_TRANSIT.offset(), 1), 0),
             Table.REMOTE.call(),
             Table.ROLE.call()),
         Table.REMOTE.rule(1, Match.ANY.with(LABEL, 0)),
-        Table.REMOTE.rule(1, Match.ANY.with(LABEL, IN_TRANSIT), DIFFERENT.set(1)),
+        Table.REMOTE.rule(1, INBOUND.is(1).and(Register.INGRESS.is(0)).with(IN_TRANSIT, 1)),
+        // An appliance may speak for the outside.
+        Table.REMOTE.rule(
+            1,
+            INBOUND.is(1).and(IDENTITY.is(0)).with(LABEL, Packets.EXIT_MAC),
+            Register.SURE.set(1)),
         Table.REMOTE.rule(
             INBOUND.is(1), Register.SURE.set(1), Table.COMPARE.call(), UNKNOWN.copyFrom(DIFFERENT)),
         Table.REMOTE.rule(

@@ -38,6 +38,7 @@ final class Migration {
             arriving
                 .and(Register.INBOUND.is(1))
                 .and(Register.STORE.is(1))
+                .and(Register.UNKNOWN.is(1))
                 .and(Register.PROTOCOL.is(Packets.TCP)),
             Register.STORE.set(0),
             Table.VERDICT.call()),

@@ -1,6 +1,7 @@
 package dev.tern.pipeline;
 
 import static dev.tern.openflow.CtState.RELATED;
+import static dev.tern.pipeline.Connections.IN_TRANSIT;
 import static dev.tern.pipeline.Packets.IP;
 import static dev.tern.pipeline.Register.ALLOWED;
 import static dev.tern.pipeline.Register.ALLOWED_AS_REPLY;
@@ -60,6 +61,8 @@ final class Roles {
         Table.ROLE.rule(6, sure.and(VouchedRole.OPENER.made())),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
+            5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
+        Table.ROLE.rule(
             5,
             in.and(UNKNOWN.is(1)).and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)),
             INGRESS.set(1),
@@ -92,12 +95,14 @@ final class Roles {
         // The opener's address leads to another port now, to which this switch vouches for nothing.
         Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
         // An appliance passes on to one port what it had from another, and will hear from both.
+        // This packet claims nothing, so if the entry is backwards, the answer to it says so.
         Table.ROLE.rule(
             4,
-            sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)),
+            sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(1)).with(IN_TRANSIT, 0),
             JUDGE,
             STORE.set(1),
-            IDENTITY.set(Connections.IN_TRANSIT),
+            IDENTITY.copyFrom(Connections.LABEL),
+            Action.set(IDENTITY.bits(IN_TRANSIT.offset(), 1), 1),
             VERDICT),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),

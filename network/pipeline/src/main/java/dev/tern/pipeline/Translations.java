@@ -36,6 +36,9 @@ final class Translations {
   private static final Match OUT = IP.and(LEAVING.is(1));
   private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
 
+  /** Anybody on the way may send these about a connection, so they leave its entry as it is. */
+  private static final List<Integer> ICMP_ERRORS = List.of(3, 4, 5, 11, 12);
+
   private Translations() {}
 
   static List<Rule> base() {
@@ -46,27 +49,39 @@ final class Translations {
     Action inward = Table.INWARD.call();
     Action reply = VouchedRole.REPLY.make();
     Action[] admit = {NETWORK.set(0), ADDRESS.copyFrom(MatchField.IP_DST), Table.HOP.call()};
-    return List.of(
-        Table.REWRITE.rule(2, Register.LOOKING.is(1), Table.ADDRESSES.call()),
-        Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, Table.TRANSLATE.call())),
-        // No tracker makes an entry for a SYN-ACK.
-        Table.TRANSLATE.rule(
-            4, unproven.and(Packets.TCP_SYN_ACK), commit(Action.Nat.KNOWN, NOTE_OUTSIDE_OPENER)),
-        Table.TRANSLATE.rule(3, unproven, known),
-        Table.TRANSLATE.rule(IP, known),
-        Table.TRANSLATED.rule(
-            REFUSAL_PRIORITY, unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
-        Table.TRANSLATED.rule(
-            REFUSAL_PRIORITY, OUT.and(VouchedRole.OPENER.made()).with(OPENED_OUTSIDE, 1)),
-        Table.TRANSLATED.rule(3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
-        Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
-        Table.TRANSLATED.rule(1, IN.withCtState(CtState.REPLY, 0), reply, inward),
-        Table.TRANSLATED.rule(IN, VouchedRole.EITHER.make(), inward),
-        Table.SOURCE.rule(IP.and(NETWORK.is(0)), admit),
-        // A router on the way may have any private address, and its error is judged as the flow.
-        Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
-        Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
-        Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call()));
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.REWRITE.rule(2, Register.LOOKING.is(1), Table.ADDRESSES.call()),
+                Table.DEPART.rule(IP, lookingUp(MatchField.IP_SRC, Table.TRANSLATE.call())),
+                // No tracker makes an entry for a SYN-ACK.
+                Table.TRANSLATE.rule(
+                    4,
+                    unproven.and(Packets.TCP_SYN_ACK),
+                    commit(Action.Nat.KNOWN, NOTE_OUTSIDE_OPENER)),
+                Table.TRANSLATE.rule(3, unproven, known),
+                Table.TRANSLATE.rule(IP, known),
+                Table.TRANSLATED.rule(
+                    REFUSAL_PRIORITY,
+                    unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
+                Table.TRANSLATED.rule(
+                    REFUSAL_PRIORITY, OUT.and(VouchedRole.OPENER.made()).with(OPENED_OUTSIDE, 1)),
+                Table.TRANSLATED.rule(
+                    3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
+                Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
+                Table.TRANSLATED.rule(1, IN.withCtState(CtState.REPLY, 0), reply, inward),
+                Table.TRANSLATED.rule(IN, VouchedRole.EITHER.make(), inward),
+                Table.SOURCE.rule(IP.and(NETWORK.is(0)), admit),
+                // A router on the way may have any private address, and its error is judged as the
+                // flow.
+                Table.SOURCE.rule(1, IP.withCtState(CtState.RELATED, 0), admit),
+                Table.SENDER.rule(1, Match.ANY.with(Connections.LABEL, 0), Table.ROUTE.call()),
+                Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call())));
+    for (int type : ICMP_ERRORS) {
+      Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
+      rules.add(Table.TRANSLATE.rule(3, error, known));
+    }
+    return rules;
   }
 
   /** Gives what leaves through a zone its outside address. */

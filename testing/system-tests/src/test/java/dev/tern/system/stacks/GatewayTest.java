@@ -125,6 +125,28 @@ class GatewayTest {
   }
 
   @Test
+  void anAppliancesErrorsReachBothEndsAndCutNoConnection() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Vm appliance = site.vm("red", "appliance", "10.0.1.9", "hv-2");
+    appliance.port().patch("'filtered':false");
+    Connection flow = outside.from(vm, "udp", ROUTER);
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    End near = vm.port().end(40_000);
+    End remote = new End(GATEWAY_MAC, Outside.UPSTREAM, 443);
+
+    outside.overheard();
+    appliance.inject(packet(Kind.UDP, remote, near).refusalBy(appliance.port().end(0)));
+    assertThat(outside.overheard()).hasSize(1);
+    vm.overheard();
+    outside.inject(
+        packet(Kind.UDP, Outside.as(Outside.UPSTREAM, 443), Outside.router(40_000)).bytes());
+    assertThat(vm.overheard()).as("a reply").anyMatch(Frames::isIp);
+
+    appliance.inject(packet(Kind.UDP, near, remote).refusalBy(appliance.port().end(0)));
+    assertThat(vm.overheard()).as("an error").anyMatch(Frames::isIp);
+  }
+
+  @Test
   void anAnswerToTheOutsideOpensNoPortInside() {
     Vm web = site.vm("red", "web", "10.0.1.2", "hv-0", in("udp", 53));
     Vm closed = site.vm("red", "closed", "10.0.1.3", "hv-2", ALL_OUT);

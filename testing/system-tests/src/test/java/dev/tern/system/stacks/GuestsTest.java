@@ -298,6 +298,20 @@ class GuestsTest {
   }
 
   @Test
+  void aConnectionThatWasUsedOnlyDuringAMigrationSurvivesTheOtherEnds() {
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", in("tcp", 22), ALL_OUT).bind("hv-1"));
+    Connection open = client.connect("tcp", vm, 22);
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    vm.switchOver();
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    vm.port().bind("hv-2");
+    client.migrate("hv-1");
+    assertThat(open.backwards().carries(100)).isTrue();
+  }
+
+  @Test
   void anAbandonedMigrationLeavesTheSourceWorking() {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-2", ALL_OUT);
     Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22)).bind("hv-1"));
@@ -332,7 +346,7 @@ class GuestsTest {
   @ValueSource(strings = {"10.0.1.3", "10.0.2.3"})
   void repliesComeBackThroughAnAppliance(String serverIp) {
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm server = site.vm("red", "server", serverIp, "hv-2", in("tcp", 22));
+    Vm server = site.vm("red", "server", serverIp, "hv-2", in("tcp", 22), ALL_OUT);
     Vm appliance =
         site.vm("red", "appliance", "10.0.1.9", "hv-1", in("tcp", 22), Rules.out("tcp", 22));
     appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
@@ -348,6 +362,15 @@ class GuestsTest {
     }
     Connection open = client.connect("tcp", server, 22);
     assertThat(open.ways()).allMatch(way -> way.carries(10_000));
+    for (Vm end : List.of(client, server)) {
+      end.migrate("hv-1");
+      assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    }
+    server.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+
+    server.port().allow(in("tcp", 22));
+    open = client.connect("tcp", server, 22);
     appliance.port().allow(Rules.out("tcp", 22));
     assertThat(Connection.leaking(open.ways())).isEmpty();
   }

@@ -102,6 +102,10 @@ record Outside(Site site) {
     return new End("0a:74:cb:00:71:1e", FLOATING, port);
   }
 
+  static End router(int port) {
+    return new End("0a:74:cb:00:71:0a", ROUTER, port);
+  }
+
   void inject(byte[] frame) {
     site.rack().call("inject", MACHINE, List.of(HexFormat.of().formatHex(frame)));
   }
