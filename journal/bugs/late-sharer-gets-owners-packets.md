@@ -9,9 +9,9 @@ Status: fixed
 **Cause.** Who has an address was told once, by the guest's gratuitous ARP. An agent that missed that never learned it, and nothing ended what an
 agent had learned.
 
-**Fix.** An announcement makes a stamped claim, and the latest wins. Each second the owner's agent sends a check to its port's slot, and the agent
-that finds the port there repeats the claim to all slots. A port stands by only until 5 s after the last claim that it heard. No rule of the
-controllers changed, and an agent of 0.4.0 takes a claim for an announcement.
+**Fix.** An announcement makes a stamped claim, and the latest that was heard wins. Each second the owner's agent sends a check to its port's slot,
+and the agent that finds the port there repeats the claim to all slots. A port stands by only until 5 s after the last claim that it heard. No rule of
+the controllers changed, and an agent of 0.4.0 takes a claim for an announcement.
 
 **Test.** `AgentMemoryTest.aSharedAddressStaysWithItsOwnerAsPortsJoinAndAgentsAndSwitchesRestart`, which failed without the fix.
 

@@ -4,7 +4,8 @@ Status: open
 
 **Found by** the story `up_first`, on the kernel datapath under emulation.
 
-**How it showed.** With 250 ms between the taps, 4 to 10 datagrams crossed tenants. The story's gap had then been widened. It is 250 ms again.
+**How it showed.** With 250 ms between the taps, 4 to 10 datagrams crossed tenants. The story's gap had then been widened. It is 250 ms again, and the
+story fails there: 7 to 14 crossed in 3 tries of 4.
 
 **Cause.** `ovs-vswitchd` takes up the new device in one turn of its main loop, and gives it the old number, which it keeps by name (`update_port` and
 `alloc_ofp_port` in `ofproto.c`). The same thread serves OpenFlow. So the old entry sends to the new device before any request can remove it.

@@ -67,7 +67,7 @@ def quoted(host):
 
 @story
 def up_first(host):
-    """The same, but the new tap is set up before it is labelled, 250 ms after the old one went."""
+    """The same, but the new tap is set up before it is labelled, 250 ms after the old one went. With --kernel it shows a known bug."""
     return none_crossed([replace(host, *host.running(), 0.25, up_first=True) for _ in range(args.trials)])
 
 

@@ -10,6 +10,7 @@ import dev.tern.openflow.Slice;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * agent sends a <em>check</em> to the port's slot, and the agent that finds the port there sends
  * the claim to all slots. So a claim follows a migration, reaches ports that join, and ends with
  * its port. A port stands by only while it hears one.
+ *
+ * <p>A repeated claim may be stale, so in doubt a port gets the packets. An owner does not yield to
+ * a claim whose announcement it should have heard and did not, as after a partition. Nor does a
+ * port stand by if its agent and the owner's may have been away together.
  *
  * <p>Both messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it.
@@ -51,28 +56,62 @@ final class Sharers {
               .with(Question.ASKER, zone)
               .with(Question.MAC, mac)
               .with(MatchField.ETH_DST, slot);
-      List<Action> actions = standing.owns ? List.of() : List.of(Action.set(Question.HUSHED, 1));
-      return new Rule(Question.STANDBY, 0, match, actions, standing.claim.stamp).encode();
+      List<Action> actions =
+          standing.role == Role.STANDBY ? List.of(Action.set(Question.HUSHED, 1)) : List.of();
+      long cookie =
+          standing.claim.stamp << 16 | standing.claim.absences << 1 | (standing.owns() ? 1 : 0);
+      return new Rule(Question.STANDBY, 0, match, actions, cookie).encode();
     }
   }
 
-  private record Claim(long stamp, long mac) {
-    static final Claim NONE = new Claim(0, 0);
+  /**
+   * That a port has the address.
+   *
+   * @param absences how often its agent has been away since
+   */
+  private record Claim(long stamp, long absences, long mac) {
+    static final Claim NONE = new Claim(0, 0, 0);
+    static final Comparator<Claim> ORDER =
+        Comparator.comparingLong(Claim::stamp)
+            .thenComparingLong(Claim::absences)
+            .thenComparingLong(Claim::mac);
 
     boolean beats(Claim other) {
-      return stamp != other.stamp ? stamp > other.stamp : mac > other.mac;
+      return ORDER.compare(this, other) > 0;
     }
+  }
+
+  private enum Role {
+    OWNER,
+    STANDBY,
+    /** It gets the packets, and claims nothing. */
+    UNSURE
   }
 
   /**
    * What is known for one sharer.
    *
-   * @param claim the latest that it has heard
+   * @param claim the latest that it has believed
+   * @param wasAway whether its agent has been away since
    * @param crossingUntil until when another guest's announcement may have crossed its own
    */
-  private record Standing(Claim claim, boolean owns, long heardAt, long crossingUntil) {
-    Standing heard(long now) {
-      return new Standing(claim, owns, now, crossingUntil);
+  private record Standing(
+      Claim claim, Role role, boolean wasAway, long heardAt, long crossingUntil) {
+    Standing(Claim claim, Role role, long now) {
+      this(claim, role, false, now, now);
+    }
+
+    boolean owns() {
+      return role == Role.OWNER;
+    }
+
+    Standing as(Role next, long now) {
+      return new Standing(claim, next, wasAway, now, crossingUntil);
+    }
+
+    Standing afterAbsence(long now) {
+      long absences = Math.min(claim.absences + (owns() ? 1 : 0), Short.MAX_VALUE);
+      return new Standing(new Claim(claim.stamp, absences, claim.mac), role, true, now, now);
     }
   }
 
@@ -85,11 +124,12 @@ final class Sharers {
   /**
    * A claim whose checks find no port does no harm, and may only await a restarted switch's rules.
    */
-  private static final long OWNER_MILLIS = 300_000;
+  private static final long MEMORY_MILLIS = 300_000;
 
   private final LongSupplier wallClock;
   private final Map<Sharer, Standing> standings = new HashMap<>();
   private boolean adopting;
+  private long connectedAt;
   private long checkedAt;
 
   /** The clock only orders the claim of a port that has heard none. */
@@ -103,7 +143,8 @@ final class Sharers {
 
   /** Nothing could be heard without the switch. */
   void connected(long now) {
-    standings.replaceAll((_, standing) -> standing.heard(now));
+    standings.replaceAll((_, standing) -> standing.afterAbsence(now));
+    connectedAt = now;
     adopting = true;
   }
 
@@ -125,10 +166,12 @@ final class Sharers {
         Sharer.of(
             slice -> (match.value(slice.field()) & slice.mask()) >>> slice.offset(),
             match.value(MatchField.ETH_DST));
-    boolean owns = rule.actions().isEmpty();
+    long cookie = rule.cookie();
+    Role role =
+        (cookie & 1) != 0 ? Role.OWNER : rule.actions().isEmpty() ? Role.UNSURE : Role.STANDBY;
     if (sharer.mac != 0) {
-      var claim = new Claim(rule.cookie(), owns ? sharer.mac : 0);
-      standings.putIfAbsent(sharer, new Standing(claim, owns, now, now));
+      var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
+      standings.putIfAbsent(sharer, new Standing(claim, role, now).afterAbsence(now));
     }
   }
 
@@ -147,28 +190,57 @@ final class Sharers {
     if (own ? frame.getInt(Headers.ARP_SENDER_IP) != sharer.port : check) {
       return; // The slot has passed to another port.
     }
-    var claim = new Claim(Headers.mac(frame, Headers.ARP_TARGET_MAC), sender);
+    var claim =
+        new Claim(
+            Headers.mac(frame, Headers.ARP_TARGET_MAC),
+            frame.getUnsignedShort(Headers.ARP_SENDER_MAC),
+            sender);
     Standing after;
-    if (before == null || claim.beats(before.claim)) {
-      after = new Standing(claim, own, now, now);
+    if (before == null || (own && claim.stamp > before.claim.stamp)) {
+      after = new Standing(claim, own ? Role.OWNER : Role.STANDBY, now);
+    } else if (own) {
+      after = before.owns() ? before.as(Role.OWNER, now) : before;
     } else {
-      after = own == before.owns ? before.heard(now) : before;
+      after = before.owns() ? contested(before, claim, now) : told(before, claim, now);
     }
     put(sharer, after, out);
-    if (check && after.owns) {
+    if (check && after.owns()) {
       send(CLAIM, sharer, after.claim, out);
     }
+  }
+
+  /** An owner that stays takes the rival's stamp, so that it will not yield to it later either. */
+  private Standing contested(Standing owner, Claim rival, long now) {
+    boolean later = rival.stamp > owner.claim.stamp;
+    boolean crossed = now - owner.crossingUntil < 0 && rival.beats(owner.claim);
+    boolean missed =
+        later && rival.absences == 0 && owner.wasAway && now - connectedAt < STANDBY_MILLIS;
+    if (crossed || missed) {
+      return new Standing(rival, Role.STANDBY, now);
+    }
+    return later
+        ? new Standing(
+            new Claim(rival.stamp, owner.claim.absences, owner.claim.mac), Role.OWNER, now)
+        : owner;
+  }
+
+  /** An owner whose agent listened throughout would have heard this port announce the address. */
+  private static Standing told(Standing before, Claim claim, long now) {
+    boolean same = claim.stamp == before.claim.stamp && claim.absences == before.claim.absences;
+    return before.wasAway && claim.absences > 0 && !same
+        ? before.as(Role.UNSURE, now)
+        : new Standing(claim.beats(before.claim) ? claim : before.claim, Role.STANDBY, now);
   }
 
   private void announced(
       Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
     Claim latest = before == null ? Claim.NONE : before.claim;
     if (own) {
-      var claim = new Claim(Math.max(wallClock.getAsLong(), latest.stamp + 1), sharer.mac);
-      put(sharer, new Standing(claim, true, now, now + CROSSING_MILLIS), out);
+      var claim = new Claim(Math.max(wallClock.getAsLong(), latest.stamp + 1), 0, sharer.mac);
+      put(sharer, new Standing(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
       send(CLAIM, sharer, claim, out);
     } else if (before == null || now - before.crossingUntil >= 0) {
-      put(sharer, new Standing(latest, false, now, now), out);
+      put(sharer, new Standing(latest, Role.STANDBY, now), out);
     }
   }
 
@@ -188,10 +260,13 @@ final class Sharers {
     Map.copyOf(standings)
         .forEach(
             (sharer, standing) -> {
-              if (now - standing.heardAt > (standing.owns ? OWNER_MILLIS : STANDBY_MILLIS)) {
+              long silence = now - standing.heardAt;
+              if (silence > MEMORY_MILLIS) {
                 standings.remove(sharer);
                 out.remove(sharer.rule(standing));
-              } else if (standing.owns) {
+              } else if (standing.role == Role.STANDBY && silence > STANDBY_MILLIS) {
+                put(sharer, standing.as(Role.UNSURE, now), out);
+              } else if (standing.owns()) {
                 send(CHECK, sharer, standing.claim, out);
               }
             });
@@ -199,8 +274,10 @@ final class Sharers {
 
   private static void send(int kind, Sharer from, Claim claim, Outbox out) {
     long to = kind == CHECK ? from.slot : Question.SHARED_MACS | (from.slot & 0xffff_ffffL);
+    byte[] frame = Headers.arp(to, kind, from.mac, (int) from.port, claim.stamp, 0);
+    Unpooled.wrappedBuffer(frame).setShort(Headers.ARP_SENDER_MAC, (int) claim.absences);
     out.send(
         List.of(Action.set(Question.NETWORK, from.network), Action.resubmit(Question.LOCATE)),
-        Headers.arp(to, kind, from.mac, (int) from.port, claim.stamp, 0));
+        frame);
   }
 }

@@ -133,4 +133,49 @@ class SharersTest {
     pass(7, hosts.subList(1, 3));
     assertThat(receivers()).isEqualTo(hosts);
   }
+
+  @Test
+  void aClaimThatWasMadeInAPartitionDisplacesNoOwnerEvenAfterItsAgentWasAway() {
+    Host master = hosts.getFirst();
+    Host backup = hosts.get(1);
+    master.announce();
+    pass(2, hosts);
+    backup.announce();
+    master.bySender.forEach(Queue::clear);
+    backup.hear(backup.bySender.get(1).remove());
+    master.bySender.forEach(Queue::clear);
+    pass(7, hosts);
+    assertThat(receivers()).contains(master);
+    master.sharers.connected(now);
+    pass(7, hosts);
+    assertThat(receivers()).contains(master);
+  }
+
+  @Test
+  void anOwnerYieldsToAnAnnouncementThatCameWhileOnlyItsAgentWasAway() {
+    Host former = hosts.getFirst();
+    Host next = hosts.get(1);
+    former.announce();
+    pass(2, hosts);
+    next.announce();
+    next.hear(next.bySender.get(1).remove());
+    former.bySender.forEach(Queue::clear);
+    former.sharers.connected(now);
+    pass(7, hosts);
+    assertThat(receivers()).containsExactly(next);
+  }
+
+  @Test
+  void aPortStandsByAfterAbsencesInTurnButNotAfterOneInWhichNobodyCouldHaveHeardIt() {
+    hosts.getFirst().announce();
+    pass(2, hosts);
+    for (Host host : hosts) {
+      host.sharers.connected(now);
+      pass(7, hosts);
+      assertThat(receivers()).containsExactly(hosts.getFirst());
+    }
+    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now));
+    pass(7, hosts);
+    assertThat(receivers()).isEqualTo(hosts.subList(0, 2));
+  }
 }

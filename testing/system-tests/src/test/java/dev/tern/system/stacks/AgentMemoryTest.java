@@ -5,6 +5,9 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
@@ -49,15 +52,38 @@ class AgentMemoryTest {
     Vm late = sharer("late", "10.0.1.4", "hv-2");
     awaitOnly(owner, late);
 
-    for (String name : List.of("hv-1", "hv-2")) {
-      site.withoutAgent(name, () -> {});
-    }
+    String claim = claimAt("hv-2");
+    site.withoutAgent("hv-1", () -> {});
+    Site.await("the owner's new agent is heard", () -> !claimAt("hv-2").equals(claim));
+    site.withoutAgent("hv-2", () -> {});
     assertThat(receivers(owner, late)).containsExactly(owner);
     site.restart("hv-2");
     awaitOnly(owner, late);
 
     owner.port().delete();
     Site.await("the last port gets it", () -> !receivers(late).isEmpty());
+  }
+
+  @Test
+  void aSharedAddressReachesAPortThatTookItOverWhileNoAgentListened() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    announce(former);
+    awaitOnly(former, next);
+    site.withoutAgent("hv-1", () -> announce(next));
+    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
+  }
+
+  @Test
+  @KnownBug("standby-forgotten-at-agents-restart")
+  void aPortStandsByThroughARestartOfTheAgentThatItSharesWithTheOwner() {
+    Vm owner = sharer("owner", "10.0.1.3", "hv-1");
+    Vm other = sharer("other", "10.0.1.4", "hv-1");
+    announce(owner);
+    awaitOnly(owner, other);
+    site.withoutAgent("hv-1", () -> {});
+    boolean copied = Waiting.until(Duration.ofSeconds(20), () -> !receivers(other).isEmpty());
+    KnownBugs.demand(() -> assertThat(copied).isFalse());
   }
 
   @Test
@@ -188,6 +214,10 @@ class AgentMemoryTest {
           outside.inject(packet.bytes());
           return client.overheard().stream().anyMatch(Frames::isIp);
         });
+  }
+
+  private static String claimAt(String switchName) {
+    return site.shell(switchName, "ovs-ofctl -O OpenFlow15 --no-stats dump-flows br-int table=244");
   }
 
   private static void awaitAnswer(Vm vm, String ip) {
