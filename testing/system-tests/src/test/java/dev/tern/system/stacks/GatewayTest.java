@@ -236,6 +236,22 @@ class GatewayTest {
     KnownBugs.demand(both);
   }
 
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("restarted-client-cannot-reconnect-after-failover")
+  void aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    outside.floatTo("vm");
+    assertThat(outside.from(vm, "tcp", FLOATING).ways()).allMatch(way -> way.carries(100));
+    vm.unplug();
+    outside.open("['hv-2']");
+    Vm again = site.boot(vm.port().bind("hv-1"));
+    Site.await("it has a way out", () -> again.pings(FAR, 56));
+    var opened =
+        outside.connection("tcp", again.device(), FLOATING, 40_000, Outside.MACHINE, FAR, 443, 4);
+    KnownBugs.demand(() -> assertThat(opened).isPresent());
+  }
+
   /** A guest whose gateway knows its next hop, and nothing overheard outside. */
   private static Vm reachingOut(String switchName, String... rules) {
     Vm vm = site.vm("red", "vm", "10.0.1.2", switchName, rules);

@@ -8,6 +8,8 @@ import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Fault;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.OnRequest;
 import dev.tern.system.Rack;
@@ -410,6 +412,31 @@ class GuestsTest {
       awaitRule("hv-1", RELAYING);
       awaitRule("hv-2", RELAYING);
       assertThat(List.of(vm.port().ip(), SHARED)).allMatch(ip -> client.pings(ip, 56));
+    } finally {
+      site.rack().call("hold_controllers", "hv-0", false);
+    }
+  }
+
+  @Test
+  @KnownBug("sender-two-migrations-behind-loses-packets")
+  void aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing() {
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1"));
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    vm.switchOver();
+    site.rack().call("hold_controllers", "hv-0", true);
+    try {
+      vm.port().save("'switch':'hv-2'");
+      vm.port().save("'migrating_to':'hv-0'");
+      awaitRule("hv-2", RELAYING);
+      assertThat(client.pings(vm)).isTrue();
+      vm.port().save("'switch':'hv-0'");
+      String toPort = "dl_dst=" + vm.port().mac();
+      // The guest cannot run on the held switch, so look for the first source's relay instead.
+      Site.await("the second source has let go", () -> !rules("hv-2").contains(RELAYING));
+      Site.await("the first source knows", () -> !rules("hv-1").contains(RELAYING));
+      KnownBugs.demand(() -> assertThat(rules("hv-1")).contains(toPort));
     } finally {
       site.rack().call("hold_controllers", "hv-0", false);
     }
