@@ -1,0 +1,183 @@
+# Bugs
+
+One file for each bug that was found in 0.4.0, or in a fix since: who found it, how it showed, its cause, the fix and its test.
+Each open one has a test that is [expected to fail](../../docs/testing.md#expected-failures). [open-faults](../open-faults.md) also lists limits and gaps.
+
+## Open
+
+- [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
+- [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
+- [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state cannot make its tenant again
+- [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
+- [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes can take over 10 s
+- [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
+- [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
+- [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client cannot connect to the outside from its old port after a failover
+- [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
+- [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that ping one host with one id, the second gets no answer
+- [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
+- [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed tells some changes as installed twice
+- [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
+- [standby-forgotten-at-agents-restart](standby-forgotten-at-agents-restart.md): After an agent restarts, a standby port may also get a shared address's packets
+- [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled is taken for a replaced process
+
+## Fixed
+
+- [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
+- [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
+- [appliance-declines-its-own-lease](appliance-declines-its-own-lease.md): An appliance declined every lease
+- [appliance-icmp-error-stalls-nat-download](appliance-icmp-error-stalls-nat-download.md): An appliance's ICMP errors stalled a download, and never reached a client
+- [attach-again-cuts-switch-off](attach-again-cuts-switch-off.md): Running `tern-attach` again left a hypervisor with no listener
+- [attach-replace-leaves-bridge-unusable](attach-replace-leaves-bridge-unusable.md): `tern-attach --replace` succeeded, and the switch never got a rule
+- [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
+- [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
+- [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
+- [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
+- [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
+- [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
+- [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
+- [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
+- [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
+- [crossed-announcements-leave-no-owner](crossed-announcements-leave-no-owner.md): Two announcements at once left a shared address with no owner
+- [cut-driver-hides-dead-agent](cut-driver-hides-dead-agent.md): An input controller that did not hear a switch's driver showed none of that switch's trouble
+- [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
+- [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
+- [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
+- [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
+- [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
+- [deleted-switch-blocks-adopt](deleted-switch-blocks-adopt.md): A deleted switch in a backup made `tern adopt --all` adopt nothing, and was never emptied
+- [diff-hides-icmp-type](diff-hides-icmp-type.md): `--diff` hid that an ICMP rule was widened
+- [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
+- [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
+- [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
+- [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
+- [empty-event-says-all-installed](empty-event-says-all-installed.md): A tenant's event said that everything was installed, while its own change was not
+- [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
+- [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
+- [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
+- [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
+- [flipped-bit-drops-saved-change](flipped-bit-drops-saved-change.md): One flipped bit in the log's last record passed for an interrupted write
+- [floating-connection-dies-after-failover-and-migration](floating-connection-dies-after-failover-and-migration.md): A connection through a floating IP died at a migration that followed a failover
+- [floating-ip-dark-after-address-change](floating-ip-dark-after-address-change.md): A floating IP's flows died for good when its port's address changed
+- [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
+- [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
+- [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
+- [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
+- [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
+- [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
+- [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
+- [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
+- [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
+- [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
+- [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
+- [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
+- [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
+- [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
+- [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
+- [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
+- [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
+- [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
+- [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
+- [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
+- [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
+- [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
+- [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
+- [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
+- [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
+- [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
+- [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
+- [lost-fail-mode-joins-tenants](lost-fail-mode-joins-tenants.md): Tenants reached each other when a bridge's `fail_mode` was changed
+- [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
+- [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
+- [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
+- [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
+- [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
+- [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
+- [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
+- [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
+- [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
+- [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
+- [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
+- [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
+- [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
+- [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
+- [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
+- [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
+- [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
+- [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
+- [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay
+- [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
+- [outside-address-changes-unseen](outside-address-changes-unseen.md): Public addresses and gateways changed with no revision, event, diff or audit entry
+- [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
+- [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
+- [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
+- [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
+- [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
+- [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
+- [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
+- [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
+- [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
+- [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
+- [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
+- [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
+- [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
+- [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
+- [resize-check-misses-unreachable-switches](resize-check-misses-unreachable-switches.md): A resize's check passed though the new tier reached no switch
+- [resize-retires-the-tier-that-works](resize-retires-the-tier-that-works.md): `tern resize` retired the only tier that worked
+- [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
+- [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
+- [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
+- [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
+- [retried-answers-fill-heap](retried-answers-fill-heap.md): Clients that timed out and retried ran an input controller out of memory
+- [retry-after-upgrade-is-key-reused](retry-after-upgrade-is-key-reused.md): A retry across the rise of the feature level got 409 `key-reused`
+- [retry-refused-as-running](retry-refused-as-running.md): A retry of a saved change got 409 `running`
+- [retry-revives-revoked-token](retry-revives-revoked-token.md): A retry of a token's issue made a second, working token once the first was revoked
+- [returning-device-is-up-but-dark](returning-device-is-up-but-dark.md): A device that returned from another namespace read as up, and carried nothing
+- [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
+- [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
+- [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
+- [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
+- [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
+- [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
+- [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
+- [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port
+- [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
+- [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
+- [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
+- [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
+- [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
+- [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
+- [slow-switches-keep-sound-one-empty](slow-switches-keep-sound-one-empty.md): Four slow switches kept a sound one empty for 14 s
+- [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
+- [spare-running-misses-port-coming-up](spare-running-misses-port-coming-up.md): `spare_running` cut off a port that had read as up
+- [stale-chassis-blocks-installed](stale-chassis-blocks-installed.md): A chassis replica that was cut off from the log blocked `installed` for good
+- [stale-chassis-reports-ports-down](stale-chassis-reports-ports-down.md): A chassis replica that was cut off from the log reported running ports as down
+- [stale-logical-wedges-starting-chassis](stale-logical-wedges-starting-chassis.md): A starting chassis controller never loaded while one logical controller was cut off from the input layer
+- [stale-members-set-undoes-later-one](stale-members-set-undoes-later-one.md): A copy of `tern members set` at a paused member undid a later change of members
+- [stale-switch-write-undoes-change](stale-switch-write-undoes-change.md): A stale write-back of a switch undid its new `datapath_id`
+- [stale-write-revives-deleted-port](stale-write-revives-deleted-port.md): A stale write-back made a deleted resource again
+- [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
+- [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
+- [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
+- [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
+- [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
+- [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
+- [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
+- [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
+- [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
+- [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
+- [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings
+- [trace-to-port-follows-another](trace-to-port-follows-another.md): A trace to a port said `delivered`, for another port with the same address
+- [trust-disk-succeeds-in-vain](trust-disk-succeeds-in-vain.md): `trust-disk` answered 200 where it had done nothing
+- [tunnel-option-is-not-mended](tunnel-option-is-not-mended.md): A wrong `dst_port` on the Geneve port was never mended
+- [two-descriptions-last-wins](two-descriptions-last-wins.md): Two different descriptions of one resource were accepted, and the last won
+- [two-migrations-in-turn-cut-connection](two-migrations-in-turn-cut-connection.md): A connection was cut when its two ends migrated in turn
+- [two-values-for-one-parameter](two-values-for-one-parameter.md): `?dry_run=true&dry_run=false` saved, and a body's `cascade` outranked `?cascade=false`
+- [unchanged-port-gets-revision](unchanged-port-gets-revision.md): An unchanged port got a revision and an event
+- [unescaped-label-matches-nothing](unescaped-label-matches-nothing.md): A filter with an accent, as curl sends it, silently matched nothing
+- [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
+- [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
+- [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
+- [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
+- [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
+- [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen
