@@ -36,7 +36,7 @@ public final class Binder implements Runnable {
   private final Set<EncodedRule> standing;
   private final BooleanSupplier withheld;
   private final Runnable alive;
-  private final Notes notes;
+  private final Bequest notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
   private final CachedVerdicts verdicts = new CachedVerdicts();
@@ -66,7 +66,7 @@ public final class Binder implements Runnable {
     this.complaints = complaints;
     this.alive = alive;
     this.noFlooding = new NoFlooding(ovs);
-    this.notes = new Notes(ovs.ownFile("guests"));
+    this.notes = new Bequest(ovs.ownFile("guests"));
     this.mapper = new Mapper(notes.lines());
     database.onNews(this::wake);
     complaints.onChange(this::wake);

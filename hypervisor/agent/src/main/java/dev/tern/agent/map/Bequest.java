@@ -10,13 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lines that an agent leaves for the next one. */
-final class Notes {
-  private static final Logger LOG = LoggerFactory.getLogger(Notes.class);
+final class Bequest {
+  private static final Logger LOG = LoggerFactory.getLogger(Bequest.class);
 
   private final Path file;
   private Set<String> lines = Set.of();
 
-  Notes(Path file) {
+  Bequest(Path file) {
     this.file = file;
     try {
       lines = Set.copyOf(Files.readAllLines(file));
