@@ -27,11 +27,17 @@ record Diff(@Nullable JsonNode before, @Nullable JsonNode after) {
   private static final Set<String> NOT_COMPARED =
       Set.of("kind", "tenant", "name", "revision", "up", "by_number");
 
-  /** Compares the answer to a dry run with what is saved now, and leaves out what stays. */
+  /**
+   * Compares the answer to a dry run with what is saved now, and leaves out what stays. What is
+   * deleted and made again shows as both, since more than its fields ends, such as a tenant's
+   * tokens.
+   */
   static List<Diff> of(ResourceFinder finder, List<ObjectNode> ops, List<JsonNode> answers) {
     List<JsonNode> written = new ArrayList<>();
     List<JsonNode> named =
         new ArrayList<>(ops.stream().filter(op -> ResourceFinder.is("delete", op)).toList());
+    Set<ResourceName> deleted =
+        named.stream().map(ResourceFinder::nameOf).collect(Collectors.toSet());
     for (JsonNode answer : answers) {
       answer.path("resources").forEach(written::add);
       answer.path("also_changed").forEach(written::add);
@@ -44,7 +50,11 @@ record Diff(@Nullable JsonNode before, @Nullable JsonNode after) {
     return named.stream()
         .map(ResourceFinder::nameOf)
         .distinct()
-        .map(name -> new Diff(before.get(name), after.get(name)))
+        .flatMap(
+            name ->
+                deleted.contains(name)
+                    ? Stream.of(new Diff(before.get(name), null), new Diff(null, after.get(name)))
+                    : Stream.of(new Diff(before.get(name), after.get(name))))
         .filter(diff -> (diff.before == null) != (diff.after == null) || !diff.lines().isEmpty())
         .toList();
   }

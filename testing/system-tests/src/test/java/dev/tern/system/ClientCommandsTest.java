@@ -170,6 +170,16 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aDiffShowsATenantThatIsDeletedAndMadeAgain() throws IOException {
+    String put = "- {kind: tenant, name: anew}\n";
+    cluster.cli("apply", "-f", file(put)).ok();
+    String replace = file("- {op: delete, kind: tenant, name: anew}\n" + put);
+    assertThat(cluster.cli("apply", "-f", replace, "--diff").ok().out().lines())
+        .startsWith("- tenant anew", "+ tenant anew");
+    cluster.cli("delete", "tenant", "anew").ok();
+  }
+
+  @Test
   void listsAreFiltered() {
     JsonNode port = cluster.cli("get", "port", "shop/db-1", "-o", "json").json();
     for (String field : List.of("subnet", "ip", "mac", "iface_id")) {
