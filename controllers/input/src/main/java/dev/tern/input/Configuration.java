@@ -159,8 +159,7 @@ final class Configuration {
     long clock = machine.answersClock();
     Request request = call.request();
     long ageMillis =
-        TimeUnit.NANOSECONDS.toMillis(
-            System.nanoTime() - request.arrivedNanos() + request.unreadNanos());
+        TimeUnit.NANOSECONDS.toMillis(request.ageNanos());
     return new Command.Dated(clock - Math.max(0, ageMillis - uploadMillis(request)), command);
   }
 

@@ -85,8 +85,9 @@ class SubmitterTest {
             none,
             null,
             null,
-            System.nanoTime() - age.toNanos(),
+            System.nanoTime(),
             0,
+            System.nanoTime() - age.toNanos(),
             null,
             over);
     return new Call(request, caller, machine.accessOf(caller), Map.of(), null);

@@ -54,6 +54,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** More pipelined requests close their connection. One read could otherwise hold thousands. */
   private static final int MOST_PIPELINED = 128;
 
+  /**
+   * Nothing tells how old the bytes are that came while reading was stopped. After so long a stop,
+   * the connection ends with the requests that it holds.
+   */
+  private static final long LONGEST_STOP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** A body up to this size is not screened. */
   private static final int SHORT_BODY_BYTES = Room.FREE_BYTES;
 
@@ -86,6 +92,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** How long requests have been served with another always waiting behind. */
   private long servingNanos;
+
+  /** When the oldest request of the last read reached this machine. */
+  private long reachedNanos;
 
   /** The request that has no answer yet. While null, what is left of a refused body is dropped. */
   private @Nullable Request current;
@@ -192,6 +201,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       closing = true;
       channel.close();
     } else {
+      if (message instanceof HttpRequest && pipelined == 1) {
+        reachedNanos = System.nanoTime();
+      }
       held.add((HttpObject) message);
       drain();
     }
@@ -291,7 +303,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     activeNanos += restedNanos;
     knowsChunks = request.protocolVersion().isKeepAliveDefault();
     keepAlive = knowsChunks && HttpUtil.isKeepAlive(request);
+    long sinceArrival = UnreadTime.nanos(channel, !answered, restedNanos, activeNanos);
+    long ageNanos = Math.max(sinceArrival, activeNanos - reachedNanos);
+    reachedNanos = activeNanos - ageNanos;
     keepAlive &= slot != null;
+    keepAlive &= pipelined > 0 || ageNanos < Math.min(LONGEST_STOP_NANOS, limits.idle().toNanos());
     if (slot == null && !AdminRoutes.PATHS.contains(request.uri())) {
       refuseAndClose(
           Response.problem(503, "this node has its limit of " + limits.connections() + " clients"));
@@ -299,7 +315,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     Request parsed;
     try {
-      parsed = parse(request, unreadNanos(restedNanos));
+      parsed = parse(request, unreadNanos(sinceArrival, restedNanos));
     } catch (IllegalArgumentException e) {
       refuseAndClose(Response.problem(400, String.valueOf(e.getMessage())));
       return;
@@ -319,8 +335,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** Time behind the client's own earlier requests does not count: the server was not late. */
-  private long unreadNanos(long restedNanos) {
-    long sinceArrival = UnreadTime.nanos(channel, !answered, activeNanos);
+  private long unreadNanos(long sinceArrival, long restedNanos) {
     if (sinceArrival <= restedNanos) {
       servingNanos = 0;
     }
@@ -340,6 +355,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         room.lease(lease -> onOwnThread(() -> evict(lease))),
         activeNanos,
         unreadNanos,
+        reachedNanos,
         channel.eventLoop(),
         new CompletableFuture<>());
   }

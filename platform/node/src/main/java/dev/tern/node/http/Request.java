@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param lease the memory that is counted for it
  * @param arrivedNanos when its first line was read, on {@link System#nanoTime}
  * @param unreadNanos how long it had lain in the kernel by then, to within a few milliseconds
+ * @param reachedNanos when it reached this machine, which may be long before that if it was
+ *     pipelined
  * @param thread its connection's thread, where an answer is sent without a further hop
  * @param over completes with true once it is answered, or with false if its client leaves first
  */
@@ -31,6 +33,7 @@ public record Request(
     Room.Lease lease,
     long arrivedNanos,
     long unreadNanos,
+    long reachedNanos,
     ScheduledExecutorService thread,
     CompletableFuture<Boolean> over) {
 
@@ -51,7 +54,7 @@ public record Request(
 
   /** How long it has been at this server, read or not. */
   public long ageNanos() {
-    return unreadNanos + System.nanoTime() - arrivedNanos;
+    return System.nanoTime() - reachedNanos;
   }
 
   public byte[] body() {

@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class UnreadTime {
   private static final long MOMENT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long LONG_REST_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final FastThreadLocal<UnreadTime> OF_THREAD =
       new FastThreadLocal<>() {
         @Override
@@ -28,10 +29,13 @@ final class UnreadTime {
    * Call on the channel's thread.
    *
    * @param first whether it is the connection's first request, which also waited to be accepted
+   * @param restedNanos how long the connection was quiet. After a pause of the process, another
+   *     connection's fresh request may be read before this one's old request.
    */
-  static long nanos(EpollSocketChannel channel, boolean first, long nowNanos) {
+  static long nanos(EpollSocketChannel channel, boolean first, long restedNanos, long nowNanos) {
     UnreadTime own = OF_THREAD.get();
-    if ((!first && nowNanos - own.onTimeUntilNanos < 0) || !channel.isOpen()) {
+    boolean onTime = !first && restedNanos < LONG_REST_NANOS && nowNanos - own.onTimeUntilNanos < 0;
+    if (onTime || !channel.isOpen()) {
       return 0;
     }
     long unread = TimeUnit.MILLISECONDS.toNanos(channel.tcpInfo(own.info).lastDataRecv());

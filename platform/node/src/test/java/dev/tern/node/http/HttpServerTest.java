@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.node.Endpoint;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -425,5 +427,37 @@ class HttpServerTest {
     assertThat(answers(socket)).contains("/last=0");
     assertThat(latest.unreadNanos() - parkedAfterNanos)
         .isLessThan(Duration.ofMillis(500).toNanos());
+  }
+
+  @Test
+  void aPipelinedRequestAgesWhileItWaitsThoughItsClientSendsMore() throws Exception {
+    try (Socket socket = send(post("/park", 0) + post("/park", 0))) {
+      Consumer<Response> first = parked.take();
+      Thread.sleep(600);
+      socket.getOutputStream().write(LAST.getBytes(UTF_8));
+      first.accept(Response.text(200, "first"));
+      parked.take();
+      assertThat(latest.ageNanos()).isGreaterThan(Duration.ofMillis(300).toNanos());
+    }
+  }
+
+  @Test
+  void whatCameWhileReadingWasStoppedForLongIsNeverServed() throws Exception {
+    server.close();
+    server = start(0, 100, Duration.ofSeconds(2));
+    try (Socket socket = send(post("/park", 0) + post("/held", 0))) {
+      Consumer<Response> first = parked.take();
+      socket.getOutputStream().write(post("/unread", 0).getBytes(UTF_8));
+      Thread.sleep(3000);
+      first.accept(Response.text(200, "first"));
+      var heard = new ByteArrayOutputStream();
+      try {
+        socket.getInputStream().transferTo(heard);
+      } catch (SocketException _) {
+        // Closing on unread bytes resets the connection.
+      }
+      assertThat(latest.path()).isEqualTo("/held");
+      assertThat(heard.toString(UTF_8)).containsIgnoringCase("connection: close");
+    }
   }
 }
