@@ -9,8 +9,11 @@ Status: open
 
 **Cause** Both states may be kept, but not made.
 
-**Fix** From feature level 6, a quota does not hold for the change that creates its tenant. That does not help an export that goes in parts.
-The floating IP is still refused. The state machine cannot tell such an export from a file that forgot the router's external network, and accepting
-that would leave an address dark with no word. Take the `port` out of the export, or give the router its external network.
+**Fix** In part, from feature level 6. A quota does not hold for the change that creates its tenant. A floating IP needs no way out if a `put` makes it with
+its `ip` and a `revision`, or with its `ip` in the change that makes a deleted tenant again. Any other file that forgets the router's external network is
+still refused, since accepting it would leave an address dark with no word.
 
-**Test** `RebuildFromExportTest`. Its test of the quota fails without the fix, and that of the floating IP is expected to fail.
+What remains is an export of over 8 MiB, which goes in parts: its later parts meet the quota, and with `--overwrite` they also lack any sign of being an export.
+Lift the quota, or take the `port` out of the floating IP. The read-only `gateway_switch` was considered as such a sign, but a tenant's own export lacks it.
+
+**Test** `RebuildFromExportTest`. Three of its tests fail without the fix, and `inPartsWithoutItsRevisions` is expected to fail.

@@ -1,6 +1,6 @@
 # A repeated write of a switch says installed, while other switches still lack the first one
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the clients, as a form of [a rerun that said installed](rerun-says-installed.md).
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** The first write reached the tenants on that switch. The second reaches only the switch, so nothing ties it to them.
 
-**Fix.** None. Having an unchanged write of a switch wait for all the tenants on it was worked out and not built: any unchanged `put` or repeated `adopt` would then wait for every dead or unadopted switch of those tenants. A fix must remember which tenants the switch's last real write reached. Asking for the first write's group, or repeating it with its idempotency key, gives the right answer.
+**Fix.** From feature level 6, `SwitchMoves` remembers the switches whose last write reached their tenants, until all switches have confirmed it. Meanwhile an unchanged write of one reaches those tenants too, and its former datapath. Having every unchanged write do so was worked out and not built: any repeated `put` or `adopt` would then wait for every dead or unadopted switch of those tenants.
 
-**Test.** `DutiesTest.aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid`, which is expected to fail.
+**Test.** `DutiesTest.aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid` and `DeletedSwitchesTest.aRepeatedWriteReachesWhatTheFirstDidUntilAllSwitchesHaveConfirmedThat`. Both fail without the fix.
+
+**Cost.** A section in the snapshot, of 12 bytes for each such switch.

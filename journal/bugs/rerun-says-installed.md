@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A change waits for the switches that carry its tenant before or after it, and by the rerun the tenant had left that switch.
 
-**Fix.** A write that changes nothing also waits for the switches that have yet to confirm its tenant's leaving. Other changes do not, so a tenant that has moved off a dead switch is not held up by it. A repeated write of a switch itself still waits only for that switch.
+**Fix.** A write that changes nothing also waits for the switches that have yet to confirm its tenant's leaving. Other changes do not, so a tenant that has moved off a dead switch is not held up by it. A repeated write of a switch itself has [its own fix](repeated-switch-write-says-installed.md).
 
 **Test.** `InstallsTest.aWriteThatChangesNothingWaitsForTheSwitchesThatItsTenantIsStillLeaving`, which failed without the fix.
 

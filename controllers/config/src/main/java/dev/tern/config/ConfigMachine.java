@@ -88,6 +88,9 @@ public final class ConfigMachine {
     int perMilli = HistoryOpening.numbersPerMilli(state.levels.current());
     long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
     state.position = new Position(position().cluster(), first, position().chain());
+    if (state.levels.current() >= FeatureLevel.MENDED) {
+      state.numbers.released().forEach(each -> each.skip(first - state.revision));
+    }
     state.revision = first;
     state.historyBegan = first;
     if (state.levels.current() >= FeatureLevel.GUESTS) {
@@ -268,6 +271,7 @@ public final class ConfigMachine {
   public boolean awaitsSettling() {
     return state.numbers.awaitsSettling()
         || state.tombstones.awaitsSettling()
+        || state.moves.awaitsSettling()
         || !state.successions.open().isEmpty();
   }
 

@@ -40,6 +40,9 @@ final class Draft {
   /** The revision that an operation says it was read at, if it has another by now; or else 0. */
   long staleRead;
 
+  /** A put makes it as it may have been read, which holds a state that can be kept but not made. */
+  boolean putBack;
+
   /** Whether another draft has led to it. */
   boolean reached;
 

@@ -224,6 +224,7 @@ final class Drafts {
     draft.writtenBy = index;
     draft.blame = index;
     draft.revised = true;
+    draft.putBack = draft.before == null && putsBack(op);
     if (op.verb() == Verb.DELETE) {
       delete(draft, op.cascade());
       return op;
@@ -231,6 +232,21 @@ final class Drafts {
     Operation full = access.isOperator() ? op : asOperator(op, draft);
     write(draft, full);
     return full;
+  }
+
+  /**
+   * Whether it puts a floating IP of an export. That has a revision, unless it is to overwrite the
+   * deletion of its tenant.
+   */
+  private boolean putsBack(Operation op) {
+    if (level < FeatureLevel.MENDED
+        || op.verb() != Verb.PUT
+        || op.target().kind() != Kind.FLOATING_IP
+        || op.fields().get(FloatingIpSchema.IP) == null) {
+      return false;
+    }
+    ResourceName tenant = ResourceName.ofTenant(op.target().tenant());
+    return op.readAt() != 0 || (store.find(tenant) == null && deletions.anySince(tenant, 0));
   }
 
   private void checkRevision(Operation op, Draft draft) {

@@ -57,7 +57,7 @@ final class FloatingIpSchema extends Schema<FloatingIp> {
         it.draft().continued() instanceof FloatingIp old
             && old.port() == port
             && old.outlet().network() == network;
-    if (!same && port != Resource.NO_KEY && it.draft().writtenBy >= 0) {
+    if (!same && port != Resource.NO_KEY && it.draft().writtenBy >= 0 && !it.draft().putBack) {
       checkWayOut(it, (Port) it.resolver().store().get(Kind.PORT, port), network);
     }
     Outlet outlet =

@@ -83,6 +83,12 @@ final class ReleasedOfports {
     releases.expire(settledUntil, rested);
   }
 
+  /** The revisions that a new history skips are no changes, so they give no rest. */
+  void skip(long revisions) {
+    releases.shift(revisions);
+    rested += revisions;
+  }
+
   /** For a {@link LookAhead}. */
   long touch(long slot) {
     return releases.touch(slot);

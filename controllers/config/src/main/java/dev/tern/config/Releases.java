@@ -95,6 +95,16 @@ final class Releases {
     }
   }
 
+  /** Adds to the revision of each. */
+  void shift(long revisions) {
+    chunks = Arrays.stream(chunks).map(long[]::clone).toArray(long[][]::new);
+    for (long[] chunk : chunks) {
+      for (int at = REVISION; at < chunk.length; at += WIDTH) {
+        chunk[at] += revisions;
+      }
+    }
+  }
+
   /** For reading only. */
   Releases copy() {
     var copy = new Releases();

@@ -23,6 +23,7 @@ final class State {
   final Marks marks;
   final Tombstones tombstones;
   final Successions successions = new Successions();
+  final SwitchMoves moves = new SwitchMoves();
   final UpPorts upPorts;
   final Tokens tokens = new Tokens();
   final Spending spending = new Spending();
@@ -68,6 +69,7 @@ final class State {
     sections.put(2, deletions.revisions());
     sections.put(3, numbers.addresses);
     sections.put(4, marks.ids());
+    sections.put(5, moves);
     sections.put(10, spending);
     return sections;
   }
@@ -94,6 +96,7 @@ final class State {
     }
     if (lagging.isEmpty()) {
       numbers.settleKeys(group);
+      moves.settle(group);
     }
     tombstones.settle(group, lagging);
     successions.settle(group, lagging);

@@ -36,6 +36,7 @@ final class Transaction {
   private final Deletions deletions;
   private final Marks marks;
   private final Tombstones tombstones;
+  private final SwitchMoves moves;
   private final Access access;
   private final long group;
   private final long revision;
@@ -76,6 +77,7 @@ final class Transaction {
     this.deletions = state.deletions;
     this.marks = state.marks;
     this.tombstones = state.tombstones;
+    this.moves = state.moves;
     this.access = access;
     this.group = state.position.group() + 1;
     this.revision = state.revision + 1;
@@ -221,6 +223,7 @@ final class Transaction {
       deletions.add(drafts.all(), revision);
       marks.commit(drafts.of(Kind.PORT));
       outlets.commit(group);
+      moves.add(drafts.of(Kind.SWITCH), group);
     }
     report(effects);
   }
@@ -262,7 +265,20 @@ final class Transaction {
                 access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
       }
     }
-    return new Result.Accepted(group, views, reached(false), reached(true));
+    List<Resource> repeated = repeated();
+    return new Result.Accepted(group, views, reached(false, repeated), reached(true, repeated));
+  }
+
+  /** What the first write reached, for each unchanged switch that is among the moves. */
+  private List<Resource> repeated() {
+    List<Resource> reached = new ArrayList<>(0);
+    for (Draft draft : drafts.of(Kind.SWITCH)) {
+      if (draft.after instanceof Switch node && isIdle(draft) && moves.has(node.key())) {
+        reached.addAll(store.referrers(node));
+        tombstones.named(node.name()).forEach(reached::add);
+      }
+    }
+    return reached;
   }
 
   /** Call while the store holds the change. */
@@ -330,20 +346,21 @@ final class Transaction {
   }
 
   /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
-  private List<Integer> reached(boolean switches) {
+  private List<Integer> reached(boolean switches, List<Resource> repeated) {
     Set<Integer> keys = null;
     int last = Resource.NO_KEY;
-    for (int i = 0; i < removed.size() + added.size(); i++) {
-      Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
-      int key = switches ? resource.key() : resource.tenant();
-      if (resource instanceof Switch == switches
-          && key != last
-          && !(resource instanceof ExternalNetwork)) {
-        if (last != Resource.NO_KEY) {
-          keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
-          keys.add(key);
+    for (List<Resource> touched : List.of(removed, added, repeated)) {
+      for (Resource resource : touched) {
+        int key = switches ? resource.key() : resource.tenant();
+        if (resource instanceof Switch == switches
+            && key != last
+            && !(resource instanceof ExternalNetwork)) {
+          if (last != Resource.NO_KEY) {
+            keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
+            keys.add(key);
+          }
+          last = key;
         }
-        last = key;
       }
     }
     return keys != null ? List.copyOf(keys) : last == Resource.NO_KEY ? List.of() : List.of(last);

@@ -6,6 +6,7 @@ import dev.tern.confirm.Succession;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Switch;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -78,6 +79,24 @@ class DeletedSwitchesTest {
     assertThat(tombstones()).hasSize(1);
     driver.settle(old);
     assertThat(driver.machine.appliedLog().successions()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tunnel_ip: '172.16.9.9'", "datapath_id: '00000000000000aa'"})
+  void aRepeatedWriteReachesWhatTheFirstDidUntilAllSwitchesHaveConfirmedThat(String field) {
+    driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-1'}");
+    String write = "patch switch hv-1 {" + field + "}";
+    Result.Accepted first = driver.accept(write);
+    assertThat(first.tenants()).containsExactly(driver.saved("tenant acme").key());
+    driver.settle(
+        Stream.concat(first.switches().stream(), Stream.of(driver.saved("switch hv-2").key()))
+            .toArray(Integer[]::new));
+    driver.reload();
+    Result.Accepted again = driver.accept(write);
+    assertThat(again.tenants()).isEqualTo(first.tenants());
+    assertThat(again.switches()).isEqualTo(first.switches());
+    driver.settle();
+    assertThat(driver.accept(write).tenants()).isEmpty();
   }
 
   @Test

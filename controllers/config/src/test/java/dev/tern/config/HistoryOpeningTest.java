@@ -46,6 +46,21 @@ class HistoryOpeningTest {
   }
 
   @Test
+  void anAllocationStillPassesOverAnOfportThatTheSwitchHasYetToLetGo() {
+    Driver driver = Driver.withTenants();
+    driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-1', ofport: 1}");
+    driver.accept("delete port acme/vm");
+    recover(driver, NOW, 0);
+    driver.accept(
+        "put tenant late",
+        "put network late/net",
+        "put subnet late/web {network: 'net', cidr: '10.0.0.0/24'}");
+    driver.reload();
+    driver.accept("put port late/vm {subnet: 'web', switch: 'hv-1'}");
+    assertThat(driver.field("port late/vm", "ofport")).isEqualTo("2");
+  }
+
+  @Test
   void aRightClockIsLeftAloneAndNonsenseIsNotBelieved() {
     assertThat(recover(Driver.withTenants(), NOW, 1L << 53)).isEqualTo(1000 * NOW);
   }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Whatever a tenant can come to have, what is read of it can make it again. */
 class RebuildFromExportTest {
+  private static final String NO_WAY_OUT = "patch router acme/edge {external_network: null}";
+
   private final Driver driver = Driver.withWayOut();
 
   @Test
@@ -19,29 +22,57 @@ class RebuildFromExportTest {
   }
 
   @Test
-  @KnownBug("export-cannot-rebuild-tenant")
   void withAFloatingIpThatHasLostItsWayOut() {
-    String[] export = exportAndDeleteAfter("patch router acme/edge {external_network: null}");
-    KnownBugs.demand(() -> driver.accept(export));
+    driver.accept(exportAndDeleteAfter(NO_WAY_OUT));
+    assertThat(driver.field("floating_ip acme/f", "port")).isEqualTo("vm");
+  }
+
+  @Test
+  void inAnotherClusterAndInParts() {
+    Driver other = Driver.withWayOut();
+    other.accept("delete tenant acme {cascade: true}");
+    other.settle();
+    exportAfter(NO_WAY_OUT)
+        .map(op -> op.has("tenant") ? op.put("tenant", "copy") : op.put("name", "copy"))
+        .forEach(op -> other.accept(op.toString()));
+    assertThat(other.field("floating_ip copy/f", "port")).isEqualTo("vm");
+  }
+
+  @Test
+  @KnownBug("export-cannot-rebuild-tenant")
+  void inPartsWithoutItsRevisions() {
+    String[] export = exportAndDeleteAfter(NO_WAY_OUT);
+    driver.accept(Arrays.copyOf(export, export.length - 1));
+    KnownBugs.demand(() -> driver.accept(export[export.length - 1]));
+  }
+
+  @Test
+  void aNewTenantsFileThatForgetsTheWayOutIsStillRefused() {
+    String[] file =
+        Stream.of(exportAndDeleteAfter(NO_WAY_OUT))
+            .map(op -> op.replace("acme", "fresh"))
+            .toArray(String[]::new);
+    assertThat(driver.refuse(file)).contains("has no router with external network");
   }
 
   private String[] exportAndDeleteAfter(String change) {
-    driver.accept("put floating_ip acme/f {external_network: 'public', port: 'vm'}");
-    driver.accept(change);
     String[] export =
-        Stream.of(
-                "tenant acme",
-                "network acme/net",
-                "router acme/edge",
-                "subnet acme/web",
-                "port acme/vm",
-                "floating_ip acme/f")
-            .map(
-                name ->
-                    ((ObjectNode) driver.get(name)).put("op", "put").without("revision").toString())
-            .toArray(String[]::new);
+        exportAfter(change).map(op -> op.without("revision").toString()).toArray(String[]::new);
     driver.accept("delete tenant acme {cascade: true}");
     driver.settle();
     return export;
+  }
+
+  private Stream<ObjectNode> exportAfter(String change) {
+    driver.accept("put floating_ip acme/f {external_network: 'public', port: 'vm'}");
+    driver.accept(change);
+    return Stream.of(
+            "tenant acme",
+            "network acme/net",
+            "router acme/edge",
+            "subnet acme/web",
+            "port acme/vm",
+            "floating_ip acme/f")
+        .map(name -> ((ObjectNode) driver.get(name)).put("op", "put"));
   }
 }

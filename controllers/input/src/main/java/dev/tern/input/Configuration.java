@@ -158,8 +158,7 @@ final class Configuration {
     }
     long clock = machine.answersClock();
     Request request = call.request();
-    long ageMillis =
-        TimeUnit.NANOSECONDS.toMillis(request.ageNanos());
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(request.ageNanos());
     return new Command.Dated(clock - Math.max(0, ageMillis - uploadMillis(request)), command);
   }
 

@@ -166,7 +166,7 @@ public final class InputController implements AutoCloseable {
             monitor.start(loop, installs, workers.housekeeping());
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
-                () -> installs.progress((group, _) -> mark.raise(state.cluster(), group)));
+                () -> mark.raise(state.cluster(), installs.installedOnAll()));
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),

@@ -13,6 +13,7 @@ import dev.tern.node.Loop;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class Monitor {
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
   private volatile boolean pulseUnderWay;
-  private volatile long installed;
+  private volatile LongSupplier installed = () -> 0;
   private volatile boolean deaf = true;
   private long ticks;
 
@@ -78,6 +79,7 @@ final class Monitor {
   void start(Loop loop, Installs installs, Executor worker) {
     InputMetrics.ready = this::ready;
     awaitsVerdict = installs::awaitsFirstVerdict;
+    installed = installs::installedOnAll;
     loop.every(
         Deadlines.TICK,
         () -> {
@@ -132,7 +134,7 @@ final class Monitor {
     return new Own(
         ready,
         state.group(),
-        installed,
+        installed.getAsLong(),
         raft.role(),
         raft.leader(),
         raft.term(),
@@ -143,8 +145,6 @@ final class Monitor {
   }
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
-    installed = installedThrough;
-
     var progress = new ChassisProgress(reporters);
     admission.largePartsTrail(progress.heldNanos(state.history(), System.nanoTime()));
     InputMetrics.BACKLOG.set(
@@ -152,7 +152,7 @@ final class Monitor {
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
     InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
-    InputMetrics.INSTALLED.set((double) installedThrough);
+    InputMetrics.INSTALLED.set((double) installed.getAsLong());
     InputMetrics.SWITCHES.set(state.switches());
   }
 

@@ -189,7 +189,7 @@ record StatusRoutes(
         members.stream().flatMap(it -> Stream.ofNullable(reports.get(it.name()))).toList();
     List<JsonNode> serving = inputs.stream().filter(it -> it.path("ready").asBoolean()).toList();
     boolean outage = serving.isEmpty();
-    long installed = Math.max(heard.installed(), highest(outage ? inputs : serving, "installed"));
+    long installed = Math.max(own.installed(), highest(outage ? inputs : serving, "installed"));
     long newest = Math.max(installed, highest(outage ? inputs : serving, "group"));
     boolean known = inputs.stream().anyMatch(it -> !it.path("state").asString().equals("waiting"));
     for (InstallStatus.Reporter chassis : heard.reporters()) {
@@ -212,7 +212,7 @@ record StatusRoutes(
         state.switches(),
         state.switchesChanged(),
         nodes,
-        lagging(heard, overdue, committed, installed),
+        lagging(heard, overdue, committed, Math.max(installed, heard.installed())),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
         Advice.on(nodes, outage, lacksShard(reports)));
   }

@@ -18,8 +18,6 @@ import dev.tern.confirm.SwitchRules;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -38,6 +36,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -136,7 +135,6 @@ class DutiesTest {
   }
 
   @Test
-  @KnownBug("repeated-switch-write-says-installed")
   void aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid() {
     api.change(
             "",
@@ -150,8 +148,24 @@ class DutiesTest {
     Supplier<Boolean> installed =
         () -> api.change("?wait=installed&timeout=2s", move).ok().get("installed").asBoolean();
     assertThat(installed.get()).isFalse();
-    boolean again = installed.get();
-    KnownBugs.demand(() -> assertThat(again).isFalse());
+    assertThat(installed.get()).as("again").isFalse();
+  }
+
+  @Test
+  void theStatusPassesNoGroupThatWaitsForADeletedSwitchUntilThatIsGone() {
+    long next = inputs.controller(0).configuration().group() + 1;
+    int key = key(ResourceName.ofSwitch("hv-1"));
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, Lack.OPEN));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change("", "{'op': 'delete', 'kind': 'switch', 'name': 'hv-1'}").ok();
+    JsonNode later = api.change("?wait=installed&timeout=60s", put("network", "acme/b", "")).ok();
+    assertThat(later.get("installed").asBoolean()).isTrue();
+    assertThat(api.get("/v1/groups/" + next).ok().get("installed").asBoolean()).isFalse();
+    LongSupplier installed = () -> api.get("/v1/status").ok().get("installed").asLong();
+    assertThat(installed.getAsLong()).isLessThan(next);
+
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.GONE, new Lack(0, next, Lack.OPEN));
+    eventually(() -> installed.getAsLong() > next);
   }
 
   @Test
@@ -233,6 +247,15 @@ class DutiesTest {
 
     void lost(String switchName, Lack... lacks) {
       int key = key(ResourceName.ofSwitch(switchName));
+      lost(key, switchName, false, LaggingSwitch.Condition.DOUBTFUL, lacks);
+    }
+
+    void lost(
+        int key,
+        String switchName,
+        boolean deleted,
+        LaggingSwitch.Condition condition,
+        Lack... lacks) {
       var entry =
           new LaggingSwitch(
               key,
@@ -240,10 +263,10 @@ class DutiesTest {
               "not connected",
               List.of(lacks),
               0,
-              false,
+              deleted,
               false,
               List.of(),
-              LaggingSwitch.Condition.DOUBTFUL);
+              condition);
       loop.execute(
           () -> {
             lagging.put(key, entry);

@@ -52,6 +52,7 @@ public final class Installs {
   private @Nullable CommitPoint recalled;
   private int ticksHeldByAbsent;
   private volatile long installedThrough;
+  private volatile long installedOnAll;
   private volatile List<Endpoint> voters = List.of();
 
   /**
@@ -146,6 +147,14 @@ public final class Installs {
    */
   public long installedThrough() {
     return installedThrough;
+  }
+
+  /**
+   * The newest group through which every switch has confirmed all at some time, also a deleted one
+   * that changes wait for. It never falls.
+   */
+  public long installedOnAll() {
+    return installedOnAll;
   }
 
   /**
@@ -285,10 +294,11 @@ public final class Installs {
    * figure to show that the switches are back, so it only stands in for those that stay away.
    */
   private void useRecalled() {
-    if (recalled != null && recalled.group() > installedOnLive) {
+    if (recalled != null && recalled.group() > installedOnAll) {
       ticksHeldByAbsent = tiers.onlyAbsentLack(recalled) ? ticksHeldByAbsent + 1 : 0;
       if (ticksHeldByAbsent == ABSENT_TICKS) {
-        installedOnLive = recalled.group();
+        installedOnLive = Math.max(installedOnLive, recalled.group());
+        installedOnAll = recalled.group();
       }
     }
   }
@@ -305,6 +315,7 @@ public final class Installs {
     followLog();
     long confirmed = waits.raiseFrontier();
     installedThrough = tiers.anySpoiled() ? 0 : confirmed;
+    installedOnAll = Math.max(installedOnAll, confirmed);
     installedOnLive = Math.max(installedOnLive, tiers.installedOnLive());
   }
 

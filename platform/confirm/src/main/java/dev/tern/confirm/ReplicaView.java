@@ -152,8 +152,10 @@ public final class ReplicaView {
         anyThrough = Math.max(anyThrough, lack.through());
       }
     }
-    (entry.deleted() ? deletedLacking : liveLacking)
-        .merge(entry.firstLacking(), change, (was, by) -> was + by == 0 ? null : was + by);
+    if (!(entry.deleted() && entry.gone())) {
+      (entry.deleted() ? deletedLacking : liveLacking)
+          .merge(entry.firstLacking(), change, (was, by) -> was + by == 0 ? null : was + by);
+    }
     return tenants;
   }
 
