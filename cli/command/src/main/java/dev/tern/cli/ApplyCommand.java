@@ -103,7 +103,7 @@ final class ApplyCommand implements Callable<Integer> {
     List<ObjectNode> ops = new ArrayList<>(manifest.ops());
     ops.addAll(pruned == null ? List.of() : pruned);
     if (ops.isEmpty()) {
-      return sender.reportNothing("apply");
+      return sender.reportNothing("apply", owners(manifest));
     }
     String given = key == null ? FileChange.newKey() : key;
     List<JsonNode> answers =
@@ -111,7 +111,7 @@ final class ApplyCommand implements Callable<Integer> {
             ? sender.sendInParts(manifest.ops(), pruned, given)
             : List.of(sender.sendWhole(manifest.ops(), pruned, given));
     if (answers.isEmpty()) {
-      return sender.reportNothing("apply");
+      return sender.reportNothing("apply", owners(manifest));
     }
     if (!diff) {
       return change.report(output, ops, answers);
@@ -126,21 +126,24 @@ final class ApplyCommand implements Callable<Integer> {
     return 0;
   }
 
+  /** The tenants that the command names, with "" if it names something that belongs to none. */
+  private List<String> owners(OperationFiles manifest) {
+    boolean typed = command.commandLine().getParseResult().hasMatchedOption("--tenant");
+    return Stream.of(
+            manifest.ops().stream().map(op -> ResourceFinder.nameOf(op).owner()),
+            manifest.tenants().stream(),
+            Stream.ofNullable(typed ? tenant.name : null))
+        .flatMap(names -> names)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** A delete for each selected resource that the operations do not name. */
   private List<ObjectNode> unlisted(OperationFiles manifest, ResourceFinder selected) {
     Set<ResourceName> listed =
         manifest.ops().stream().map(ResourceFinder::nameOf).collect(Collectors.toSet());
-    boolean typed = command.commandLine().getParseResult().hasMatchedOption("--tenant");
-    List<String> tenants =
-        Stream.of(
-                listed.stream().map(ResourceName::owner),
-                manifest.tenants().stream(),
-                Stream.ofNullable(typed ? tenant.name : null))
-            .flatMap(names -> names)
-            .filter(name -> !name.isEmpty())
-            .distinct()
-            .sorted()
-            .toList();
+    List<String> tenants = owners(manifest).stream().filter(name -> !name.isEmpty()).toList();
     if (tenants.isEmpty()) {
       throw new IllegalArgumentException("--prune needs a tenant, in the files or with --tenant");
     }

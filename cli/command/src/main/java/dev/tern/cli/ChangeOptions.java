@@ -58,7 +58,7 @@ final class ChangeOptions {
 
   private final Set<String> named = new HashSet<>();
 
-  private boolean waits() {
+  boolean waits() {
     return await || awaitUp;
   }
 
@@ -213,7 +213,7 @@ final class ChangeOptions {
         : saved + ".";
   }
 
-  private static String pending(JsonNode switches) {
+  static String pending(JsonNode switches) {
     if (switches.isEmpty()) {
       return switches.asInt(0) > 0
           ? switches.asInt() + " switches"

@@ -82,13 +82,16 @@ final class DeleteCommand implements Callable<Integer> {
     List<ObjectNode> ops = manifest.deletions();
     try (TernClient client = change.connect()) {
       var sender = new FileChange(manifest, change, output, client);
-      return sender.placing(() -> deleteWhatIsLeft(ops, sender, new ResourceFinder(client)));
+      List<String> owners = ops.stream().map(op -> ResourceFinder.nameOf(op).owner()).toList();
+      return sender.placing(
+          () -> deleteWhatIsLeft(ops, owners, sender, new ResourceFinder(client)));
     }
   }
 
-  private int deleteWhatIsLeft(List<ObjectNode> ops, FileChange sender, ResourceFinder finder) {
+  private int deleteWhatIsLeft(
+      List<ObjectNode> ops, List<String> owners, FileChange sender, ResourceFinder finder) {
     if (ops.isEmpty()) {
-      return sender.reportNothing("delete");
+      return sender.reportNothing("delete", owners);
     }
     try {
       return change.report(output, ops, sender.send(ops, null));
@@ -108,7 +111,7 @@ final class DeleteCommand implements Callable<Integer> {
               + " of "
               + ops.size()
               + " resources, which are gone already");
-      return deleteWhatIsLeft(left, sender, finder);
+      return deleteWhatIsLeft(left, owners, sender, finder);
     }
   }
 }

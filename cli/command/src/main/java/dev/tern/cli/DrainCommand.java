@@ -83,7 +83,10 @@ final class DrainCommand implements Callable<Integer> {
       }
       List<JsonNode> saved = all.stream().flatMap(each -> each.changes.stream()).toList();
       if (failures.isEmpty()) {
-        return saved.stream().mapToInt(change::exitCode).max().orElse(0);
+        int code = saved.stream().mapToInt(change::exitCode).max().orElse(0);
+        return code == 0 && all.stream().anyMatch(each -> each.changes.isEmpty())
+            ? new EarlierChanges(client, change, output).awaitAll()
+            : code;
       }
       for (RuntimeException failure : failures) {
         if (failure instanceof UnavailableException e && e.outcomeUnknown()) {

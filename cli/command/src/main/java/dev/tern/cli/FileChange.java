@@ -99,10 +99,11 @@ final class FileChange {
     }
   }
 
-  int reportNothing(String verb) {
+  /** See {@link EarlierChanges#awaitThoseOf} for the owners. */
+  int reportNothing(String verb, List<String> owners) {
     output.print(
         Map.of("resources", List.of()), out -> out.println("There is nothing to " + verb + "."));
-    return 0;
+    return new EarlierChanges(client, change, output).awaitThoseOf(owners);
   }
 
   /**

@@ -1,0 +1,72 @@
+package dev.tern.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Commands that are run again after their wait ran out, and then find nothing left to send. */
+class RepeatedCommandsTest {
+  @TempDir Path dir;
+
+  @Test
+  void aRepeatSucceedsOnlyOnceTheFirstRunsChangeIsInstalled() throws IOException {
+    try (TestCluster cluster = TestCluster.start(dir.resolve("cluster"), 2)) {
+      for (String name : List.of("a", "b", "c", "d")) {
+        cluster.cli("apply", "-f", tenant(name, "hv-0"), "--wait", "--timeout=60s").ok();
+      }
+      cluster.cli("apply", "-f", tenant("e", "hv-1"), "--wait", "--timeout=60s").ok();
+      String port = file("port", "{kind: port, name: vm}");
+      String nothing = file("nothing", "{tenant: b, resources: []}");
+      List<List<String>> commands =
+          List.of(
+              List.of("delete", "-t", "a", "-f", port),
+              List.of("apply", "--prune", "by=git", "-f", nothing),
+              List.of("delete", "-f", tenant("c", "hv-0")),
+              List.of("drain", "hv-0", "--to", "hv-1"));
+
+      cluster.cli("chaos", "pause", "hv-0").ok();
+      for (List<String> command : commands) {
+        assertThat(run(cluster, command, "500ms")).as("%s", command).isEqualTo(5);
+        assertThat(run(cluster, command, "500ms")).as("%s again", command).isEqualTo(5);
+      }
+      List<String> elsewhere = List.of("delete", "-t", "e", "-f", port);
+      assertThat(run(cluster, elsewhere, "60s")).isZero();
+      assertThat(run(cluster, elsewhere, "60s")).as("a tenant on a sound switch").isZero();
+
+      cluster.cli("chaos", "mend").ok();
+      commands.forEach(command -> assertThat(run(cluster, command, "60s")).isZero());
+    }
+  }
+
+  private static int run(TestCluster cluster, List<String> command, String timeout) {
+    return cluster
+        .cli(
+            Stream.concat(command.stream(), Stream.of("--force", "--wait", "--timeout", timeout))
+                .toArray(String[]::new))
+        .exitCode();
+  }
+
+  private String tenant(String name, String host) throws IOException {
+    return file(
+        name,
+        """
+        tenant: %s
+        resources:
+          - {kind: tenant, name: %1$s}
+          - {kind: network, name: web}
+          - {kind: subnet, name: web, network: web, cidr: 10.0.1.0/24}
+          - {kind: port, name: vm, subnet: web, switch: %s, labels: {by: git}}
+        """
+            .formatted(name, host));
+  }
+
+  private String file(String name, String text) throws IOException {
+    return Files.writeString(dir.resolve(name + ".yaml"), text).toString();
+  }
+}
