@@ -2,16 +2,23 @@ package dev.tern.config;
 
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.ResourceCodec;
 import dev.tern.model.Router;
 import dev.tern.model.SecurityGroup;
 import dev.tern.model.Subnet;
+import dev.tern.model.Switch;
+import dev.tern.model.Tenant;
 import java.util.HashSet;
+import java.util.Objects;
 
-/** Tells the writes that cut traffic off. They go through when there is no room for answers. */
+/** Tells the writes that cut traffic off. */
 final class Revocations {
   private Revocations() {}
 
-  /** Takes a draft that the change has deleted or altered. */
+  /**
+   * Takes a draft that the change has deleted or altered. These go through when there is no room
+   * for answers.
+   */
   static boolean takesAway(Draft draft) {
     Resource before = draft.continued();
     if (before instanceof Port old && draft.after instanceof Port now) {
@@ -30,5 +37,30 @@ final class Revocations {
       return !new HashSet<>(now.routes()).containsAll(old.routes());
     }
     return draft.after == null;
+  }
+
+  /** Whether the rules from before the change may pass something that those after it do not. */
+  static boolean mayCutOff(Draft draft) {
+    Resource before = draft.before;
+    Resource after = draft.after;
+    if (before == null || after == null || draft.replaced || takesAway(draft)) {
+      return before != null;
+    }
+    return switch (before) {
+      case Port old -> givesUpAnything(old, (Port) after);
+      case SecurityGroup _, Tenant _, Switch _ -> false;
+      default -> !ResourceCodec.withRevision(after, before.revision()).equals(before);
+    };
+  }
+
+  private static boolean givesUpAnything(Port old, Port now) {
+    return old.subnet() != now.subnet()
+        || old.ip() != now.ip()
+        || old.mac() != now.mac()
+        || !now.pairs().containsAll(old.pairs())
+        || (old.migratingTo() != null && !old.migratingTo().equals(now.migratingTo()))
+        || (old.binding() != null
+            && !(old.binding().equals(now.binding())
+                && Objects.equals(old.ifaceId(), now.ifaceId())));
   }
 }

@@ -336,8 +336,8 @@ final class Transaction {
     return draft != null && draft.after != null && draft.after.revision() != revision;
   }
 
-  boolean takesAnythingAway() {
-    return drafts.all().stream().anyMatch(draft -> !isIdle(draft) && Revocations.takesAway(draft));
+  boolean mayCutOff() {
+    return drafts.all().stream().anyMatch(draft -> !isIdle(draft) && Revocations.mayCutOff(draft));
   }
 
   private boolean onlyTakesAway() {

@@ -7,6 +7,7 @@ import dev.tern.node.FeatureLevel;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryOpeningTest {
@@ -58,6 +59,33 @@ class HistoryOpeningTest {
     driver.reload();
     driver.accept("put port late/vm {subnet: 'web', switch: 'hv-1'}");
     assertThat(driver.field("port late/vm", "ofport")).isEqualTo("2");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          patch port acme/vm {allowed_address_pairs: []}     | true
+          patch port acme/vm {ip: '10.0.0.99'}               | true
+          patch port acme/vm {switch: 'hv-1'}                | true
+          patch floating_ip acme/f {port: null}              | true
+          patch router acme/edge {external_network: null}    | true
+          patch subnet acme/web {router: 'other'}            | true
+          patch port acme/vm {filtered: false}               | false
+          patch subnet acme/web {description: 'd'}           | false
+          put port acme/new {subnet: 'web', switch: 'hv-1'}  | false
+          """)
+  void whatMayCutTrafficOffIsMarkedInANewHistory(String op, boolean marked) {
+    Driver driver = Driver.withWayOut();
+    driver.accept(
+        "put router acme/other",
+        "put floating_ip acme/f {external_network: 'public', port: 'vm'}",
+        "patch port acme/vm {allowed_address_pairs: [{ip: '10.0.0.88'}]}");
+    recover(driver, NOW, 0);
+    driver.accept(op);
+    assertThat(driver.lastGroup.revoking()).hasSize(marked ? 1 : 0);
   }
 
   @Test

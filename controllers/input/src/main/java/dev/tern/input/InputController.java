@@ -121,6 +121,7 @@ public final class InputController implements AutoCloseable {
               recent,
               trail,
               sampler.andThen(migrations).andThen(group -> tellOf(group, installs)),
+              () -> tellOfSkipped(history, installs),
               meter,
               installs::highestHeard);
 
@@ -251,6 +252,15 @@ public final class InputController implements AutoCloseable {
       if (group.altered().get(i).isNothing(group.changes().get(i).ops().size())) {
         installs.unchanged(number, group.answers().get(i).tenants());
       }
+    }
+  }
+
+  private static void tellOfSkipped(GroupHistory history, Installs installs) {
+    installs.skippedTo(history.newest(), history.oldest());
+    for (GroupHistory.Entry entry : history.after(0)) {
+      entry.changes().stream()
+          .filter(SavedChange::idle)
+          .forEach(change -> installs.unchanged(entry.group(), change.reach().tenants()));
     }
   }
 

@@ -111,6 +111,17 @@ public final class Installs {
     tiers.revocations.add(group, tenants);
   }
 
+  /**
+   * The log has reached a group without applying those before, as from a snapshot. Their changes
+   * are taken to cut traffic off, and to change nothing.
+   *
+   * @param firstTold the group from which {@link #unchanged} will be called for them all the same
+   */
+  public void skippedTo(long group, long firstTold) {
+    tiers.revocations.forgetThrough(group);
+    repeats.forgetThrough(firstTold - 1);
+  }
+
   /** Gives the group with which a new history began, or 0. It is read often, on the loop. */
   public void historyBeganAt(LongSupplier group) {
     loop.execute(() -> historyBegan = group);

@@ -6,21 +6,33 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** The tenants that had some kind of change, in each of the latest such groups. Thread-safe. */
+/**
+ * The tenants that had some kind of change, in each of the latest such groups. In a group that is
+ * forgotten, or was never seen, any tenant may have had one. Thread-safe.
+ */
 final class MarkedTenants {
   private static final int MOST_GROUPS = 50_000;
 
   private final NavigableMap<Long, Set<Integer>> byGroup = new TreeMap<>();
+  private long unknownThrough;
 
   synchronized void add(long group, Collection<Integer> tenants) {
     byGroup.computeIfAbsent(group, _ -> new TreeSet<>()).addAll(tenants);
     if (byGroup.size() > MOST_GROUPS) {
-      byGroup.pollFirstEntry();
+      forgetThrough(byGroup.firstKey());
     }
   }
 
-  /** How many of the change's tenants are marked in its group. */
+  synchronized void forgetThrough(long group) {
+    unknownThrough = group;
+    byGroup.headMap(group, true).clear();
+  }
+
+  /** How many of the change's tenants are marked in its group, or may be. */
   synchronized int count(AwaitedChange change) {
+    if (change.group() <= unknownThrough) {
+      return change.tenants().length;
+    }
     Set<Integer> marked = byGroup.getOrDefault(change.group(), Set.of());
     int count = 0;
     for (int tenant : change.tenants()) {

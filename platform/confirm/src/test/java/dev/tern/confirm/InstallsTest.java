@@ -250,6 +250,22 @@ class InstallsTest {
   }
 
   @Test
+  void aChangeFromBeforeASnapshotMayBeARevocation() {
+    installs.historyBeganAt(() -> 8);
+    installs.skippedTo(9, 9);
+    new Replica(0, 1).lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+  }
+
+  @Test
+  void aChangeFromBeforeTheRecentGroupsMayBeARepeat() {
+    installs.skippedTo(9, 9);
+    new Replica(0, 1).lags(3, new Lack(7, 5, 5)).at(9, Map.of());
+    assertThat(pending(8, 7).installed()).isFalse();
+    assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  @Test
   void anHeirThatIsGoneHoldsUpNothing() {
     log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
     new Replica(0, 1).lists(3, LaggingSwitch.Condition.GONE, new Lack(0, 8, 8)).at(9, Map.of());
