@@ -21,7 +21,7 @@ import tools.jackson.databind.JsonNode;
  */
 record Deputy(
     String name,
-    List<Member> inputs,
+    Supplier<List<Member>> inputs,
     Supplier<@Nullable String> leader,
     Function<Member, CompletableFuture<Optional<JsonNode>>> probe) {
 
@@ -36,7 +36,7 @@ record Deputy(
     if (leading == null || leading.equals(name)) {
       return completedFuture(leading != null);
     }
-    return inputs.stream()
+    return inputs.get().stream()
         .filter(member -> member.name().equals(leading))
         .findAny()
         .map(probe)

@@ -24,11 +24,14 @@ import dev.tern.stream.Message;
 import io.netty.handler.ssl.ClientAuth;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -145,13 +148,14 @@ public final class InputController implements AutoCloseable {
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
+      Supplier<List<Member>> inputs = () -> knownInputs(cluster, log.voters());
       var rollout =
           new LevelRollout(
-              cluster.inputs(),
+              inputs,
               Stream.concat(cluster.logical().stream(), cluster.chassis().stream()).toList(),
               probes::ask,
               configuration::submit);
-      var deputy = new Deputy(name, cluster.inputs(), () -> log.status().leader(), probes::ask);
+      var deputy = new Deputy(name, inputs, () -> log.status().leader(), probes::ask);
       monitor =
           new Monitor(
               log,
@@ -220,7 +224,7 @@ public final class InputController implements AutoCloseable {
               installs,
               probes,
               timeline,
-              log::voters,
+              inputs,
               workers)
           .addTo(routes);
 
@@ -242,6 +246,14 @@ public final class InputController implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** The cluster file is as old as this process, and the voters may have changed since. */
+  private static List<Member> knownInputs(ClusterFile cluster, List<Member> voters) {
+    Map<String, Member> byName = new LinkedHashMap<>();
+    cluster.inputs().forEach(listed -> byName.put(listed.name(), listed));
+    voters.forEach(voter -> byName.put(voter.name(), voter));
+    return List.copyOf(byName.values());
   }
 
   private static void tellOf(Group group, Installs installs) {

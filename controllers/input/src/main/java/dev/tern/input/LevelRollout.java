@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 final class LevelRollout {
   private static final Logger LOG = LoggerFactory.getLogger(LevelRollout.class);
 
-  private final List<Member> inputs;
+  private final Supplier<List<Member>> inputs;
   private final List<Member> lower;
   private final Function<Member, CompletableFuture<Optional<JsonNode>>> probe;
   private final Function<Command, CompletableFuture<?>> submit;
@@ -33,7 +34,7 @@ final class LevelRollout {
   private volatile List<String> awaited = List.of();
 
   LevelRollout(
-      List<Member> inputs,
+      Supplier<List<Member>> inputs,
       List<Member> lower,
       Function<Member, CompletableFuture<Optional<JsonNode>>> probe,
       Function<Command, CompletableFuture<?>> submit) {
@@ -67,7 +68,7 @@ final class LevelRollout {
   }
 
   private CompletableFuture<Boolean> knowsTop(String name) {
-    return Stream.concat(inputs.stream(), lower.stream())
+    return Stream.concat(inputs.get().stream(), lower.stream())
         .filter(member -> member.name().equals(name))
         .findAny()
         .map(probe)

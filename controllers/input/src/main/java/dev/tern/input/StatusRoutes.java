@@ -13,7 +13,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +33,7 @@ record StatusRoutes(
     Installs installs,
     NodeProbes probes,
     Timeline timeline,
-    Supplier<List<Member>> voters,
+    Supplier<List<Member>> knownInputs,
     Workers workers) {
 
   /**
@@ -101,7 +100,7 @@ record StatusRoutes(
 
   private CompletableFuture<Response> status() {
     long askedAt = state.group();
-    List<Member> inputs = inputs();
+    List<Member> inputs = knownInputs.get();
     Map<String, CompletableFuture<Optional<JsonNode>>> reports = new HashMap<>();
     return CompletableFuture.supplyAsync(
             () -> {
@@ -133,14 +132,6 @@ record StatusRoutes(
                       overdue -> Response.json(assemble(inputs, answers, heard, overdue, askedAt)));
             },
             workers.bulk());
-  }
-
-  /** The cluster file is as old as this process, and the voters may have changed since. */
-  private List<Member> inputs() {
-    Map<String, Member> byName = new LinkedHashMap<>();
-    cluster.inputs().forEach(listed -> byName.put(listed.name(), listed));
-    voters.get().forEach(voter -> byName.put(voter.name(), voter));
-    return List.copyOf(byName.values());
   }
 
   /** One that neither votes nor answers was removed, or has yet to be added. */

@@ -33,10 +33,11 @@ class LevelRolloutTest {
 
   private final Map<String, JsonNode> statuses =
       new HashMap<>(Map.of("b", NEW, "c", NEW, "chassis", NEW));
+  private final List<String> known = new ArrayList<>(NAMES);
   private final List<Command> submitted = new ArrayList<>();
   private final LevelRollout rollout =
       new LevelRollout(
-          NAMES.stream().map(name -> new Member(name, "127.0.0.1", 1)).toList(),
+          () -> known.stream().map(name -> new Member(name, "127.0.0.1", 1)).toList(),
           List.of(new Member("chassis", "127.0.0.1", 1)),
           member -> completedFuture(Optional.ofNullable(statuses.get(member.name()))),
           command -> completedFuture(submitted.add(command)));
@@ -54,6 +55,14 @@ class LevelRolloutTest {
     assertThat(submitted).isEmpty();
 
     rollout.advance(LEADER, NAMES);
+    assertThat(submitted).containsExactly(new Command.RaiseLevel(FeatureLevel.TOP));
+  }
+
+  @Test
+  void aMemberThatWasAddedSinceTheStartIsAskedToo() {
+    known.add("d");
+    statuses.put("d", NEW);
+    rollout.advance(LEADER, List.of("a", "b", "d"));
     assertThat(submitted).containsExactly(new Command.RaiseLevel(FeatureLevel.TOP));
   }
 
