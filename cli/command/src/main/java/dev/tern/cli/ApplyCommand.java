@@ -89,7 +89,7 @@ final class ApplyCommand implements Callable<Integer> {
     change.asksByName(manifest.ops());
     inParts |= manifest.isExport();
     if (overwrite) {
-      manifest.ops().forEach(op -> op.remove("revision"));
+      manifest.ignoreRevisions();
     }
     try (TernClient client = change.connect()) {
       var sender = new FileChange(manifest, change, output, client);

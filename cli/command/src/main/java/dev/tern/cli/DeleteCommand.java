@@ -49,6 +49,12 @@ final class DeleteCommand implements Callable<Integer> {
       description = "Also delete all that a tenant owns, or unbind a switch's ports.")
   boolean cascade;
 
+  @Option(
+      names = "--overwrite",
+      description =
+          "With -f, ignore each 'revision', and so delete what was changed since an export.")
+  boolean overwrite;
+
   @Mixin TenantOption tenant = new TenantOption();
   @Mixin ChangeOptions change = new ChangeOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -79,6 +85,9 @@ final class DeleteCommand implements Callable<Integer> {
           "--cascade goes with a named tenant or switch, not with -f");
     }
     OperationFiles manifest = OperationFiles.read(files, tenant.name);
+    if (overwrite) {
+      manifest.ignoreRevisions();
+    }
     List<ObjectNode> ops = manifest.deletions();
     try (TernClient client = change.connect()) {
       var sender = new FileChange(manifest, change, output, client);
@@ -96,7 +105,7 @@ final class DeleteCommand implements Callable<Integer> {
     try {
       return change.report(output, ops, sender.send(ops, null));
     } catch (RefusedException refused) {
-      if (refused.status() != 404) {
+      if (refused.status() != 404 && refused.status() != 412) {
         throw refused;
       }
       Set<ResourceName> saved = new HashSet<>(finder.saved(ops).keySet());

@@ -190,10 +190,13 @@ final class DrainCommand implements Callable<Integer> {
     for (int round = 0; round < ROUNDS; round++) {
       List<JsonNode> ports = catalog.portsOn(name);
       List<ObjectNode> ops =
-          ports.stream()
-              .filter(port -> change.force || !port.has("migrating_to"))
+          Stream.concat(
+                  ports.stream()
+                      .filter(port -> change.force || !port.has("migrating_to"))
+                      .map(port -> move(port, targets)),
+                  (change.force ? catalog.portsMigratingTo(name) : List.<JsonNode>of())
+                      .stream().map(port -> patch(port).putNull("migrating_to")))
               .limit(Limits.OPERATIONS_PER_CHANGE)
-              .map(port -> move(port, targets))
               .toList();
       if (ops.isEmpty()) {
         requireNoMigration(catalog, name, ports);
@@ -234,10 +237,13 @@ final class DrainCommand implements Callable<Integer> {
   }
 
   /** The revision keeps this from undoing a migration that someone else made meanwhile. */
+  private static ObjectNode patch(JsonNode port) {
+    return ResourceFinder.op("patch", ResourceFinder.nameOf(port))
+        .put("if_revision", port.path("revision").asLong());
+  }
+
   private ObjectNode move(JsonNode port, List<String> targets) {
-    ObjectNode op =
-        ResourceFinder.op("patch", ResourceFinder.nameOf(port))
-            .put("if_revision", port.path("revision").asLong());
+    ObjectNode op = patch(port);
     return unbind
         ? op.putNull("switch")
         : op.put("switch", targets.get(turn.getAndIncrement() % targets.size()));

@@ -102,16 +102,29 @@ final class OperationFiles {
     return String.valueOf(file.getFileName()).matches("(?i)[^.].*\\.(ya?ml|json)");
   }
 
-  /** A delete for each resource that the files put. Other operations cannot be taken back. */
+  /**
+   * A delete for each resource that the files put, under the same conditions. Other operations
+   * cannot be taken back.
+   */
   List<ObjectNode> deletions() {
     for (int i = 0; i < ops.size(); i++) {
       if (!ops.get(i).path("op").asString("").equalsIgnoreCase("put")) {
         throw sources.get(i).nearest("op").error("only what a file puts can be deleted through it");
       }
     }
-    return ops.stream()
-        .map(op -> op.deepCopy().retain("kind", "tenant", "name").put("op", "delete"))
-        .toList();
+    return ops.stream().map(OperationFiles::deletion).toList();
+  }
+
+  private static ObjectNode deletion(ObjectNode put) {
+    ObjectNode op = put.deepCopy().retain("kind", "tenant", "name", "revision", "if_revision");
+    if (op.path("if_revision").asLong(-1) == 0) {
+      op.remove("if_revision"); // It only made the put create-only.
+    }
+    return op.put("op", "delete");
+  }
+
+  void ignoreRevisions() {
+    ops.forEach(op -> op.remove("revision"));
   }
 
   /** Whether every resource is as {@code tern get} printed it. */

@@ -180,6 +180,34 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aFileDeletesNothingThatHasChangedSinceItsRevision() throws IOException {
+    String export = cluster.cli("get", "port", "shop/db-1", "shop/web-1", "-o", "yaml").ok().out();
+    String patch = "{op: patch, kind: port, tenant: shop, name: db-1, description: new}";
+    cluster.cli("apply", "-f", file(patch)).ok();
+    cluster.cli("delete", "port", "shop/web-1", "--force").ok();
+    for (String stale : List.of(export, export.replace("revision:", "if_revision:"))) {
+      assertThat(cluster.cli("delete", "-f", file(stale), "--force").exitCode()).isEqualTo(1);
+      cluster.cli("get", "port", "shop/db-1").ok();
+    }
+    cluster.cli("delete", "-f", file(export), "--force", "--overwrite").ok();
+    cluster.cli("delete", "-f", file(export)).ok();
+
+    String createOnly = file("{kind: network, tenant: shop, name: once, if_revision: 0}");
+    cluster.cli("apply", "-f", createOnly).ok();
+    cluster.cli("delete", "-f", createOnly).ok();
+  }
+
+  @Test
+  void aForcedDrainEndsAMigrationToItsSwitch() throws IOException {
+    String patch = "{op: patch, kind: port, tenant: shop, name: web-1, migrating_to: hv-3}";
+    cluster.cli("apply", "-f", file(patch)).ok();
+    cluster.cli("drain", "hv-3", "--to", "hv-1", "--force").ok();
+    JsonNode port = cluster.cli("get", "port", "shop/web-1", "-o", "json").json();
+    assertThat(port.has("migrating_to")).isFalse();
+    assertThat(port.get("switch").asString()).isEqualTo("hv-0");
+  }
+
+  @Test
   void listsAreFiltered() {
     JsonNode port = cluster.cli("get", "port", "shop/db-1", "-o", "json").json();
     for (String field : List.of("subnet", "ip", "mac", "iface_id")) {
