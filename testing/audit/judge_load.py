@@ -29,7 +29,7 @@ def read(folder):
                     answer = saved and ANSWER.match(saved["answer"])
                     changes.append(Change(
                         line["key"], attempts[0]["sent_us"],
-                        max((each["answered_us"] for each in attempts if each.get("status") == 429), default=0),
+                        [each["answered_us"] for each in attempts if each.get("status") == 429],
                         saved["answered_us"] if saved else NEVER, answer and int(answer[1]), bool(answer and answer[2])))
     return changes
 
@@ -50,8 +50,10 @@ def judge(history, verdicts):
             for window in excuses:
                 if window.start < min(end, start + BOUND) and start < window.end:
                     start, case = window.end, "from the end of a larger outage or of a switch's stall"
-            if end - start > BOUND and change.refused > start:
-                start, case = change.refused, "from the last 429"
+            refused = max((time for time in change.refused if time < end
+                           and any(window.start < time < window.end for window in history.windows("overloaded"))), default=0)
+            if end - start > BOUND and refused > start:
+                start, case = refused, "from the last 429 in an overload"
             slow[history.during(change.sent + BOUND / 2).partition(" into ")[2].rstrip("]"), case].append((end - change.sent, end - start))
             verdicts.check("load-delay", case, end - start <= BOUND, change, "took", (end - start) / SECOND, "s",
                            end - start > BOUND and history.during(start))

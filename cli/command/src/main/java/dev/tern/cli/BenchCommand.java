@@ -109,6 +109,7 @@ final class BenchCommand implements Callable<Integer> {
     if (scenario == Scenario.OVERLOAD) {
       load.rate = load.rate == 0 ? 10 * load.rate() : load.rate;
       load.retryFor = Duration.ZERO;
+      check.overloaded = true;
     }
     if (scenario == Scenario.RATE) {
       return climb();

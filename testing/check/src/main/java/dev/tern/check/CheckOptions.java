@@ -12,9 +12,25 @@ public final class CheckOptions {
   public Duration maxDelay = Duration.ofSeconds(10);
 
   @Option(
+      names = "--overloaded",
+      description = "The load was above the capacity: a 429 starts a change's time again.")
+  public boolean overloaded;
+
+  @Option(
+      names = "--majority-lost",
+      description =
+          "The input layer had no majority for a while: a 503 starts a change's time again, unless"
+              + " another change was saved in the second before it.")
+  public boolean majorityLost;
+
+  @Option(
       names = "--upgraded",
       description =
           "The run began on a release with other rules: compare a switch's rules only once this"
               + " release has taken it over. Order and delays are checked throughout.")
   public boolean upgraded;
+
+  long maxDelayUs() {
+    return maxDelay.toMillis() * 1000;
+  }
 }

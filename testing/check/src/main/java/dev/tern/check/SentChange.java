@@ -3,14 +3,16 @@ package dev.tern.check;
 import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /**
  * What a client knows of one change, cut down so that millions fit in memory.
  *
  * @param ops a hash of its operations
- * @param waitingSinceUs its first sending, or the last time that it was turned away before it
- *     saved; if no node could have had it then, the next sending
+ * @param refusals each time that it was turned away before it was saved
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
  * @param installedUs when an answer first said "installed", or {@link #NEVER}
@@ -23,7 +25,7 @@ record SentChange(
     boolean waited,
     long scheduledUs,
     long firstSentUs,
-    long waitingSinceUs,
+    List<Refusal> refusals,
     long answeredUs,
     long group,
     int resources,
@@ -31,6 +33,13 @@ record SentChange(
     long waitRanOutUs,
     boolean mayBeApplied) {
   static final long NEVER = Long.MAX_VALUE;
+
+  /**
+   * A 429 or 503.
+   *
+   * @param resumedUs the first moment from then on at which some node had the change, or may have
+   */
+  record Refusal(int status, long answeredUs, long resumedUs) {}
 
   /** Also reports attempts whose answers contradict each other. */
   static SentChange of(String key, Exchange exchange, Findings findings) {
@@ -66,10 +75,11 @@ record SentChange(
         waitRanOutUs = Math.max(waitRanOutUs, attempt.answeredUs() - attempt.sentUs());
       }
     }
-    long waitingSinceUs = firstSentUs;
+    var refusals = new ArrayList<Refusal>();
     for (Attempt attempt : exchange.attempts()) {
       if (attempt.turnedAway() && attempt.answeredUs() < answeredUs) {
-        waitingSinceUs = Math.max(waitingSinceUs, attempt.answeredUs());
+        long atUs = attempt.answeredUs();
+        refusals.add(new Refusal(attempt.status(), atUs, nextInCluster(exchange, atUs)));
       } else if (group != 0 && attempt.status() / 100 == 4 && !attempt.turnedAway()) {
         findings.add(Promise.ONCE, key + " was both saved and refused: " + attempt.answer());
       }
@@ -80,7 +90,7 @@ record SentChange(
         waited,
         exchange.scheduledUs(),
         firstSentUs,
-        nextInCluster(exchange, waitingSinceUs),
+        List.copyOf(refusals),
         answeredUs,
         group,
         resources,
@@ -89,13 +99,20 @@ record SentChange(
         mayBeApplied);
   }
 
-  /** The first moment from then on at which some node had the change, or may have had it. */
   private static long nextInCluster(Exchange exchange, long fromUs) {
     return exchange.attempts().stream()
         .filter(attempt -> !attempt.turnedAway() || attempt.answeredUs() > fromUs)
         .mapToLong(attempt -> Math.max(fromUs, attempt.sentUs()))
         .min()
         .orElse(fromUs);
+  }
+
+  /** Its first sending, or the sending after the last refusal that has an excuse. */
+  long waitingSinceUs(Predicate<Refusal> excused) {
+    return refusals.stream()
+        .filter(excused)
+        .mapToLong(Refusal::resumedUs)
+        .reduce(firstSentUs, Math::max);
   }
 
   boolean acknowledged() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tern.check.IdealRun.Boot;
 import dev.tern.check.IdealRun.Bundle;
+import dev.tern.load.ChangeId;
 import dev.tern.load.ChangeKind;
 import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
@@ -19,6 +20,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test damages the evidence of a faultless run in one way, and names what must be found. */
 class CheckTest {
@@ -220,13 +223,53 @@ class CheckTest {
     List<Attempt> attempts = run.exchanges.getLast().attempts();
     long earlierUs = attempts.getFirst().sentUs() - 11_000_000;
     attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, 429, "{}"));
+    run.options.overloaded = true;
     assertThat(broken()).isEmpty();
     attempts.addFirst(new Attempt(2, earlierUs - 2000, earlierUs - 1000, 504, "{}"));
     assertThat(broken()).contains(Promise.BOUNDED_DELAY);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "429, false, true, true",
+    "429, true, false, false",
+    "503, true, false, true",
+    "503, false, true, false"
+  })
+  void aRefusalExcusesADelayOnlyIfTheRunHadItsCause(
+      int status, boolean overloaded, boolean majorityLost, boolean late) throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long earlierUs = attempts.getFirst().sentUs() - 11_000_000;
+    attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, status, "{}"));
+    run.options.overloaded = overloaded;
+    run.options.majorityLost = majorityLost;
+    assertThat(broken().contains(Promise.BOUNDED_DELAY)).isEqualTo(late);
+  }
+
+  @Test
+  void a503ExcusesNothingWhileOtherChangesAreSaved() throws IOException {
+    List<Attempt> attempts = run.exchanges.getLast().attempts();
+    long savedUs = attempts.getFirst().sentUs();
+    attempts.addFirst(new Attempt(1, savedUs - 11_000_000, savedUs - 500_000, 503, "{}"));
+    run.options.majorityLost = true;
+    assertThat(broken()).contains(Promise.BOUNDED_DELAY);
+  }
+
+  @Test
+  void aChangeThatIsTurnedAwayForGoodIsLate() throws IOException {
+    List<Attempt> refusals =
+        List.of(
+            new Attempt(0, 0, 1000, 429, "{}"), new Attempt(1, 10_000_000, 10_001_000, 429, "{}"));
+    String key = new ChangeId("test", 99, ChangeKind.SURGE, true).key();
+    run.exchanges.add(new Exchange("/v1/changes", key, "{\"ops\":[]}", "t", 0, refusals));
+    assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+    run.options.overloaded = true;
+    assertThat(broken()).isEmpty();
+  }
+
   @Test
   void aSlowAnswerAfterARefusalIsLate() throws IOException {
+    run.options.overloaded = true;
     answer(saved -> withAnswer(saved, 10_001_000, "", ""));
     List<Attempt> attempts = run.exchanges.getLast().attempts();
     long earlierUs = attempts.getFirst().sentUs() - 2000;
@@ -295,6 +338,7 @@ class CheckTest {
 
   @Test
   void aWaitThatRanOutIsLateThoughACopyWasRefusedMeanwhile() throws IOException {
+    run.options.overloaded = true;
     waitRunsOutAfter(10_001_000);
     List<Attempt> attempts = run.exchanges.getLast().attempts();
     long laterUs = attempts.getFirst().sentUs() + 1_000_000;

@@ -30,6 +30,7 @@ class OverloadTest {
       run.load.rate = Integer.getInteger("tern.faults.rate", 20_000);
       run.load.retryFor = Duration.ZERO;
       run.load.sample = 0.001;
+      run.check.overloaded = true;
       run.judge(
           () -> run.cluster.chaos().inflict(Fault.SLOW, run.cluster.select(slowed), OVERLOAD));
       long[] refusalsUs = refusalTimes();
