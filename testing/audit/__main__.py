@@ -35,6 +35,7 @@ def parse():
     add("--rate", type=int, help="the load's changes a second (default: by scale)")
     add("--only", type=lambda text: text.split(","), metavar="WORDS", help="only faults whose names have these words")
     add("--upgrade-from", type=Path, metavar="TERN", help="start with this older 'tern', and first upgrade it")
+    add("--recovered", action="store_true", help="first force a recovery, so that groups have 16 digits")
     add("--plaintext", action="store_true", help="no TLS")
     add("--set", action="append", default=[], metavar="NAME=NUMBER", help="tuning, as for 'tern up'")
     add("--keep", action="store_true", help="keep the evidence of a run that passes, too")

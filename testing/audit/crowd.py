@@ -82,8 +82,8 @@ class Crowd:
         self.all = [*self.busy, self.wide, self.bulky, self.roaming, self.limited, self.obedient,
                     *self.bullies, *self.modest, *self.still]
 
-    def found(self):
-        order = Order(self.client.api.inputs)
+    def found(self, first_group):
+        order = Order(self.client.api.inputs, first_group)
         self.watchers.add([(partial(order.turn, node=node), 0.02) for node in self.client.api.inputs])
         self.client.require(self.rng, "PUT", "/v1/tenants/audit-tokens", {"kind": "tenant"})
         self.client.require(self.rng, "PUT", f"/v1/tenants/{locks.TENANT}", {"kind": "tenant"})

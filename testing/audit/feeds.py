@@ -13,8 +13,8 @@ GONE = 410
 class Order:
     """One reader for each node, so that the judge can compare their words."""
 
-    def __init__(self, inputs):
-        self.next = dict.fromkeys(inputs, 1)
+    def __init__(self, inputs, first_group):
+        self.next = dict.fromkeys(inputs, first_group)
 
     def turn(self, client, rng, node):
         reply = client.api.call(node, "GET", f"/v1/groups?from={self.next[node]}&limit=1000&wait=500ms", timeout=3)

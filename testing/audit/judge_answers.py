@@ -18,7 +18,7 @@ LONGEST_WAIT = 9 * SECOND
 def evidence(history, verdicts):
     lines = history.lines
     verdicts.check("evidence", "runs that ended", lines["end"], "it did not")
-    missing = sorted(set(range(1, max(history.groups))) - set(history.groups))
+    missing = sorted(set(range(history.setup.first_group, max(history.groups))) - set(history.groups))
     verdicts.check("evidence", "orders without a gap", not missing, "no node gave groups", missing[:10])
     for line in lines["trouble"]:
         verdicts.check("evidence", "failures of the audit", False, line.text[-600:])

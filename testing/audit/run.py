@@ -25,6 +25,19 @@ def list_switches(client, rng):
         after = "&after=" + page["next"]
 
 
+def recover(cluster, client, rng):
+    """Most disks are lost, and a new history begins. Returns its next group."""
+    # `tern check` needs a record of the old history.
+    cluster.tern("load", "--scale", 0.002, "--warm-up", "0s", "--duration", "1s")
+    cluster.chaos("wipe", *cluster.names("input")[1:], "--for", "1s")
+    cluster.await_ready(cluster.names("input"))
+
+    def committed():
+        return client.require(rng, "GET", "/v1/status")["committed"]
+    await_true("a new history", lambda: committed() >= 10 ** 15)
+    return committed() + 1
+
+
 def run(cluster, options, program, say):
     rng = random.Random(f"{options.seed} faults")
     record = Record(cluster.folder / "audit.jsonl")
@@ -33,12 +46,13 @@ def run(cluster, options, program, say):
     switches = list_switches(client, rng)
     *names, spare = cluster.names("switch")
     crowd = Crowd(client, manifest, names, options.seed)
-    record.add("setup", spare=spare, edited=crowd.edited, cores=os.cpu_count(),
-               tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
-               logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
-    crowd.found()
     # The load takes every switch that is registered when it starts, and must not get the spare.
     client.require(rng, "DELETE", f"/v1/switches/{spare}")
+    first_group = recover(cluster, client, rng) if options.recovered else 1
+    record.add("setup", first_group=first_group, spare=spare, edited=crowd.edited, cores=os.cpu_count(),
+               tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
+               logs={node["name"]: node["log"] for node in manifest["nodes"] if node["role"] == "switch"})
+    crowd.found(first_group)
     output = cluster.folder / "load.txt"
     with open(output, "w") as file:
         load = subprocess.Popen(
