@@ -349,7 +349,9 @@ public final class InputLinks {
         }
         case Frames.VOTERS -> {
           voters = Wire.readList(frame, Endpoint::read);
-          dialAll();
+          if (!voters.isEmpty()) {
+            dialAll();
+          }
         }
         case Frames.ASK_ADOPTION -> {
           asksAboutAdoptions = true;

@@ -1,6 +1,8 @@
 package dev.tern.stream;
 
+import dev.tern.node.Endpoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A controller's computation, fed whole groups in order on the receiver's loop. The calls go: any
@@ -42,8 +44,8 @@ public interface GroupConsumer {
     return 0;
   }
 
-  /** Whether the cluster file gives this sender's address. Any other is dialed as it is named. */
-  default boolean listsSender(String name) {
-    return false;
+  /** The address that the cluster file gives for this sender, if any. */
+  default @Nullable Endpoint listedAddress(String name) {
+    return null;
   }
 }

@@ -22,6 +22,7 @@ final class SenderLink implements LinkHandler {
   private long sentThrough;
   private long head;
   private List<Message.Sender> named = List.of();
+  private List<Message.Sender> lastNamed = List.of();
   private Loop.@Nullable Handle dialing;
   private boolean takesRelax;
   private boolean relaxed;
@@ -51,6 +52,11 @@ final class SenderLink implements LinkHandler {
     return named;
   }
 
+  /** Whether the sender was among the last that it named, on any link. */
+  boolean lastNamed(Message.Sender sender) {
+    return lastNamed.contains(sender);
+  }
+
   @Override
   public void opened(Link link) {
     this.link = link;
@@ -75,6 +81,7 @@ final class SenderLink implements LinkHandler {
       takesRelax = true;
     } else if (message instanceof Message.Senders senders) {
       named = senders.senders();
+      lastNamed = named.isEmpty() ? lastNamed : named;
     }
     subscription.received(this, message);
   }

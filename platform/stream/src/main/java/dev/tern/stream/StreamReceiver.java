@@ -71,7 +71,7 @@ public final class StreamReceiver {
                             receiver,
                             lane,
                             senders,
-                            consumer::listsSender,
+                            consumer::listedAddress,
                             tuning,
                             this::queueDrain,
                             this::heard))

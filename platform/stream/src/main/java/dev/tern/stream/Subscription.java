@@ -17,7 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,7 +53,7 @@ final class Subscription {
   private final Consumer<Activity> onActivity;
   private final long maxQueuedBytes;
   private final List<Endpoint> listed;
-  private final Predicate<String> inFile;
+  private final Function<String, @Nullable Endpoint> inFile;
   private final List<SenderLink> senders = new ArrayList<>();
   private @Nullable IncomingSnapshot fetch;
   private @Nullable WholeGroup snapshot;
@@ -78,7 +78,7 @@ final class Subscription {
       Receiver self,
       Lane lane,
       List<Endpoint> endpoints,
-      Predicate<String> inFile,
+      Function<String, @Nullable Endpoint> inFile,
       Tuning tuning,
       Runnable onProgress,
       Consumer<Activity> onActivity) {
@@ -107,7 +107,7 @@ final class Subscription {
     Set<Endpoint> wanted = new LinkedHashSet<>(listed);
     senders.stream()
         .flatMap(sender -> sender.named().stream())
-        .filter(named -> !inFile.test(named.name()))
+        .filter(named -> !reachedByFile(named))
         .forEach(named -> wanted.add(named.endpoint()));
     for (SenderLink sender : List.copyOf(senders)) {
       if (!wanted.remove(sender.endpoint)) {
@@ -116,6 +116,12 @@ final class Subscription {
       }
     }
     wanted.forEach(endpoint -> addSender(endpoint).dial(loop));
+  }
+
+  /** The file's address may be a proxy's. But a sender that has moved never answered there. */
+  private boolean reachedByFile(Message.Sender named) {
+    Endpoint filed = inFile.apply(named.name());
+    return senders.stream().anyMatch(it -> it.endpoint.equals(filed) && it.lastNamed(named));
   }
 
   /** From now on a second sender is relaxed while the first keeps up. */
@@ -257,7 +263,11 @@ final class Subscription {
           shard = activity.shard();
           onActivity.accept(activity);
         }
-        case Message.Senders _ -> followSenders();
+        case Message.Senders(var named) -> {
+          if (!named.isEmpty()) {
+            followSenders();
+          }
+        }
         default -> throw new ProtocolException("a sender sent a receiver's frame");
       }
     } catch (Mismatch e) {

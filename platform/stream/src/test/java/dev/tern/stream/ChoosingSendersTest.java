@@ -92,11 +92,44 @@ class ChoosingSendersTest {
     added.advance(next);
     assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
 
-    new Sender(1, next, Duration.ZERO);
-    // The file has the say on where a sender that it lists is reached.
+    new Sender(0, next, Duration.ZERO);
+    // The file has the say on where a sender is reached, if it answers there, as through a proxy.
     named = List.of(new Message.Sender("listed", endpoint(3)));
     world.run(ofSeconds(1));
     assertThat(receiver.status().sendersConnected()).containsExactly(1);
+  }
+
+  @Test
+  void aSenderOfTheFileIsFollowedToItsNewAddress() {
+    Sender before = new Sender(0, OURS, Duration.ZERO);
+    new Sender(1, OURS, Duration.ZERO);
+    named = List.of(new Message.Sender("listed", endpoint(0)));
+    startReceiver();
+    world.run(ofSeconds(1));
+    before.host.kill();
+    Sender moved = new Sender(3, OURS, Duration.ZERO);
+    named = List.of(new Message.Sender("listed", endpoint(3)));
+    world.run(ofSeconds(1));
+    expectToBeHeard(moved);
+  }
+
+  @Test
+  void aSenderThatHasNoMajorityToNameMakesNobodyForgotten() {
+    new Sender(0, OURS, Duration.ZERO);
+    named = List.of(new Message.Sender("new", endpoint(3)));
+    startReceiver();
+    world.run(ofSeconds(1));
+    named = List.of();
+    world.run(ofSeconds(1));
+    Sender back = new Sender(3, OURS, Duration.ZERO);
+    world.run(ofSeconds(2));
+    expectToBeHeard(back);
+  }
+
+  private void expectToBeHeard(Sender sender) {
+    var next = new Position(OURS.cluster(), OURS.group() + 1, 100);
+    sender.advance(next);
+    assertThat(world.runUntil(() -> next.equals(loaded), ofSeconds(1))).isTrue();
   }
 
   private static Endpoint endpoint(int index) {
@@ -107,8 +140,8 @@ class ChoosingSendersTest {
     var consumer =
         new GroupConsumer() {
           @Override
-          public boolean listsSender(String name) {
-            return name.equals("listed");
+          public @Nullable Endpoint listedAddress(String name) {
+            return name.equals("listed") ? endpoint(0) : null;
           }
 
           @Override

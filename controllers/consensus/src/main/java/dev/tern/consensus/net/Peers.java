@@ -130,12 +130,13 @@ public final class Peers {
   public void noteVoters(List<String> names) {
     own = roster(names);
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
-    voters =
+    List<Member> inTouch =
         Stream.concat(Stream.of(own), rosters())
             .map(Roster::speaker)
             .filter(member -> names.contains(member.name()))
             .distinct()
             .toList();
+    voters = 2 * inTouch.size() > names.size() ? inTouch : List.of();
   }
 
   private Roster roster(List<String> voterNames) {
@@ -190,7 +191,11 @@ public final class Peers {
         .filter(roster -> roster.speaker().name().equals(member));
   }
 
-  /** The voters that are in touch, with the addresses that they gave. For any thread. */
+  /**
+   * The voters that are in touch, with the addresses that they gave, or none if they are no
+   * majority. So whoever keeps the last list knows a member of every later majority. For any
+   * thread.
+   */
   public List<Member> voters() {
     return voters;
   }
