@@ -124,8 +124,9 @@ record InstallWaits(Installs installs, Configuration configuration) {
                     .filter(node -> pending.undecided(node.key()))
                     .forEach(node -> names.add(node.name()));
               }
+              long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
               leavers
-                  .of(catalog, reach.group(), reach.tenants(), reach.switches())
+                  .of(catalog, since, reach.tenants(), reach.switches())
                   .filter(node -> pending.undecided(node.key()))
                   .forEach(node -> names.add(node.name()));
               return names.isEmpty() ? Standing.INSTALLED : new Standing(false, names);

@@ -169,6 +169,16 @@ class DutiesTest {
   }
 
   @Test
+  void aRepeatWaitsForTheSwitchThatItsTenantLeftThoughNoChassisControllerIsHeard() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-1'")).ok();
+    String unbind = put("port", "acme/a", "'subnet': 'web'");
+    for (int i = 0; i < 2; i++) {
+      var answer = api.change("?wait=installed&timeout=1s", unbind).ok();
+      assertThat(answer.get("installed").asBoolean()).as("write %d", i).isFalse();
+    }
+  }
+
+  @Test
   void aRefusalOfTernsOwnChangeIsLoggedAndNotRepeatedAtOnce() {
     var now = new AtomicLong();
     var problem = new Problem(Problem.Code.TOO_LARGE, "it is vast", Problem.NO_OP, null, null);

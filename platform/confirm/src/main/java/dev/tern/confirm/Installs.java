@@ -132,6 +132,11 @@ public final class Installs {
     return tiers.meetsLostRules(marked(change));
   }
 
+  /** Whether the change must also wait for the switches that its tenants had left before it. */
+  public boolean mayRepeat(AwaitedChange change) {
+    return marked(change).repeats();
+  }
+
   /** Has the listener told, on the loop, of each witness, again and again while it lasts. */
   public void onDivergence(Consumer<Divergence> listener) {
     loop.execute(() -> divergences.tellTo(listener));

@@ -13,7 +13,7 @@ import java.util.List;
  */
 public record Succession(int heir, long group, List<Integer> formerKeys, List<Integer> tenants) {
   boolean covers(AwaitedChange change) {
-    return change.group() <= group
+    return change.reachesBackTo(group)
         && (Arrays.stream(change.tenants()).anyMatch(tenants::contains)
             || Arrays.stream(change.switches()).anyMatch(formerKeys::contains));
   }

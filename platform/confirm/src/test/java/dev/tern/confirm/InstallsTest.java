@@ -291,6 +291,27 @@ class InstallsTest {
   }
 
   @Test
+  void aMemberThatHasNoMajorityToNameMakesNoOtherForgotten() {
+    var added = new Endpoint("added", 1, false);
+    installs.announce(List.of(INPUT, added));
+    var replica = new Replica(0, 1).at(9, Map.of());
+    installs.announce(List.of());
+    replica.at(9, Map.of());
+    var back =
+        new Installs(world.host("added").newLoop("confirm"), added, () -> log, questions::add);
+    world.run(ofMillis(2500));
+    assertThat(back.installedThrough()).isEqualTo(9);
+  }
+
+  @Test
+  void aWriteThatChangesNothingWaitsForTheHeirOfSuchASwitch() {
+    log = new AppliedLog(CLUSTER, 9, List.of(new Succession(3, 8, List.of(2), List.of(7))));
+    new Replica(0, 1).lags(3, new Lack(0, 8, 8)).at(9, Map.of());
+    installs.unchanged(9, List.of(7));
+    assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(3);
+  }
+
+  @Test
   void aSwitchThatHasConfirmedNothingOfANewHistoryMayHoldAnyTenant() {
     installs.historyBeganAt(() -> 8);
     installs.revoking(9, List.of(7));
