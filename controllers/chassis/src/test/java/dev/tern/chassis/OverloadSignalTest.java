@@ -64,6 +64,16 @@ class OverloadSignalTest {
   }
 
   @Test
+  void switchesThatHangHoldItBackOnlyBrieflyHoweverManyTheyAre() {
+    var _ = groupsBehindAfter(SWITCHES - 2, machine -> machine.host().pause());
+    bed.world.run(Duration.ofMillis(600));
+    for (int look = 0; look < 200; look++) {
+      assertThat(bed.status().reporters()).anyMatch(it -> it.written() == bed.group());
+      bed.world.run(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
   void deadSwitchesDoNotHoldItBack() {
     assertThat(groupsBehindAfter(SWITCHES, ModelSwitch::kill)).isZero();
   }

@@ -258,7 +258,7 @@ public final class Sector {
         continue;
       }
       long oldest = control.backlog.oldestGroup();
-      if (control.diagnosis.writable()) {
+      if (control.diagnosis.writable() && !control.hung()) {
         unwritten.add(oldest);
         if (control.answers()) {
           answering.add(oldest);

@@ -51,6 +51,8 @@ final class SwitchControl implements Session.Listener {
 
   private static final int MOST_SILENT_TICKS = 80;
 
+  private static final int HUNG_TICKS = 120;
+
   final int key;
   final Sector sector;
   final Driver driver;
@@ -131,6 +133,11 @@ final class SwitchControl implements Session.Listener {
     }
     long usual = 3L * session.lateTicks() + 8 * driver.allowance.usualNanos() / Pace.TICK_NANOS;
     return session.quietTicks() >= stallTicks(session) + 3 + Math.min(usual, MOST_SILENT_TICKS);
+  }
+
+  /** Whether it has been silent for longer than any load explains. */
+  boolean hung() {
+    return session != null && session.quietTicks() >= HUNG_TICKS;
   }
 
   /** Whether this replica drives the switch, and can move it forward. */
