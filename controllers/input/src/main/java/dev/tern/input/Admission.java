@@ -147,6 +147,7 @@ final class Admission {
   private long timedFromNanos;
   private long firstShedNanos;
   private long lastShedNanos;
+  private long floodNanos;
   private long sweptNanos;
   private boolean deaf;
   private boolean hearsNobody = true;
@@ -166,7 +167,7 @@ final class Admission {
     this.loop = loop;
     this.nanoTime = nanoTime;
     now = crowdedFromNanos = timedFromNanos = sweptNanos = nanoTime.getAsLong();
-    firstShedNanos = lastShedNanos = now - 2 * Deadlines.LASTING;
+    firstShedNanos = lastShedNanos = floodNanos = now - 2 * Deadlines.AVERAGE;
     backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
     debts = new Debts(installs);
     turns = new Turns(self, debts, now);
@@ -405,9 +406,7 @@ final class Admission {
     // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
     backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
     backlog.update(
-        shedding() ? Deadlines.FLOOD_BACKLOG : Deadlines.BACKLOG,
-        deaf || debts.total() >= Debts.FULL,
-        now);
+        now - lastShedNanos < Deadlines.AVERAGE, deaf || debts.total() >= Debts.FULL, now);
     written = backlog.written();
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
@@ -486,7 +485,8 @@ final class Admission {
     timedFromNanos = !crowded || stalled ? now : timedFromNanos;
     boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
     boolean shedding = shedding();
-    boolean flood = shedding && lastShedNanos - firstShedNanos >= Deadlines.LASTING;
+    floodNanos = lastShedNanos - firstShedNanos >= Deadlines.LASTING ? lastShedNanos : floodNanos;
+    boolean flood = now - floodNanos < Deadlines.AVERAGE;
     long excess =
         -Math.max(
             MOST_UNSAVED,

@@ -17,7 +17,15 @@ final class Deadlines {
   static final long BACKLOG = millis(2500);
 
   /** The same while changes are refused. Layers that keep up with a delay need the rest. */
-  static final long FLOOD_BACKLOG = millis(2000);
+  static final long FLOOD_BACKLOG = millis(1200);
+
+  /** A speed is measured over this long. */
+  static final long SPEED = millis(1000);
+
+  /**
+   * An overload is remembered for this long, and a speed then counts only if it has held as long.
+   */
+  static final long AVERAGE = millis(6000);
 
   /** Large parts that trail their groups by this long hold back the tenants that make them. */
   static final long HELD = millis(500);
@@ -46,7 +54,7 @@ final class Deadlines {
   /** The same, once the overload has lasted. */
   static final long FLOOD = millis(250);
 
-  /** Refusals that go on for this long show a flood, and a gap this long ends it. */
+  /** Refusals that go on for this long show a flood, unless they have a gap this long. */
   static final long LASTING = millis(1000);
 
   /** By this age a queued change is refused, or else keeps its place until {@link #WAIT}. */

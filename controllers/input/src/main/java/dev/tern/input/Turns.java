@@ -123,10 +123,13 @@ final class Turns {
     boolean overdue = now - quietNanos > Deadlines.BUDGET + (deaf ? 2 : 1) * Deadlines.STEP_IN;
     boolean author =
         last != null && (last.notice().author().equals(self) || (last.notice().deaf() && !deaf));
-    if (!news || !(author || overdue) || (sending && now - sentNanos < Deadlines.LASTING)) {
+    // Until the log has a first budget, nothing is deferred.
+    boolean first = last == null;
+    long againNanos = first ? Deadlines.BUDGET : Deadlines.LASTING;
+    if (!news || !(first || author || overdue) || (sending && now - sentNanos < againNanos)) {
       return null;
     }
-    boolean due = now - heardNanos >= Deadlines.BUDGET;
+    boolean due = first || now - heardNanos >= Deadlines.BUDGET;
     if (!due && waiting.isEmpty()) {
       return null;
     }

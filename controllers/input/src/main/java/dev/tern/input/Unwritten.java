@@ -24,8 +24,9 @@ final class Unwritten {
   private record Saved(long group, long changes, long units, long own, long nanos) {}
 
   private final ArrayDeque<Saved> saved = new ArrayDeque<>();
-  private final LastSecond unitsDrained;
-  private final LastSecond ownDrained;
+  private final Growth unitsDrained;
+  private final Growth unitsDrainedOnAverage;
+  private final Growth ownDrained;
   private final long floor;
   private long changes;
   private long units;
@@ -42,8 +43,9 @@ final class Unwritten {
   Unwritten(long floor, long nowNanos) {
     this.floor = floor;
     limit = floor;
-    unitsDrained = new LastSecond(nowNanos);
-    ownDrained = new LastSecond(nowNanos);
+    unitsDrained = new Growth(Deadlines.SPEED, nowNanos);
+    unitsDrainedOnAverage = new Growth(Deadlines.AVERAGE, nowNanos);
+    ownDrained = new Growth(Deadlines.SPEED, nowNanos);
     movedNanos = nowNanos;
   }
 
@@ -67,10 +69,11 @@ final class Unwritten {
   /**
    * Takes off what is written, and works out the room.
    *
-   * @param holdNanos how much the layers may hold, in time
+   * @param overloaded whether changes have lately been refused. One quick second then proves
+   *     nothing
    * @param excused whether a standstill says nothing of the speed just now
    */
-  void update(long holdNanos, boolean excused, long nowNanos) {
+  void update(boolean overloaded, boolean excused, long nowNanos) {
     while (!saved.isEmpty() && saved.element().group <= written) {
       Saved done = saved.remove();
       changes -= done.changes;
@@ -82,9 +85,17 @@ final class Unwritten {
     boolean known = movedNanos == nowNanos || saved.isEmpty();
     unitsDrained.sample(allUnits, known, nowNanos);
     ownDrained.sample(allOwn, known, nowNanos);
-    long earned = floor + unitsDrained.growthIn(holdNanos);
+    unitsDrainedOnAverage.sample(allUnits, known, nowNanos);
+    long earned =
+        floor + (overloaded ? drainedInAFlood() : unitsDrained.growthIn(Deadlines.BACKLOG));
     limit = excused && units > 0 && movedNanos != nowNanos ? Math.max(limit, earned) : earned;
     window = LEAST_UNSAVED + unitsDrained.growthIn(Deadlines.UNSAVED);
+  }
+
+  private long drainedInAFlood() {
+    return Math.min(
+        unitsDrained.growthIn(Deadlines.FLOOD_BACKLOG),
+        unitsDrainedOnAverage.growthIn(Deadlines.BACKLOG));
   }
 
   /**
@@ -102,7 +113,7 @@ final class Unwritten {
   }
 
   /** How this controller's own changes drain. */
-  LastSecond own() {
+  Growth own() {
     return ownDrained;
   }
 

@@ -13,6 +13,7 @@ import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -408,19 +409,35 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug("overload-with-three-kills")
-  void whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood() {
+  void oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten() {
+    assertThat(worstOfAFlood(ms -> ms >= 10_000 && ms < 11_000 ? 3000 : 500)).isLessThan(7000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {9000, 9430, 10_000, 10_720, 11_580})
+  void whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood(int fromMs) {
+    assertThat(worstOfAFlood(ms -> ms < fromMs ? 1000 : 150)).isLessThanOrEqualTo(10_000);
+  }
+
+  @Test
+  @KnownBug("sudden-slowdown-passes-the-bound")
+  void soItIsWhenTheySlowDownTwentyfold() {
+    long worst = worstOfAFlood(ms -> ms < 10_000 ? 1000 : 50);
+    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+  }
+
+  /** In milliseconds, of 3,000 changes a second, given how many are written at each moment. */
+  private long worstOfAFlood(IntUnaryOperator speed) {
     List<Sent> load = new ArrayList<>();
     for (int ms = 0; ms < 20_000; ms++) {
-      cluster.changesWrittenASecond = ms < 10_000 ? 1000 : 150;
+      cluster.changesWrittenASecond = speed.applyAsInt(ms);
       for (int node = 0; node < 3; node++) {
         load.add(cluster.send(node, Job.small("/t" + ms % 500, ms % 50)));
       }
       cluster.run(1);
     }
-    cluster.run(30_000);
+    cluster.run(40_000);
     assertThat(load).allMatch(it -> it.refused() || it.installed());
-    long worst = load.stream().mapToLong(it -> it.endMs - it.startMs).max().orElseThrow();
-    KnownBugs.demand(() -> assertThat(worst).isLessThanOrEqualTo(10_000));
+    return load.stream().mapToLong(it -> it.endMs - it.startMs).max().orElseThrow();
   }
 }

@@ -114,7 +114,6 @@ final class ModelCluster {
   ModelCluster(int controllers) {
     nodes = IntStream.range(0, controllers).mapToObj(this::controller).toList();
     nodes.forEach(node -> node.lowerLayers(0, 0, false));
-    run(400);
   }
 
   private Admission controller(int index) {

@@ -3,23 +3,23 @@ package dev.tern.input;
 import java.util.ArrayDeque;
 
 /**
- * How fast a running total has grown over the last second. A total that grows in steps further
- * apart than that is timed from the step before. One thread samples it.
+ * How fast a running total has grown over the last span of time. A total that grows in steps
+ * further apart than that is timed from the step before. One thread samples it.
  */
-final class LastSecond {
-  private static final long SECOND = 1_000_000_000;
-
+final class Growth {
   private record Sample(long nanos, long total) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final long spanNanos;
 
-  /** The last sample that is over a second old. */
+  /** The last sample that is older than the span. */
   private Sample before;
 
   private Sample latest;
 
-  LastSecond(long nowNanos) {
-    before = new Sample(nowNanos - SECOND, 0);
+  Growth(long spanNanos, long nowNanos) {
+    this.spanNanos = spanNanos;
+    before = new Sample(nowNanos - spanNanos, 0);
     latest = new Sample(nowNanos, 0);
   }
 
@@ -31,7 +31,7 @@ final class LastSecond {
     if (exact) {
       samples.add(latest);
     }
-    while (!samples.isEmpty() && nowNanos - samples.element().nanos >= SECOND) {
+    while (!samples.isEmpty() && nowNanos - samples.element().nanos >= spanNanos) {
       before = samples.remove();
     }
   }

@@ -1,0 +1,13 @@
+# A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
+
+Status: open
+
+**Found by** reasoning, when admission was written.
+
+**How it showed.** In the model, a flood meets layers that drop from 1,000 changes a second to 50.
+
+**Cause.** Under a flood the layers below hold what they write in 1.2 s, and light tenants add a quarter. A saved change cannot be refused any more.
+
+**Fix.** None can cover every slowdown, since some saved work is always on its way. A drop to a quarter used to be enough: see [overload-with-three-kills](overload-with-three-kills.md). Until an overload has begun the layers may hold 2.5 s, so there a drop to a third can still do it.
+
+**Test.** `AdmissionTest.soItIsWhenTheySlowDownTwentyfold`, which is expected to fail.
