@@ -1,15 +1,20 @@
-# A restarted client cannot connect to the outside from its old port after a failover
+# A restarted client could not connect to the outside from its old port after a failover
 
-Status: open
+Status: fixed
 
 **Found by** the developer of the rules, when a test reused its ports.
 
 **How it showed.** A guest lost a TCP connection to the outside without a word, and started again after its gateway had changed. No connection opened
 from the same port.
 
-**Cause.** The server answers the SYN with the old connection's ACK. The new gateway's user-space tracker knows only the SYN, and calls that ACK
-invalid, so the client never resets it.
+**Cause.** The server answers the SYN with the old connection's ACK. A user-space tracker that knows only the SYN takes that ACK's numbers for the new
+connection's. It then calls the client's reset invalid, and all that follows. The first guess, that the first ACK is dropped, was wrong.
 
-**Fix.** No attempt yet. Between ports the server's switch vouches for the ACK; nobody can for the outside.
+**Fix.** While the last packet that left was a SYN, an invalid ACK ends the gateway's entry and takes up its outside port. The next SYN leaves from
+another. The guest's switch has the same wrong numbers, so a SYN-ACK for which the gateway vouches now makes it forget them, as an ACK did already.
+Passing invalid segments was rejected: anybody outside who guessed a port could then have spoiled the entry on the guest's switch.
 
-**Test.** `GatewayTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort`, which is expected to fail.
+**Test.** `GatewayTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort` fails without the fix. `aStrayAckFromOutsideEndsNoOpenConnection`
+shows that an open connection is safe from it.
+
+**Cost.** The connection opens with the fourth or fifth SYN, after 3 s on Linux 6. The server keeps the old one until it next sends on it.

@@ -122,7 +122,11 @@ final class Connections {
   private static List<Rule> reopening() {
     Match in = NOT_VALID.and(INBOUND.is(1));
     Match out = NOT_VALID.and(INBOUND.is(0));
-    Match vouchedAck = Packets.segment(Packets.ACK).and(VouchedRole.REPLY.made());
+    // The old connection's ACK leaves its numbers in the entry, so the SYN-ACK may not fit either.
+    Match vouchedAck =
+        Packets.WHOLE_TCP
+            .with(MatchField.TCP_FLAGS, Packets.ACK, Packets.ACK | Packets.FIN | Packets.RST)
+            .and(VouchedRole.REPLY.made());
     return List.of(
         byHeaders(out.and(Packets.TCP_SYN), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
         byHeaders(in.and(Packets.TCP_SYN), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),
@@ -132,15 +136,12 @@ final class Connections {
             Register.STORE.set(1),
             Table.FORGET.call()),
         // Open vSwitch refuses this action in a rule that matches an invalid packet.
-        Table.FORGET.rule(
-            IP,
-            new Action.Ct(
-                /* commit= */ true,
-                /* force= */ true,
-                ZONE.slice(),
-                0,
-                Table.TRACKED.id(),
-                List.of())));
+        Table.FORGET.rule(IP, forget(Table.TRACKED.id())));
+  }
+
+  /** Drops the entry to which the packet is a reply, and goes on in that table. */
+  static Action forget(int table) {
+    return new Action.Ct(/* commit= */ true, /* force= */ true, ZONE.slice(), 0, table, List.of());
   }
 
   /**

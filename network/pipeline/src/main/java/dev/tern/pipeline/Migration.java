@@ -3,6 +3,7 @@ package dev.tern.pipeline;
 import dev.tern.model.AddressPair;
 import dev.tern.model.Port;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
@@ -39,8 +40,21 @@ final class Migration {
                 .and(Register.INBOUND.is(1))
                 .and(Register.STORE.is(1))
                 .and(Register.UNKNOWN.is(1))
-                .and(Register.PROTOCOL.is(Packets.TCP)),
+                .and(Register.PROTOCOL.is(Packets.TCP))
+                .withCtState(0, CtState.REPLY),
             Register.STORE.set(0),
+            Table.VERDICT.call()),
+        // This entry has no owner, and so proves nothing. It only shows that the VM is here.
+        Table.DOUBT.rule(
+            2,
+            arriving
+                .and(Register.PROTOCOL.is(Packets.TCP))
+                .and(Register.UNKNOWN.is(1))
+                .and(Register.ALLOWED.is(0))
+                .and(Register.ALLOWED_AS_REPLY.is(1)),
+            VouchedRole.UNPROVEN_REPLY.make(),
+            Register.OWNER.set(0),
+            Register.ALLOWED.set(1),
             Table.VERDICT.call()),
         Connections.byHeaders(
             arriving

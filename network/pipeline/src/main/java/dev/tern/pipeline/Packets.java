@@ -27,6 +27,8 @@ public final class Packets {
   public static final int ICMP = 1;
   public static final int TCP = 6;
   public static final int UDP = 17;
+  static final int GRE = 47;
+  static final int ESP = 50;
   public static final int DHCP_SERVER = 67;
   public static final int GENEVE = 6081;
   public static final int FIN = 0x01;

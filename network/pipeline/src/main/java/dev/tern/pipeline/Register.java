@@ -40,8 +40,11 @@ public enum Register {
   LEAVING(MatchField.REG4.slice(15, 1), "It is on its way out"),
   LOOKING(MatchField.REG4.slice(16, 1), "The gateway asks who has an address, and routes nothing"),
   FORWARDED(MatchField.REG4.slice(17, 1), "The port sends it from a range among its pairs"),
+  OPENING(MatchField.REG4.slice(18, 1), "It is a SYN on its way out"),
+  RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
+  OUTSIDE_ZONE(MatchField.REG6.slice(0, 16), "The zone of the outside address that let it in"),
   SERVICE_PORT(
       MatchField.REG7.slice(0, 16),
       "The port number that the opener called, or its ICMP type and code"),

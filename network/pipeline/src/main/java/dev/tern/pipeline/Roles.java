@@ -18,6 +18,7 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -38,6 +39,7 @@ final class Roles {
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
   private static final Action JUDGE = Table.JUDGE.call();
   private static final Action VERDICT = Table.VERDICT.call();
+  private static final Action OR_SWAPPED = Table.PEERS.call();
 
   private Roles() {}
 
@@ -47,7 +49,7 @@ final class Roles {
         List.of(
             Table.ROLE.rule(11, strayError.and(Register.FILTERED.is(0)), Table.PASSED.call()),
             Table.ROLE.rule(10, strayError));
-    return Stream.of(errors, inbound(), outbound()).flatMap(List::stream).toList();
+    return Stream.of(errors, inbound(), outbound(), peers()).flatMap(List::stream).toList();
   }
 
   /** {@link Table#PASSED} drops an unproven reply whose claim no rule here has withdrawn. */
@@ -57,8 +59,9 @@ final class Roles {
     Match sure = ours.and(SURE.is(1));
     Action accept = VouchedRole.EITHER.make();
     return List.of(
-        Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, VERDICT),
-        Table.ROLE.rule(6, sure.and(VouchedRole.OPENER.made())),
+        Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, OR_SWAPPED, VERDICT),
+        Table.ROLE.rule(
+            6, sure.and(VouchedRole.OPENER.made()), ALLOWED.set(0), OR_SWAPPED, VERDICT),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
             5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
@@ -73,6 +76,47 @@ final class Roles {
         Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),
         Table.ROLE.rule(2, in.and(VouchedRole.UNPROVEN_REPLY.made())),
         learn(1, in, 1));
+  }
+
+  /**
+   * Between equal ports, or with none, nothing tells a reply from a first packet, and it is chance
+   * who spoke first. So an end that may no longer reply may open the flow itself. Both switches
+   * then learn the new roles from the claims. A gateway would not, so this is not for the outside.
+   */
+  private static List<Rule> peers() {
+    Match equal = Register.DIFFERENT.is(0);
+    Match in = equal.and(INBOUND.is(1));
+    var rules =
+        new ArrayList<>(
+            List.of(
+                Table.PEERS.rule(1, Match.ANY.with(Connections.LABEL, Packets.EXIT_MAC)),
+                Table.SWAP.rule(
+                    equal.and(INBOUND.is(0)), INGRESS.set(0), VouchedRole.OPENER.make(), JUDGE),
+                Table.SWAP.rule(
+                    in.and(INGRESS.is(0)).and(VouchedRole.OPENER.made()),
+                    INGRESS.set(1),
+                    STORE.set(1),
+                    JUDGE),
+                Table.SWAP.rule(
+                    in.and(INGRESS.is(1)).and(VouchedRole.REPLY.made()),
+                    INGRESS.set(0),
+                    STORE.set(1),
+                    JUDGE)));
+    Match refused =
+        Connections.VALID.withCtState(0, RELATED).and(ALLOWED.is(0)).and(Register.FRAGMENTED.is(0));
+    for (int protocol : List.of(Packets.UDP, Packets.GRE, Packets.ESP)) {
+      rules.add(
+          Table.PEERS.rule(
+              refused.and(Register.PROTOCOL.is(protocol)),
+              Register.LEFT.set(0),
+              Register.RIGHT.set(0),
+              Register.LEFT.copyFrom(MatchField.CT_TP_SRC),
+              Register.RIGHT.copyFrom(MatchField.CT_TP_DST),
+              Register.DIFFERENT.set(0),
+              Table.COMPARE.call(),
+              Table.SWAP.call()));
+    }
+    return rules;
   }
 
   private static Rule learn(int priority, Match match, int ingress) {
@@ -91,7 +135,12 @@ final class Roles {
     Action asGuess = IDENTITY.set(0);
     return List.of(
         Table.ROLE.rule(
-            5, theirs.and(Register.DIFFERENT.is(0)), VouchedRole.REPLY.make(), JUDGE, VERDICT),
+            5,
+            theirs.and(Register.DIFFERENT.is(0)),
+            VouchedRole.REPLY.make(),
+            JUDGE,
+            OR_SWAPPED,
+            VERDICT),
         // The opener's address leads to another port now, to which this switch vouches for nothing.
         Table.ROLE.rule(4, theirs, JUDGE, VERDICT),
         // An appliance passes on to one port what it had from another, and will hear from both.

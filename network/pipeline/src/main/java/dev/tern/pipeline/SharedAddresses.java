@@ -49,7 +49,16 @@ final class SharedAddresses {
         new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
         Table.SHARER.rule(1, Packets.ARP, Asking.ask(Question.ANNOUNCED)),
         Table.SHARER.rule(1, VRRP, pass),
-        Table.SHARER.rule(Register.HUSHED.is(0), pass));
+        // A port's own packet would make its switch take it for the connection's other end.
+        Table.SHARER.rule(
+            Register.HUSHED.is(0),
+            Register.LEFT.copyFrom(Register.IDENTITY),
+            Register.RIGHT.set(0),
+            Register.RIGHT.copyFrom(MatchField.ETH_SRC),
+            Register.DIFFERENT.set(0),
+            Table.COMPARE.call(),
+            Table.COPY.call()),
+        Table.COPY.rule(Register.DIFFERENT.is(1), pass));
   }
 
   /** The port's pairs that are such addresses. */

@@ -13,6 +13,7 @@ import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
+import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,10 +29,16 @@ final class Translations {
   /** Of the rules in {@link Table#TRANSLATED} that stop a packet from leaving. */
   static final int REFUSAL_PRIORITY = 1;
 
-  /** It is never cleared: a switch that has forgotten the connection may claim the opposite. */
+  /** Neither is ever cleared: a switch that has forgotten the connection may claim otherwise. */
   private static final Slice OPENED_OUTSIDE = MatchField.CT_MARK.slice(0, 1);
 
   private static final Slice OPENED_INSIDE = MatchField.CT_MARK.slice(1, 1);
+
+  /** The last packet that left was a SYN. */
+  private static final Slice OPENING = MatchField.CT_MARK.slice(2, 1);
+
+  private static final Slice RENUMBERED = MatchField.CT_MARK.slice(3, 1);
+
   private static final Match IN = IP.and(LEAVING.is(0));
   private static final Match OUT = IP.and(LEAVING.is(1));
   private static final Action NOTE_OUTSIDE_OPENER = Action.set(OPENED_OUTSIDE, 1);
@@ -43,6 +50,7 @@ final class Translations {
 
   static List<Rule> base() {
     Match unproven = OUT.and(VouchedRole.UNPROVEN_REPLY.made());
+    Match opener = OUT.and(VouchedRole.OPENER.made());
     Action known =
         new Action.Ct(
             false, false, Register.ZONE.slice(), 0, Table.TRACKED.id(), List.of(Action.Nat.KNOWN));
@@ -65,7 +73,26 @@ final class Translations {
                     REFUSAL_PRIORITY,
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
-                    REFUSAL_PRIORITY, OUT.and(VouchedRole.OPENER.made()).with(OPENED_OUTSIDE, 1)),
+                    REFUSAL_PRIORITY, unproven.with(OPENED_INSIDE, 1).with(OPENED_OUTSIDE, 0)),
+                Table.TRANSLATED.rule(REFUSAL_PRIORITY, opener.with(OPENED_OUTSIDE, 1)),
+                // The tracker has this one back to front. The packet does not wait for it, since
+                // the user-space datapath allows six visits, and one between two guests has used
+                // them.
+                Table.TRANSLATED.rule(
+                    REFUSAL_PRIORITY,
+                    opener
+                        .withCtState(CtState.REPLY, CtState.RELATED)
+                        .with(Fragment.NO)
+                        .with(OPENED_INSIDE, 0)
+                        .with(OPENED_OUTSIDE, 0),
+                    new Action.Clone(
+                        List.of(
+                            Action.commit(
+                                Register.ZONE.slice(),
+                                Action.Ct.NO_TABLE,
+                                Action.set(OPENED_INSIDE, 1)))),
+                    VouchedRole.EITHER.make(),
+                    Table.TRANSLATED.call()),
                 Table.TRANSLATED.rule(
                     3, IN.with(OPENED_OUTSIDE, 1), VouchedRole.OPENER.make(), inward),
                 Table.TRANSLATED.rule(2, IN.with(OPENED_INSIDE, 1), reply, inward),
@@ -81,7 +108,53 @@ final class Translations {
       Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
       rules.add(Table.TRANSLATE.rule(3, error, known));
     }
+    rules.addAll(reopening());
+    rules.addAll(renumbering());
     return rules;
+  }
+
+  /**
+   * A server that still has a connection from this port answers a SYN with that connection's ACK.
+   * The user-space tracker then calls the client's reset invalid, and the next such ACK too. Nobody
+   * vouches for that, so it is not let in. It only ends the entry and takes up the outside port, so
+   * that the next SYN leaves from another.
+   */
+  private static List<Rule> reopening() {
+    return List.of(
+        Table.DEPART.rule(
+            1,
+            Packets.TCP_SYN,
+            lookingUp(MatchField.IP_SRC, Register.OPENING.set(1), Table.TRANSLATE.call())),
+        Table.CONNECTION.rule(
+            8,
+            Connections.NOT_VALID
+                .and(Packets.segment(Packets.ACK))
+                .and(Register.TRANSLATING.is(1))
+                .and(LEAVING.is(0))
+                .with(OPENING, 1),
+            Table.FORGET.call()),
+        Table.FORGET.rule(
+            1, IP.and(Register.TRANSLATING.is(1)), Connections.forget(Action.Ct.NO_TABLE)));
+  }
+
+  /**
+   * The user-space tracker makes no entry for a ping whose id another guest is using, and no rule
+   * can change an id. So the agent does, on the way out and back.
+   */
+  private static List<Rule> renumbering() {
+    Match ping =
+        OUT.with(MatchField.IP_PROTO, Packets.ICMP)
+            .with(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST)
+            .with(Fragment.NO)
+            .and(VouchedRole.mayOpen());
+    return List.of(
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY + 1,
+            ping.with(Connections.LABEL, 0).and(Register.RENUMBERED.is(0)),
+            Asking.ask(Question.PING_ID)),
+        Asking.resume(Question.PING_ID, OUT, Register.RENUMBERED.set(1), Table.DEPART.call()),
+        Table.SIZED.rule(2, IN.with(RENUMBERED, 1), Asking.ask(Question.PING_ID)),
+        Asking.resume(Question.PING_ID, IN, Table.SIZED.call()));
   }
 
   /** Gives what leaves through a zone its outside address. */
@@ -91,7 +164,8 @@ final class Translations {
         OUT.and(zone),
         commit(
             new Action.Nat(/* source= */ true, outside),
-            Action.move(VouchedRole.opener(), OPENED_INSIDE),
+            Action.move(Register.OPENING.slice(), OPENING),
+            Action.move(Register.RENUMBERED.slice(), RENUMBERED),
             Action.move(IDENTITY.slice(), Connections.LABEL)));
   }
 

@@ -2,7 +2,6 @@ package dev.tern.pipeline;
 
 import dev.tern.openflow.Action;
 import dev.tern.openflow.Match;
-import dev.tern.openflow.Slice;
 
 /**
  * The part in its connection for which the sender's switch has allowed a packet. It lets a switch
@@ -24,9 +23,9 @@ enum VouchedRole {
     this.code = code;
   }
 
-  /** The bit that tells {@link #OPENER} from {@link #EITHER} and {@link #REPLY}. */
-  static Slice opener() {
-    return Register.CLAIM.bits(0, 1);
+  /** {@link #EITHER} or {@link #OPENER}. */
+  static Match mayOpen() {
+    return Match.ANY.with(Register.CLAIM.bits(1, 1), 0);
   }
 
   Match made() {

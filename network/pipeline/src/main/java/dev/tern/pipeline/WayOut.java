@@ -82,6 +82,7 @@ final class WayOut {
                     Register.LEFT.set(NO_PORT),
                     Register.LEFT.copyTo(MatchField.IN_PORT),
                     Register.FROM_OUTSIDE.set(1),
+                    Register.OUTSIDE_ZONE.copyFrom(Register.ZONE),
                     Table.LOCATE.call()),
                 // The next hop may be another address of this very switch.
                 Table.SIZED.rule(LEAVING.is(1), Action.CT_CLEAR, Table.OUTSIDE.call()),
@@ -132,9 +133,11 @@ final class WayOut {
 
   /**
    * The user-space tracker joins only fragments that have come the same way. The agent may have cut
-   * some of a datagram's, so for a port of this switch the others go through the agent too.
+   * some of a datagram's, so for a port of this switch the others go through the agent too. They
+   * count against the outside address, or anybody outside could use up the port's allowance.
    */
   private static List<Rule> fragmentsKeptTogether() {
+    int zoneBits = Register.ZONE.slice().bits();
     return List.of(
         Table.FILTER.rule(
             5,
@@ -142,8 +145,15 @@ final class WayOut {
                 .and(Register.FROM_OUTSIDE.is(1))
                 .and(Register.FILTERED.is(1))
                 .and(Register.QUESTION.is(0)),
-            Asking.ask(Question.TOO_LARGE)),
-        Asking.resume(Question.TOO_LARGE, Register.TRANSLATING.is(0), Table.FILTER.call()));
+            Register.LEFT.copyFrom(Register.ZONE),
+            Register.ZONE.copyFrom(Register.OUTSIDE_ZONE),
+            Register.QUESTION.set(Question.TOO_LARGE.code()),
+            Table.ASK.call()),
+        Asking.resume(
+            Question.TOO_LARGE,
+            Register.TRANSLATING.is(0),
+            Register.ZONE.copyFrom(Register.LEFT.lowBits(zoneBits)),
+            Table.FILTER.call()));
   }
 
   /** A router's last route, which has no next hop, and where that leads. */

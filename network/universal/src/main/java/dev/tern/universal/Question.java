@@ -22,7 +22,9 @@ public enum Question {
   /** The packet exceeds {@link #MTU}. */
   TOO_LARGE(4),
   /** Never asked. The agent resumes with it to send an ICMP error back the way a packet came. */
-  ERROR(5);
+  ERROR(5),
+  /** A ping needs another id to leave, or the answer to it needs the guest's id back. */
+  PING_ID(6);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;

@@ -178,8 +178,9 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   public List<Frame> exchange(List<Frame> frames) {
     var hex = HexFormat.of();
     var out = new ArrayList<Frame>();
-    for (List<Frame> some :
-        frames.stream().gather(Gatherers.windowFixed(FRAMES_AT_ONCE)).toList()) {
+    List<List<Frame>> batches =
+        frames.stream().gather(Gatherers.windowFixed(FRAMES_AT_ONCE)).toList();
+    for (List<Frame> some : frames.isEmpty() ? List.of(frames) : batches) {
       var sent =
           some.stream()
               .map(

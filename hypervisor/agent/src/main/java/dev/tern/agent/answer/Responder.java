@@ -119,6 +119,7 @@ public final class Responder implements Runnable {
           case NEIGHBOUR_WANTED -> neighbours.wanted(packet, now);
           case NEIGHBOUR_FOUND -> neighbours.found(packet, now);
           case TOO_LARGE -> PathMtu.answer(packet, out);
+          case PING_ID -> PingIds.answer(packet, out);
           case ERROR -> {}
         }
       } catch (RuntimeException malformed) {

@@ -375,7 +375,7 @@ final class Comparison {
     traces += reply.isPresent() ? 2 : 1;
   }
 
-  private static String told(JsonNode trace) {
+  static String told(JsonNode trace) {
     return (Intent.text(trace, "verdict") + " " + Intent.text(trace, "port")).strip();
   }
 

@@ -1,5 +1,6 @@
 package dev.tern.system.packets;
 
+import dev.tern.model.Addresses;
 import java.net.Inet4Address;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -36,6 +37,52 @@ public record Datagram(Kind kind, End from, End to, int ttl) {
     public End withMac(String other) {
       return new End(other, ip, port);
     }
+  }
+
+  /** Reads a frame of one of the kinds above. */
+  static Datagram parse(byte[] bytes) {
+    var frame = ByteBuffer.wrap(bytes);
+    String to = HexFormat.ofDelimiter(":").formatHex(bytes, 0, 6);
+    String from = HexFormat.ofDelimiter(":").formatHex(bytes, 6, 12);
+    if (frame.getChar(12) == 0x0806) {
+      return new Datagram(
+          frame.getChar(ETHERNET + 6) == 1 ? Kind.ARP_REQUEST : Kind.ARP_REPLY,
+          new End(from, ipAt(frame, ETHERNET + 14), 0),
+          new End(to, ipAt(frame, ETHERNET + 24), 0),
+          0);
+    }
+    int start = ETHERNET + IP;
+    Kind kind =
+        switch (frame.get(ETHERNET + 9)) {
+          case 1 -> frame.get(start) == 8 ? Kind.PING : Kind.PONG;
+          case 17 -> Kind.UDP;
+          default ->
+              switch (frame.get(start + 13)) {
+                case 0x02 -> Kind.SYN;
+                case 0x12 -> Kind.SYN_ACK;
+                default -> Kind.ACK;
+              };
+        };
+    boolean echo = kind.protocol.equals("icmp");
+    return new Datagram(
+        kind,
+        new End(from, ipAt(frame, ETHERNET + 12), frame.getChar(start + (echo ? 4 : 0))),
+        new End(to, ipAt(frame, ETHERNET + 16), frame.getChar(start + (echo ? 4 : 2))),
+        frame.get(ETHERNET + 8));
+  }
+
+  private static String ipAt(ByteBuffer frame, int offset) {
+    return Addresses.ip(frame.getInt(offset));
+  }
+
+  Datagram between(String source, String destination) {
+    return new Datagram(
+        kind, new End(from.mac, source, from.port), new End(to.mac, destination, to.port), ttl);
+  }
+
+  /** All but what changes from hop to hop. */
+  String headers() {
+    return "%s %s:%d > %s:%d".formatted(kind, from.ip, from.port, to.ip, to.port);
   }
 
   /** What the receiver sends back. */

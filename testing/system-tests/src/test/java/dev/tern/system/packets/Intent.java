@@ -72,7 +72,7 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
       return port.path("security_groups").valueStream().map(JsonNode::asString).toList();
     }
 
-    /** Its address pairs. The model knows only ranges. */
+    /** Its address pairs. */
     List<String> ranges() {
       return port.path("allowed_address_pairs").findValuesAsString("ip");
     }
@@ -86,7 +86,8 @@ record Intent(List<JsonNode> resources, List<Intent.Machine> machines) {
     var intent = new Intent(new ArrayList<>(), new ArrayList<>());
     for (JsonNode tenant : client.get("/v1/tenants").get("items")) {
       String owner = text(tenant, "name");
-      for (String kind : List.of("subnets", "routers", "security-groups", "ports")) {
+      for (String kind :
+          List.of("subnets", "routers", "security-groups", "ports", "floating-ips")) {
         client.get("/v1/tenants/" + owner + "/" + kind).get("items").forEach(intent.resources::add);
       }
       intent

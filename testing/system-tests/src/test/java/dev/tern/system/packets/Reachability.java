@@ -242,7 +242,7 @@ final class Reachability {
   }
 
   /** Whether a port's security groups let a packet out or in. A reply is judged as its opener. */
-  private boolean passes(
+  boolean passes(
       Machine port, boolean out, boolean reply, Datagram packet, Optional<Machine> remote) {
     if (!port.filtered()) {
       cases.accept("unfiltered");
@@ -300,7 +300,7 @@ final class Reachability {
     return subnets.stream().filter(subnet -> within(ip, text(subnet, "cidr"))).findAny();
   }
 
-  private static boolean within(String ip, String cidr) {
+  static boolean within(String ip, String cidr) {
     int differing = Datagram.address(ip) ^ Datagram.address(cidr.substring(0, cidr.indexOf('/')));
     return Integer.numberOfLeadingZeros(differing) >= length(cidr);
   }

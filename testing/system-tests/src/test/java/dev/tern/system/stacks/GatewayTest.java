@@ -11,17 +11,20 @@ import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static dev.tern.system.stacks.Site.SILENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -214,6 +217,59 @@ class GatewayTest {
   }
 
   @Test
+  void fragmentsFromOutsideCountAgainstTheOutsideAddress() {
+    site.vm("red", "vm", "10.0.1.2", "hv-1");
+    outside.floatTo("vm");
+    byte[][] flood =
+        Frames.fragments(packet(Kind.UDP, Outside.as(FAR, 9), Outside.floating(9)), 2, 800);
+    String zone =
+        find("table_id=60,.*reg8=0xcb00711e.*?set_field:0x\\w*(\\w{4})\\w{4}->xreg1").orElseThrow();
+    var hushed = new ArrayList<String>();
+    site.rack()
+        .call("start_flood", Outside.MACHINE, Stream.of(flood).map(GatewayTest::hex).toList());
+    try {
+      Site.await(
+          "somebody is shut out",
+          () -> find("table_id=245,.*reg3=0x(\\w{4})").map(hushed::add).isPresent());
+    } finally {
+      site.rack().call("stop_flood", Outside.MACHINE);
+    }
+    assertThat(hushed).containsExactly(zone);
+  }
+
+  private static Optional<String> find(String pattern) {
+    String rules = site.rack().appctl("hv-1", "bridge/dump-flows", "br-int");
+    return Pattern.compile(pattern).matcher(rules).results().map(each -> each.group(1)).findAny();
+  }
+
+  @Test
+  void aRevokedConnectionToTheOutsideStopsAfterAFailoverAndAMigration() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    outside.floatTo("vm");
+    Connection flow = outside.from(vm, "udp", FLOATING);
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    outside.open("['hv-2']");
+    Site.await(
+        "the new gateway has it back to front",
+        () -> !Connection.leaking(List.of(flow.backwards())).isEmpty());
+    assertThat(flow.forwards().carries(100)).isTrue();
+    vm.port().allow(ALL_IN);
+    vm.migrate("hv-1");
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+  }
+
+  @Test
+  void aConnectionFromOutsideSurvivesAFailoverInTheMiddleOfAMigration() {
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", in("tcp", 23)).bind("hv-0"));
+    outside.floatTo("vm");
+    Connection open = outside.enter(vm, FLOATING, 23, PATIENCE_SECONDS).orElseThrow();
+    arrive(vm, "hv-2");
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    outside.open("['hv-2']");
+    assertThat(open.backwards().carries(100)).isTrue();
+  }
+
+  @Test
   void otherGuestsReachAFloatingIpWhosePortIsAboutToMigrateToTheGateway() {
     Vm client = site.vm("red", "client", "10.0.2.2", "hv-2", ALL_OUT);
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", PINGS_IN);
@@ -223,33 +279,78 @@ class GatewayTest {
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("same-ping-id-shut-out-by-source-nat")
   void twoGuestsPingOneHostWithOneId() {
     List<Vm> guests =
         List.of(reachingOut("hv-0", ALL_OUT), site.vm("red", "twin", "10.0.1.3", "hv-2", ALL_OUT));
-    Runnable both =
-        () -> {
-          guests.forEach(vm -> vm.inject(packet(Kind.PING, vm.port().end(1), far(1)).bytes()));
-          assertThat(outside.overheard()).hasSize(2);
-        };
-    KnownBugs.demand(both);
+    for (Vm vm :
+        List.of(guests.getFirst(), guests.getLast(), guests.getFirst(), guests.getLast())) {
+      guests.forEach(Vm::overheard);
+      Datagram ping = packet(Kind.PING, vm.port().end(1), far(1));
+      vm.inject(ping.bytes());
+      assertThat(icmpOf(awaitIp(vm::overheard))).isEqualTo(icmpOf(hex(ping.reply().bytes())));
+      assertThat(guests).allMatch(each -> each.overheard().stream().noneMatch(Frames::isIp));
+    }
   }
 
   @Test
-  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
-  @KnownBug("restarted-client-cannot-reconnect-after-failover")
-  void aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort() {
+  void anErrorAboutAPingWhoseIdWasTakenQuotesTheGuestsOwn() {
+    Vm first = reachingOut("hv-0", ALL_OUT);
+    Vm twin = site.vm("red", "twin", "10.0.1.3", "hv-2", ALL_OUT);
+    End silent = new End(GATEWAY_MAC, "198.51.100.8", 1);
+    first.inject(packet(Kind.PING, first.port().end(1), silent).bytes());
+    awaitIp(outside::overheard);
+    first.overheard();
+    Datagram ping = packet(Kind.PING, twin.port().end(1), silent);
+    twin.inject(ping.bytes());
+    int id = Integer.parseInt(icmpOf(awaitIp(outside::overheard)).substring(8, 12), 16);
+    outside.inject(
+        packet(Kind.PING, Outside.router(id), silent).refusalBy(Outside.as(Outside.UPSTREAM, 0)));
+    assertThat(awaitIp(twin::overheard)).endsWith(icmpOf(hex(ping.bytes())));
+    assertThat(first.overheard()).noneMatch(Frames::isIp);
+  }
+
+  private static String awaitIp(Supplier<List<String>> overheard) {
+    var frames = new ArrayList<String>();
+    Site.await(
+        "a packet comes",
+        () -> frames.addAll(overheard.get().stream().filter(Frames::isIp).toList()));
+    return frames.getFirst();
+  }
+
+  private static String hex(byte[] frame) {
+    return HexFormat.of().formatHex(frame);
+  }
+
+  private static String icmpOf(String frame) {
+    return frame.substring(68);
+  }
+
+  @ParameterizedTest(name = "from {0}")
+  @ValueSource(strings = {FLOATING, ROUTER})
+  void aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort(String seenAs) {
     Vm vm = reachingOut("hv-0", ALL_OUT);
-    outside.floatTo("vm");
-    assertThat(outside.from(vm, "tcp", FLOATING).ways()).allMatch(way -> way.carries(100));
+    if (seenAs.equals(FLOATING)) {
+      outside.floatTo("vm");
+    }
+    assertThat(outside.from(vm, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
     vm.unplug();
     outside.open("['hv-2']");
     Vm again = site.boot(vm.port().bind("hv-1"));
     Site.await("it has a way out", () -> again.pings(FAR, 56));
-    var opened =
-        outside.connection("tcp", again.device(), FLOATING, 40_000, Outside.MACHINE, FAR, 443, 4);
-    KnownBugs.demand(() -> assertThat(opened).isPresent());
+    assertThat(outside.from(again, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  void aStrayAckFromOutsideEndsNoOpenConnection() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Connection open =
+        outside
+            .connection(
+                "tcp", vm.device(), ROUTER, 41_000, Outside.MACHINE, FAR, 443, PATIENCE_SECONDS)
+            .orElseThrow();
+    assertThat(open.ways()).allMatch(way -> way.carries(100));
+    outside.inject(packet(Kind.ACK, Outside.as(FAR, 443), Outside.router(41_000)).bytes());
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
   }
 
   /** A guest whose gateway knows its next hop, and nothing overheard outside. */

@@ -471,6 +471,28 @@ class GuestsTest {
   }
 
   @Test
+  void aPortThatAlsoListsASharedAddressKeepsItsConnectionToIt() {
+    Vm client = site.vm("red", "client", "10.0.1.3", "hv-0", in("udp", 53), ALL_OUT);
+    Vm server = site.vm("red", "server", "10.0.1.4", "hv-1", in("udp", 53));
+    for (Vm each : List.of(client, server)) {
+      each.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+      each.run("ip address flush dev eth0"); // So that it answers nothing.
+    }
+    var ask =
+        new Datagram(
+            Kind.UDP, client.port().end(9), new End("0e:74:0a:00:01:64", SHARED, 53), Datagram.TTL);
+    var answer =
+        new Datagram(Kind.UDP, ask.to().withMac(server.port().mac()), ask.from(), Datagram.TTL);
+    client.inject(ask.bytes());
+    server.inject(answer.bytes());
+    client.inject(ask.bytes());
+    site.rack().appctl("hv-1", "dpctl/flush-conntrack");
+    client.overheard();
+    server.inject(answer.bytes());
+    assertThat(client.overheard()).anyMatch(Frames::isIp);
+  }
+
+  @Test
   @OnRequest
   void keepalivedMovesItsAddressAndDhcpIsAnsweredWithNoController() throws IOException {
     Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);

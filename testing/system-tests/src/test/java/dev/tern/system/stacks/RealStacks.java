@@ -14,4 +14,4 @@ import org.junit.jupiter.api.condition.EnabledIf;
 @EnabledIf(
     value = "dev.tern.system.Rack#permitted",
     disabledReason = "real TCP/IP stacks need root, to make network namespaces and taps")
-@interface RealStacks {}
+public @interface RealStacks {}

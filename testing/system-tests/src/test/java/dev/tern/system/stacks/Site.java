@@ -23,9 +23,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 import tools.jackson.databind.JsonNode;
 
 /** A cluster and its rack, for the tests of one class. Each test starts with no tenant or VM. */
-final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
+public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallback {
   /** How long a packet may take, before it counts as lost. */
-  static final double PATIENCE_SECONDS = Rack.KERNEL ? 15 : 10;
+  public static final double PATIENCE_SECONDS = Rack.KERNEL ? 15 : 10;
 
   /** How long to try a connection that should be refused. */
   static final double SILENCE_SECONDS = Rack.KERNEL ? 1 : 0.2;
@@ -67,16 +67,16 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
     return cluster;
   }
 
-  TernClient client() {
+  public TernClient client() {
     return cluster.client();
   }
 
-  Rack rack() {
+  public Rack rack() {
     return rack;
   }
 
   /** Makes a tenant with the subnets a, 10.0.1.0/24, and b, 10.0.2.0/24, on one router. */
-  void tenant(String name) {
+  public void tenant(String name) {
     install(
         """
         {'op':'put','kind':'tenant','name':'%1$s'},
@@ -130,7 +130,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   }
 
   /** Saves a change, given as JSON with single quotes, and waits until every switch obeys it. */
-  JsonNode install(String ops) {
+  public JsonNode install(String ops) {
     JsonNode list = Json.MAPPER.readTree("[" + ops.replace('\'', '"') + "]");
     JsonNode answer = client().changeAndWait(List.copyOf(list.values()));
     assertThat(answer.get("installed").asBoolean()).as("%s gave %s", ops, answer).isTrue();
@@ -139,7 +139,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   }
 
   /** Open vSwitch brings its cache up to date by itself, but only just after it has confirmed. */
-  void forgetCachedVerdicts() {
+  public void forgetCachedVerdicts() {
     Rack.SWITCHES.forEach(name -> rack.appctl(name, "revalidator/purge"));
   }
 
@@ -147,7 +147,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
    * Kills and starts a hypervisor's Open vSwitch, and waits until it has its rules again. It loses
    * its connections, as the kernel's would if the module were reloaded.
    */
-  void restart(String switchName) {
+  public void restart(String switchName) {
     List<String> before = rules(switchName);
     rack.appctl(switchName, "dpctl/flush-conntrack");
     rack.restart(switchName);
@@ -156,7 +156,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   }
 
   /** Sets user-space switches up as the manual says for live migration. */
-  void fixTunnelRoutes() {
+  public void fixTunnelRoutes() {
     if (!Rack.KERNEL) {
       for (String name : Rack.SWITCHES) {
         rack.call("fix_routes", name);
@@ -179,7 +179,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
   }
 
   /** Kills a hypervisor's agent, and starts another after the work. */
-  void withoutAgent(String switchName, Runnable work) {
+  public void withoutAgent(String switchName, Runnable work) {
     shell(switchName, "kill -KILL $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\")");
     try {
       work.run();
@@ -202,7 +202,7 @@ final class Site implements BeforeAllCallback, AfterEachCallback, AfterAllCallba
     cluster.local().awaitReady(cluster.local().controllers());
   }
 
-  static void await(String what, BooleanSupplier condition) {
+  public static void await(String what, BooleanSupplier condition) {
     assertThat(Waiting.until(Duration.ofMinutes(1), condition)).as(what).isTrue();
   }
 }

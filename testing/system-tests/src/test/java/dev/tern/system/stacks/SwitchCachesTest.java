@@ -28,6 +28,8 @@ class SwitchCachesTest {
   /** For so long the user-space datapath waits for a datagram's other fragments. */
   private static final Duration FRAGMENT_LIFE = Duration.ofSeconds(15);
 
+  private static final String VPN = Rules.in("udp", 51_820);
+
   @RegisterExtension static final Site site = new Site();
 
   private Vm client;
@@ -148,16 +150,49 @@ class SwitchCachesTest {
     KnownBugs.demand(() -> assertThat(pings.get("lost")).isEmpty());
   }
 
+  @ParameterizedTest(name = "on {0}")
+  @ValueSource(strings = {"hv-0", "hv-1"})
+  void aPeerMayOpenAFlowWhoseReverseWasRevoked(String switchName) {
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", switchName, VPN, ALL_OUT);
+    Connection flow = vpnTo(peer);
+    peer.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(List.of(flow.forwards()))).isEmpty();
+    assertThat(flow.ways().reversed()).allMatch(way -> way.carries(100));
+
+    // It is the peer's flow now, and needs both of its rules.
+    client.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+    client.port().allow(VPN, ALL_OUT);
+    peer.port().allow();
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+  }
+
+  @Test
+  void aRevokedFlowBetweenEqualPortsNeedsBothRulesOfItsReverse() {
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", VPN, ALL_OUT);
+    Connection flow = vpnTo(peer);
+    peer.port().allow();
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+    client.port().allow(ALL_OUT);
+    peer.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(flow.ways().reversed())).isEmpty();
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+  }
+
   @Test
   @KnownBug("allowed-flow-blocked-by-revoked-reverse")
-  void aPeerMayOpenAFlowWhoseReverseWasRevoked() {
-    String vpn = Rules.in("udp", 51_820);
-    client.port().allow(vpn, ALL_OUT);
-    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", vpn, ALL_OUT);
+  void aPeerMayOpenAFlowWhoseOpenerMayNoLongerSend() {
+    Connection flow = vpnTo(site.vm("blue", "peer", "10.0.1.4", "hv-1", VPN, ALL_OUT));
+    client.port().allow(VPN);
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(flow.backwards()))).hasSize(1));
+  }
+
+  /** A flow between equal ports, which either end could have opened. */
+  private Connection vpnTo(Vm peer) {
+    client.port().allow(VPN, ALL_OUT);
     Connection flow = client.connect("udp", 51_820, peer, 51_820);
     assertThat(flow.backwards().carries(100)).isTrue();
-    peer.port().allow(ALL_OUT);
-    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(flow.backwards()))).hasSize(1));
+    return flow;
   }
 
   @Test
