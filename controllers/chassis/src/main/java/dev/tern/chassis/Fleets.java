@@ -8,7 +8,9 @@ import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.table.DesiredTable;
 import dev.tern.chassis.table.RuleStore;
 import dev.tern.chassis.table.Update;
+import dev.tern.confirm.Chains;
 import dev.tern.confirm.InputLinks;
+import dev.tern.confirm.Stamp;
 import dev.tern.node.Digests;
 import dev.tern.node.Loop;
 import dev.tern.node.Shard;
@@ -42,6 +44,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   private final RuleStore store;
   private final Pulse pulse;
   private final CommitPoints commitPoints;
+  private final Chains chains = new Chains();
   private final List<Driver> drivers = new ArrayList<>();
   private final List<Fleet> all = new ArrayList<>();
 
@@ -59,9 +62,13 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
     this.commitPoints = new CommitPoints(context.loop, context.inputs, loaded.cluster());
     this.byShard = new Fleet[replicas.getFirst().replica().shard().count()];
     this.head = loaded.group();
+    chains.add(head, loaded.chain());
     var writer =
         new Driver.Writer(
-            loaded.cluster(), context.rulesVersion, Digests.of(context.name.getBytes(UTF_8)));
+            loaded.cluster(),
+            context.rulesVersion,
+            Digests.of(context.name.getBytes(UTF_8)),
+            chains);
     for (Sessions.Loops loops : context.driverLoops) {
       drivers.add(new Driver(loops, context.loop, writer, context.pace, this));
     }
@@ -81,6 +88,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
 
   void apply(Position position, List<byte[]> records) {
     head = position.group();
+    chains.add(head, position.chain());
     all.forEach(fleet -> fleet.beginGroup(position));
     compute(() -> store.apply(position, records, this));
   }
@@ -161,6 +169,7 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   void close() {
     all.forEach(Fleet::close);
     drivers.forEach(Driver::close);
+    context.inputs.forgetStamps();
   }
 
   @Override
@@ -171,6 +180,11 @@ final class Fleets implements RuleStore.Listener, Driver.Listener {
   @Override
   public void askCommitPoint(LongConsumer answer) {
     commitPoints.ask(answer);
+  }
+
+  @Override
+  public void askToClear(Stamp stamp, Runnable then) {
+    context.inputs.askToClear(stamp, then);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class ChassisLink implements LinkHandler {
   private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
+  private final BiPredicate<String, Stamp> clears;
   private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
   private final Int2ObjectMap<Heard> replicas = new Int2ObjectLinkedOpenHashMap<>();
@@ -56,8 +58,10 @@ final class ChassisLink implements LinkHandler {
       SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
+      BiPredicate<String, Stamp> clears,
       Supplier<List<Endpoint>> voters,
       Runnable afterReport) {
+    this.clears = clears;
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
@@ -116,6 +120,12 @@ final class ChassisLink implements LinkHandler {
     switch (type) {
       case Frames.HELLO -> hello(frame);
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
+      case Frames.STAMP -> {
+        Stamp stamp = Stamp.read(frame);
+        if (clears.test(node, stamp)) {
+          send(Frames.STAMP, stamp::write);
+        }
+      }
       case Frames.SHARD -> reportingShard = Wire.readVarInt(frame);
       case Frames.SEATS ->
           replica(Shard.of(Wire.readVarInt(frame.duplicate()), shardCount)).seats.read(frame);
@@ -167,6 +177,9 @@ final class ChassisLink implements LinkHandler {
             ? Wire.readList(frame, in -> new Shard(Wire.readVarInt(in), shardCount))
             : List.of();
     peers = frame.isReadable() ? frame.readInt() : 0;
+    if (lastTypeRead >= Frames.STAMP) {
+      send(Frames.JUDGES_STAMPS, _ -> {});
+    }
     add(reported);
     further.forEach(this::add);
     adoptions.links.add(this);

@@ -1,7 +1,5 @@
 package dev.tern.confirm;
 
-import static java.util.function.BinaryOperator.maxBy;
-
 import dev.tern.confirm.Tier.Voice;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -25,10 +24,18 @@ final class Divergences {
 
   private record Suspicion(long group, boolean forked, String witness) {}
 
+  private static final BinaryOperator<Suspicion> HIGHER =
+      BinaryOperator.maxBy(Comparator.comparingLong(Suspicion::group));
+
   private final Executor loop;
   private final CommitPoint.Source commitPoints;
   private final LongSupplier historyBegan;
   private final Set<String> logged = new HashSet<>();
+
+  /** Kept, since a group's chain is soon forgotten. */
+  private final Set<Stamp> refuted = new HashSet<>();
+
+  private Map<String, Suspicion> shownSinceReview = new HashMap<>();
   private Consumer<Divergence> listener = _ -> {};
   private int ticks;
   private volatile boolean judgedOnce;
@@ -57,8 +64,28 @@ final class Divergences {
     return ++ticks % TICKS_PER_QUESTION == 0;
   }
 
+  /** Whether the node may write to a switch with this stamp. If that is evidence, it is noted. */
+  boolean clears(String node, Stamp stamp, AppliedLog log, Chains chains) {
+    if (stamp.cluster() != log.cluster() || stamp.group() > log.group()) {
+      return false;
+    }
+    int mark = chains.mark(stamp.group());
+    if (stamp.group() < historyBegan.getAsLong()
+        || mark == stamp.mark()
+        || (mark == Chains.NO_MARK && !refuted.contains(stamp))) {
+      return true;
+    }
+    refuted.add(stamp);
+    shownSinceReview.merge(
+        node,
+        new Suspicion(stamp.group(), true, "a switch of " + node + " holds another group "),
+        HIGHER);
+    return false;
+  }
+
   void review(List<Voice> voices, AppliedLog log) {
-    Map<String, Suspicion> byNode = new HashMap<>();
+    Map<String, Suspicion> byNode = shownSinceReview;
+    shownSinceReview = new HashMap<>();
     long highest = 0;
     for (Voice voice : voices) {
       Progress said = voice.view().progress();
@@ -77,7 +104,7 @@ final class Divergences {
       } else {
         continue;
       }
-      byNode.merge(node, found, maxBy(Comparator.comparingLong(Suspicion::group)));
+      byNode.merge(node, found, HIGHER);
     }
     highestHeard = highest;
     suspects = !byNode.isEmpty();
@@ -85,7 +112,6 @@ final class Divergences {
       commitPoints.fetch(point -> loop.execute(() -> judge(byNode, log.cluster(), point)));
     } else {
       judgedOnce |= highest != 0;
-      logged.clear();
     }
   }
 
@@ -97,7 +123,7 @@ final class Divergences {
               && found.group >= historyBegan.getAsLong()
               && (found.forked || found.group > point.group())) {
             String witness = found.witness + found.group;
-            if (logged.add(node)) {
+            if (logged.add(node + historyBegan.getAsLong())) {
               LOG.error("{}, but the log ends at group {}", witness, point.group());
             }
             listener.accept(new Divergence(found.group, point.group(), node, witness));

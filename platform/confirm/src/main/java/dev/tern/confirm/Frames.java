@@ -65,5 +65,13 @@ final class Frames {
    */
   static final int AWAITED = 16;
 
+  /** Input: its first frame, if it reads the next. */
+  static final int JUDGES_STAMPS = 17;
+
+  /**
+   * Chassis: a {@link Stamp}, again and again. Input: the same, once nothing is known against it.
+   */
+  static final int STAMP = 18;
+
   private Frames() {}
 }

@@ -69,6 +69,7 @@ public final class InputLinks {
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
+  private final Map<Stamp, List<Runnable>> uncleared = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
   private volatile boolean everHeard;
 
@@ -103,6 +104,7 @@ public final class InputLinks {
     listed = inputs;
     dialAll();
     loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::ask));
+    loop.every(ASK_AGAIN_NANOS, () -> open.forEach(ToInput::showStamps));
   }
 
   private void dialAll() {
@@ -227,6 +229,30 @@ public final class InputLinks {
     }
   }
 
+  /**
+   * Runs the task once an input controller that has come as far as the stamp's group knows of no
+   * other history there.
+   */
+  public void askToClear(Stamp stamp, Runnable then) {
+    List<Runnable> waiting = uncleared.computeIfAbsent(stamp, _ -> new ArrayList<>());
+    waiting.add(then);
+    if (waiting.size() == 1) {
+      open.forEach(input -> input.show(stamp));
+    }
+  }
+
+  /** Takes back every such question. */
+  public void forgetStamps() {
+    uncleared.clear();
+  }
+
+  private void cleared(Stamp stamp) {
+    List<Runnable> waiting = uncleared.remove(stamp);
+    if (waiting != null) {
+      waiting.forEach(Runnable::run);
+    }
+  }
+
   private final class ToInput implements LinkHandler {
     @SuppressWarnings("NullAway.Init") // Set by opened, before any use.
     private Link link;
@@ -241,6 +267,8 @@ public final class InputLinks {
     private boolean putOff;
     private boolean answeringRules;
     private boolean asksAboutAdoptions;
+    private boolean heard;
+    private boolean judgesStamps;
     private List<Endpoint> voters = List.of();
 
     @Override
@@ -256,7 +284,7 @@ public final class InputLinks {
             Wire.writeVarLong(out, shards.getFirst());
             Wire.writeVarLong(out, shardCount);
             Wire.writeString(out, node);
-            Wire.writeVarLong(out, Frames.AWAITED);
+            Wire.writeVarLong(out, Frames.STAMP);
             Wire.writeVarLong(out, reporters.firstEntry().getValue().rulesVersion());
             Wire.writeList(
                 out, shards.subList(1, shards.size()), (to, shard) -> Wire.writeVarLong(to, shard));
@@ -333,11 +361,30 @@ public final class InputLinks {
       }
     }
 
+    void showStamps() {
+      List.copyOf(uncleared.keySet()).forEach(this::show);
+    }
+
+    /** Releases up to 0.4.0 know of nothing against any stamp. */
+    void show(Stamp stamp) {
+      if (judgesStamps && link.writable()) {
+        Wire.send(link, Frames.STAMP, stamp::write);
+      } else if (heard && !judgesStamps) {
+        cleared(stamp);
+      }
+    }
+
     @Override
     public void frame(ByteBuf frame) {
       everHeard = true;
+      heard = true;
       int type = frame.readByte();
       switch (type) {
+        case Frames.JUDGES_STAMPS -> {
+          judgesStamps = true;
+          showStamps();
+        }
+        case Frames.STAMP -> cleared(Stamp.read(frame));
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));

@@ -233,10 +233,8 @@ class NewHistoryTest {
     assertThat(client.get(PORT).get("revision")).isEqualTo(again.port.get("revision"));
   }
 
-  /** With the lower layers restarted too, only the switch knows. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oldCopiesOfAllDisksAreNoticed(boolean lowerLayersToo) throws IOException {
+  /** Saves the late port, stops these nodes, and puts disks from before it in place. */
+  private Told goBackBeforeLatePort(List<Node> stopped) throws IOException {
     List<Node> inputs = cluster.local().nodes(Role.INPUT);
     cluster.chaos().inflict(Fault.KILL, inputs);
     for (Node node : inputs) {
@@ -244,15 +242,53 @@ class NewHistoryTest {
     }
     cluster.chaos().mend(inputs);
     Told lost = saveLatePort();
-    List<Node> stopped = lowerLayersToo ? cluster.local().controllers() : inputs;
-    cluster.chaos().inflict(Fault.KILL, stopped);
+    cluster.chaos().inflict(Fault.KILL, current(stopped));
     for (Node node : inputs) {
       Folders.delete(Path.of(node.data()));
       Files.move(Path.of(node.data() + ".copy"), Path.of(node.data()));
       reboot(node);
     }
-    cluster.chaos().mend(stopped);
+    return lost;
+  }
+
+  private List<Node> current(List<Node> nodes) {
+    return nodes.stream().map(node -> cluster.local().node(node.name())).toList();
+  }
+
+  /** With the lower layers restarted too, only the switch knows. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldCopiesOfAllDisksAreNoticed(boolean lowerLayersToo) throws IOException {
+    List<Node> stopped =
+        lowerLayersToo ? cluster.local().controllers() : cluster.local().nodes(Role.INPUT);
+    Told lost = goBackBeforeLatePort(stopped);
+    cluster.chaos().mend(current(stopped));
     awaitProblem("the log has lost saved changes");
+    cluster.cli("members", "trust-disk", "input-0", "--force").ok();
+    assertNothingCarriesOver(lost);
+  }
+
+  /**
+   * No number is ahead of the log any more. The input controllers have also restarted since their
+   * reboot, so they take no lone witness's word.
+   */
+  @Test
+  void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain() throws IOException {
+    Told lost = goBackBeforeLatePort(cluster.local().controllers());
+    Set<String> lostTable = table();
+    cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
+    client.get("/v1/tenants/shop");
+    cluster.chaos().restart(cluster.local().nodes(Role.INPUT));
+    long group = 0;
+    for (int i = 0; group <= lost.group; i++) {
+      String body = ("{'ops':[" + port("other-" + i, "") + "]}").replace('\'', '"');
+      Answer saved = client.send("POST", "/v1/changes", body, "other-" + i);
+      group = saved.orThrow().json().path("group").asLong();
+    }
+    cluster.chaos().mend(cluster.local().controllers());
+
+    awaitProblem("holds another group");
+    assertThat(table()).isEqualTo(lostTable);
     cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     assertNothingCarriesOver(lost);
   }

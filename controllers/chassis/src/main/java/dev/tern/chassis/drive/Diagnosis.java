@@ -65,7 +65,9 @@ final class Diagnosis {
   }
 
   private Trouble tableTrouble() {
-    if (control.trust.wrong() && control.author == Author.US) {
+    if (control.descent.overdue(control.driver.now)) {
+      return Trouble.UNKNOWN_HISTORY;
+    } else if (control.trust.wrong() && control.author == Author.US) {
       return Trouble.EDITED;
     } else if (!control.trust.vouches() || control.jobs.checkOverdue()) {
       return Trouble.UNCHECKED;

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.tern.chassis.session.Sessions;
 import dev.tern.chassis.session.Stage;
+import dev.tern.confirm.Chains;
+import dev.tern.confirm.Stamp;
 import dev.tern.node.Loop;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +31,9 @@ public final class Driver {
     /** Answers with the leader's commit point, as of some time after this call. */
     void askCommitPoint(LongConsumer answer);
 
+    /** Runs the task once an input controller knows of nothing against the stamp. */
+    void askToClear(Stamp stamp, Runnable then);
+
     void pinged();
 
     void pingAnswered(long tookNanos);
@@ -48,8 +53,9 @@ public final class Driver {
    * Whom the drivers write for.
    *
    * @param node tells this node's reservations from those of others
+   * @param chains of the groups that the node has computed
    */
-  public record Writer(long cluster, int rulesVersion, long node) {}
+  public record Writer(long cluster, int rulesVersion, long node, Chains chains) {}
 
   /**
    * What the compute loop says with each tick.
@@ -266,6 +272,10 @@ public final class Driver {
 
   void askCommitPoint(LongConsumer then) {
     ask(() -> listener.askCommitPoint(group -> post(() -> then.accept(group))));
+  }
+
+  void askToClear(Stamp stamp, Runnable then) {
+    ask(() -> listener.askToClear(stamp, () -> post(then)));
   }
 
   void pingAnswered(long tookNanos) {

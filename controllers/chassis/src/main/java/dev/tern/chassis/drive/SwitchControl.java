@@ -64,6 +64,7 @@ final class SwitchControl implements Session.Listener {
   final Trust trust = new Trust();
   final FlowMonitor monitor = new FlowMonitor();
   final FillFloor floor = new FillFloor();
+  final Descent descent = new Descent();
   final SeatKeeper seats;
   final Diagnosis diagnosis;
 
@@ -152,7 +153,7 @@ final class SwitchControl implements Session.Listener {
 
   /** The twin may have more luck with the question. */
   private boolean waitsForLeader() {
-    return floor.open() && driver.leaderless;
+    return (floor.open() && driver.leaderless) || descent.overdue(driver.now);
   }
 
   /** Whether it holds just what it should, and nothing is going on. */
@@ -268,6 +269,7 @@ final class SwitchControl implements Session.Listener {
     monitor.disconnected();
     trust.lostSight();
     floor.forget();
+    descent.forget();
     jobs.abandon();
     seats.disconnected();
     stir();
@@ -365,6 +367,9 @@ final class SwitchControl implements Session.Listener {
     }
     if (author != Author.NOBODY) {
       floor.forget();
+    }
+    if (author != Author.US) {
+      descent.forget();
     }
     if (author.anotherRelease()) {
       trust.leftToOthers(false);
@@ -515,6 +520,7 @@ final class SwitchControl implements Session.Listener {
     duty.review(session != null && !stalled() && !waitsForLeader(), sector.twin, backlog, driver);
     if (duty.driving() != drove) {
       author = Author.UNKNOWN; // The twin has written since, or will.
+      descent.forget();
       jobs.changedHands(planned);
       LaggingSwitch twins = duty.twinsEntry();
       if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {

@@ -12,6 +12,8 @@ enum Trouble {
   FOREIGN("holds the rules of cluster %s; adopt it to replace them"),
   OLDER_RULES("holds the rules of an older release; being taken over"),
   NEWER_RULES("holds the rules of a newer release"),
+  UNKNOWN_HISTORY(
+      "holds changes that the log may have lost; waiting for an input controller's word"),
   EDITED("its table was edited; being repaired"),
   UNCHECKED("its table is being checked"),
   BRIDGE("%s"),

@@ -36,6 +36,7 @@ final class BundleWriter {
   private static final int CHUNK_BYTES = 60 << 10;
   private static final int FIXED_BYTES = 1000;
   private static final int USUAL_RULE_BYTES = 224;
+  private static final int COOKIE_BEFORE_MATCH = 40;
 
   private static final Version BLANK = new Version(0, 1, 0, 0, 0);
   private static final Template SEALED_HEAD =
@@ -56,20 +57,24 @@ final class BundleWriter {
     void write(ByteBuf out);
   }
 
-  /** Such messages encoded once, with the places at which they name a version. */
+  /** Such messages encoded once, with the places at which they name a version, or add it. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Template(byte[] bytes, int[] matches) {
+  private record Template(byte[] bytes, int[] matches, int[] cookies) {
     static Template of(Consumer<BiConsumer<FlowCommand, EncodedRule>> flowMods) {
       ByteBuf out = Unpooled.buffer();
       var matches = new IntArrayList();
+      var cookies = new IntArrayList();
       flowMods.accept(
           (command, rule) -> {
             if (rule.equals(BLANK.rule())) {
               matches.add(out.writerIndex() + Messages.BUNDLED_MATCH);
+              if (command == ADD) {
+                cookies.add(matches.getInt(matches.size() - 1) - COOKIE_BEFORE_MATCH);
+              }
             }
             add(out, command, rule);
           });
-      return new Template(ByteBufUtil.getBytes(out), matches.toIntArray());
+      return new Template(ByteBufUtil.getBytes(out), matches.toIntArray(), cookies.toIntArray());
     }
 
     void write(ByteBuf out, Version version) {
@@ -77,6 +82,9 @@ final class BundleWriter {
       out.writeBytes(bytes);
       for (int match : matches) {
         version.stamp(out, start + match);
+      }
+      for (int cookie : cookies) {
+        out.setLong(start + cookie, version.cookie());
       }
     }
   }

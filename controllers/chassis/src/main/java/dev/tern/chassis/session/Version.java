@@ -1,5 +1,6 @@
 package dev.tern.chassis.session;
 
+import dev.tern.confirm.Chains;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -7,6 +8,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.InterfaceMap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * @param rules the rules version of the release that wrote it
  * @param digest the sum of the digests of all the other rules
  * @param created the group that created the switch; from rules 5 on, its low 48 bits
+ * @param mark of the history through the group. It stands in the cookie, beside a check that tells
+ *     it from a cookie that was set by hand
  */
-public record Version(long cluster, int rules, long group, long digest, long created) {
+public record Version(long cluster, int rules, long group, long digest, long created, int mark) {
   public static final int TABLE = InterfaceMap.VERSION;
   static final int PRIORITY = 1;
   private static final int CREATED_BITS = 48;
@@ -44,9 +48,22 @@ public record Version(long cluster, int rules, long group, long digest, long cre
     created = rules == SPILLING_RULES ? created : created & ((1L << CREATED_BITS) - 1);
   }
 
+  public Version(long cluster, int rules, long group, long digest, long created) {
+    this(cluster, rules, group, digest, created, Chains.NO_MARK);
+  }
+
+  /** Never all ones, which a swap takes for no cookie. */
+  long cookie() {
+    return cookie(group, mark);
+  }
+
+  private static long cookie(long group, int mark) {
+    return mark == Chains.NO_MARK ? 0 : (long) mark << 32 | HashCommon.mix(group + mark) >>> 33;
+  }
+
   public EncodedRule rule() {
     byte[] bytes = TEMPLATE.clone();
-    stamp(Unpooled.wrappedBuffer(bytes), EncodedRule.MATCH);
+    stamp(Unpooled.wrappedBuffer(bytes).setLong(0, cookie()), EncodedRule.MATCH);
     return EncodedRule.wrap(bytes);
   }
 
@@ -69,7 +86,7 @@ public record Version(long cluster, int rules, long group, long digest, long cre
             .with(MatchField.XREG0, digest)
             .with(MatchField.XREG1, xreg1())
             .with(MatchField.XREG2, xreg2());
-    return Rule.of(TABLE, PRIORITY, match);
+    return Rule.of(TABLE, PRIORITY, match).withCookie(cookie());
   }
 
   private long xreg1() {
@@ -82,7 +99,7 @@ public record Version(long cluster, int rules, long group, long digest, long cre
 
   /** The same table, under another release's name. */
   public Version withRules(int other) {
-    return new Version(cluster, other, group, digest, created);
+    return new Version(cluster, other, group, digest, created, mark);
   }
 
   /** Whether this lies between two versions of its cluster, and has the rules of the first. */
@@ -113,13 +130,16 @@ public record Version(long cluster, int rules, long group, long digest, long cre
     Match match = rule.decode().map(Rule::match).orElse(Match.ANY);
     int top = (int) (match.value(MatchField.XREG2) >>> CREATED_BITS);
     int later = (top + 1) % SPILLING_RULES == 0 ? SPILLING_RULES - 1 : top;
+    long group = match.value(MatchField.METADATA);
+    int mark = (int) (rule.cookie() >>> 32);
     var version =
         new Version(
             match.value(MatchField.XREG1) - later,
             later + 1,
-            match.value(MatchField.METADATA),
+            group,
             match.value(MatchField.XREG0),
-            match.value(MatchField.XREG2) & ~((long) later << CREATED_BITS));
+            match.value(MatchField.XREG2) & ~((long) later << CREATED_BITS),
+            rule.cookie() == cookie(group, mark) ? mark : Chains.NO_MARK);
     return version.rule().key().equals(rule.key()) ? version : null;
   }
 }
