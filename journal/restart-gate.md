@@ -76,6 +76,9 @@ seed and would have found little; with lulls in the faults it commits 30 to 50.
 
 After the fixes, 100,000 seeds in memory passed with a minority of disks lost, and 100,000 with most.
 
+A leader is deposed during healing only if no majority follows it, as in JRaft, and healing has 100 rounds. For a time every leader was deposed after
+ten idle rounds and healing had 200, which could have hidden a stall. The same seeds pass without either.
+
 ### What spin found
 
 **Asking twice was not enough,** and had been wrong since the first version. The race between two answers can happen in the second

@@ -18,8 +18,8 @@ One confused replica must not stop a healthy cluster, so it takes two chassis co
 minutes after a member has passed its gate on the word of disks alone. A standby reads no switch, so there may be just one witness when only
 the switches know. No replica can start a history.
 
-The doubt was first kept in memory, and the tester of this fix ended it with a restart. It is now a file in each folder. A lone witness is still
-not heeded if it first speaks after those ten minutes, or after a further restart. Its switch then counts as unconfirmed.
+The doubt was first kept in memory, and the tester of this fix ended it with a restart. It is now a file in each folder. A
+[later fix](switch-follows-forked-history.md) has the twin read the switch too, and keeps the evidence once the log has grown again.
 
 Until some chassis controller is heard, the input controllers have no evidence, and serve the old state. They call nothing installed.
 

@@ -39,6 +39,9 @@ final class Membership {
 
   private static final long RETRY_NANOS = 50_000_000;
 
+  /** A member that was stopped for so long may not know yet that its caller has gone. */
+  private static final long PAUSE_NANOS = 3_000_000_000L;
+
   private static final long HAND_OVER_REST_NANOS = 1_000_000_000;
 
   private final Loop loop;
@@ -51,6 +54,8 @@ final class Membership {
   private boolean changing;
   private long nextHandOverNanos;
   private int handOvers;
+  private long awakeNanos;
+  private int pauses;
 
   /** The members that this leader was last asked for, and since when. */
   private Set<String> latest = Set.of();
@@ -70,33 +75,45 @@ final class Membership {
     this.peers = peers;
     this.leader = leader;
     this.handOver = handOver;
-    nextHandOverNanos = loop.nanoTime();
+    nextHandOverNanos = awakeNanos = loop.nanoTime();
   }
 
-  void change(Set<String> wanted, CompletableFuture<Void> done) {
+  void change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
     if (changing) {
       done.completeExceptionally(
           new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
     changing = true;
-    new Change(wanted, done).ask();
+    new Change(wanted, beforeEachStep, done).ask();
   }
 
   /** Takes the voters as this member's log has them, at least once in each tick. */
   void noteVoters(Collection<String> voters) {
     moves.note(voters, node::getLastLogIndex);
+    pauses();
+  }
+
+  /** How many this member has had, as of now. */
+  private int pauses() {
+    long now = loop.nanoTime();
+    pauses += now - awakeNanos > PAUSE_NANOS ? 1 : 0;
+    awakeNanos = now;
+    return pauses;
   }
 
   /** One request, on the member that took it. */
   private final class Change {
     private final ChangePeersRequest request;
+    private final Runnable beforeEachStep;
     private final CompletableFuture<Void> done;
     private final long startNanos = loop.nanoTime();
+    private final int pausesBefore = pauses();
     private int asked;
     private int objections;
 
-    Change(Set<String> wanted, CompletableFuture<Void> done) {
+    Change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
+      this.beforeEachStep = beforeEachStep;
       this.done = done;
       // The leader's id is of no use here, and carries where the log stood. Up to 0.4.0 it is
       // empty.
@@ -109,6 +126,18 @@ final class Membership {
     }
 
     void ask() {
+      try {
+        if (pauses() != pausesBefore) {
+          throw new RejectedException(
+              Kind.UNAVAILABLE,
+              self + " was paused; the members may have been set otherwise meanwhile");
+        }
+        beforeEachStep.run();
+      } catch (RuntimeException e) {
+        changing = false;
+        done.completeExceptionally(e);
+        return;
+      }
       Closure next = status -> loop.execute(() -> answered(status));
       Leader current = leader.get();
       // A member that was just removed follows no one, and asks the others in turn.

@@ -180,6 +180,7 @@ final class Proposer<R> {
     this.leader = leader;
     followedNanos = clockNanos.getAsLong();
     lastSent = 0;
+    expire(followedNanos);
     send();
   }
 

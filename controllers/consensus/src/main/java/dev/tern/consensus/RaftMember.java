@@ -154,7 +154,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         () -> {
           doorkeeper.gate.start();
           peers.start(cluster, doorkeeper.lives);
-          peers.noteVoters(doorkeeper.members());
+          peers.noteVoters(doorkeeper.members(), false);
           peers.raise(folder.doubt());
           loop.every(settings.tickNanos(), this::tick);
         });
@@ -186,7 +186,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     List<String> members = doorkeeper.members();
-    peers.noteVoters(members);
+    peers.noteVoters(members, availability.joined());
     membership.noteVoters(members);
     roundTrips.tick(members, peers.congested());
     int timeoutMillis =
@@ -352,7 +352,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   }
 
   @Override
-  public CompletableFuture<Void> changeMembers(Set<String> wanted) {
+  public CompletableFuture<Void> changeMembers(Set<String> wanted, Runnable beforeEachStep) {
     String reason = availability.refusal();
     if (reason != null) {
       return RejectedException.future(Kind.UNAVAILABLE, reason);
@@ -361,7 +361,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return RejectedException.future(Kind.INVALID, "at least one input controller must stay");
     }
     var done = new CompletableFuture<Void>();
-    onLoop(() -> membership.change(wanted, done));
+    onLoop(() -> membership.change(wanted, beforeEachStep, done));
     return done.thenRun(doorkeeper::members);
   }
 

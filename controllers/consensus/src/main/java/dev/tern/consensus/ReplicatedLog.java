@@ -79,7 +79,16 @@ public interface ReplicatedLog<R> extends AutoCloseable {
    * Makes exactly these input controllers the voters, one step at a time. New ones must be running.
    * After a failure some steps may have been taken, and it is safe to call again.
    */
-  CompletableFuture<Void> changeMembers(Set<String> wanted);
+  default CompletableFuture<Void> changeMembers(Set<String> wanted) {
+    return changeMembers(wanted, () -> {});
+  }
+
+  /**
+   * The same, for a caller who may lose the right or the wish meanwhile.
+   *
+   * @param beforeEachStep ends the change by throwing; it must not block
+   */
+  CompletableFuture<Void> changeMembers(Set<String> wanted, Runnable beforeEachStep);
 
   /** Captures every command acknowledged before the call. The image writes a whole backup file. */
   CompletableFuture<StateMachine.Image> backUp();

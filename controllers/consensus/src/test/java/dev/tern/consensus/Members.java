@@ -201,10 +201,14 @@ final class Members implements AutoCloseable {
   }
 
   /** A field of a running member, for faults that no call brings about. */
-  <T> T part(String name, String field, Class<T> type) throws ReflectiveOperationException {
-    Field found = RaftMember.class.getDeclaredField(field);
-    found.setAccessible(true);
-    return type.cast(found.get(log(name)));
+  <T> T part(String name, String field, Class<T> type) {
+    try {
+      Field found = RaftMember.class.getDeclaredField(field);
+      found.setAccessible(true);
+      return type.cast(found.get(log(name)));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("RaftMember has no " + field, e);
+    }
   }
 
   String leader() {

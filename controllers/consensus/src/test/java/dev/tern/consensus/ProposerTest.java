@@ -109,6 +109,19 @@ class ProposerTest {
   }
 
   @Test
+  void aMemberThatWakesAfterTheDeadlineDoesNotSendItAgain() {
+    long[] nowNanos = {0};
+    var paused = new Proposer<String>(Runnable::run, () -> nowNanos[0], PROCESS, 10, this::send);
+    paused.reached(1);
+    paused.propose(new byte[1], false, outcomes::add);
+    sent.clear();
+    nowNanos[0] = Settings.DEADLINE_NANOS + 1;
+    paused.follow(new Leader("a", 1));
+    assertThat(sent).isEmpty();
+    assertThat(outcomes).hasExactlyElementsOfTypes(Outcome.Refused.class);
+  }
+
+  @Test
   void aSnapshotMayHideItSoItIsNeverSentAgain() {
     proposer.follow(new Leader("b", 2));
     proposer.skippedEntries();

@@ -3,16 +3,23 @@ package dev.tern.consensus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.net.Doubt;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
+import dev.tern.node.Pause;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -125,6 +132,124 @@ class ReplacementTest {
     }
     assertThatThrownBy(change::join).hasMessageContaining("set otherwise meanwhile");
     assertThat(members.log(leader).status().members()).containsExactlyInAnyOrder(leader, other);
+  }
+
+  /** The later change finds nothing to do, so the log shows no sign of it. */
+  @Test
+  void aChangeAtAPausedMemberDoesNotFollowOneThatKeptTheMembers() throws Exception {
+    String leader = members.leader();
+    String paused = members.followers().getFirst();
+    var woken = new CompletableFuture<Void>();
+    members.read(paused);
+    members.describe("a", "b", "c", "d");
+    var change = members.log(paused).changeMembers(Set.of(leader, paused, "d"));
+    members.part(paused, "loop", Loop.class).execute(woken::join);
+    try {
+      Pause.sleep(Duration.ofMillis(3500));
+      members.start("d");
+      members.log(leader).changeMembers(Set.of("a", "b", "c")).join();
+    } finally {
+      woken.complete(null);
+    }
+    assertThatThrownBy(change::join).hasMessageContaining("was paused");
+    assertThat(members.log(leader).status().members()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aChangeEndsOnceItsCallerMayNoLongerMakeIt() {
+    members.describe("a", "b", "c", "d");
+    var revoked = new AtomicBoolean();
+    var asked = new CompletableFuture<Void>();
+    var change =
+        members
+            .log("a")
+            .changeMembers(
+                Set.of("a", "b", "d"),
+                () -> {
+                  if (revoked.get()) {
+                    throw new IllegalStateException("revoked");
+                  }
+                  asked.complete(null);
+                });
+    CompletableFuture.anyOf(asked, change).join();
+    revoked.set(true);
+    assertThatThrownBy(change::join).hasMessageContaining("revoked");
+    members.start("d");
+    members.log("a").changeMembers(Set.of("a", "b", "c", "d")).join();
+  }
+
+  private boolean hasSay(String at, String peer) {
+    Peers peers = members.part(at, "peers", Peers.class);
+    return CompletableFuture.supplyAsync(
+            () -> peers.knows(peer, List.of()), members.part(at, "loop", Loop.class))
+        .join();
+  }
+
+  /** Every cluster file still lists it, and its links stay up. */
+  @Test
+  void aRemovedMemberLosesItsSayUntilItIsAddedAgain() throws IOException {
+    members.log("a").changeMembers(Set.of("a", "b")).join();
+    members.await("c to lose its say", () -> !hasSay("a", "c") && !hasSay("b", "c"));
+    Peers removed = members.part("c", "peers", Peers.class);
+    members.part("c", "loop", Loop.class).execute(() -> removed.raise(new Doubt(0, "c's word")));
+    members.save("a", "without c");
+    assertThat(members.read("b")).containsExactly("before", "without c");
+
+    members.stop("c");
+    members.wipe("c");
+    members.loseNote("c");
+    members.start("c");
+    members.log("a").changeMembers(Set.of("a", "b", "c")).join();
+    assertThat(members.read("c")).containsExactly("before", "without c");
+  }
+
+  /** No file lists it, and a member that has restarted cannot tell it from a newcomer. */
+  @Test
+  @KnownBug("removed-member-is-heard-without-a-majority")
+  void aRemovedMemberHasNoSayAtOneThatRestartsAlone() {
+    members.log("a").changeMembers(Set.of("a", "b")).join();
+    members.save("a", "without c");
+    members.stop("a", "b");
+    members.describe("a", "b");
+    members.start("a");
+    Peers peers = members.part("a", "peers", Peers.class);
+    Loop loop = members.part("a", "loop", Loop.class);
+    members.await(
+        "a to listen to strangers",
+        () -> CompletableFuture.supplyAsync(() -> peers.vouchedFor("d"), loop).join());
+    boolean heard = CompletableFuture.supplyAsync(() -> peers.vouchedFor("c"), loop).join();
+    KnownBugs.demand(() -> assertThat(heard).isFalse());
+  }
+
+  /** The step is taken as if c had failed just after the leader checked on it. */
+  @Test
+  @KnownBug("member-misses-growth-to-four")
+  void aMemberThatFailsAsTheClusterGrowsDoesNotForgetTheNewOne() throws IOException {
+    members.stop("c");
+    var oldFile = members.cluster;
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    members.read("a");
+    members.await(
+        "d to be added",
+        () -> {
+          var added = new CompletableFuture<Boolean>();
+          members
+              .part(members.leader(), "node", NodeImpl.class)
+              .changePeers(
+                  PeerNames.configuration(List.of("a", "b", "c", "d")),
+                  status -> added.complete(status.isOk()));
+          return added.join();
+        });
+    members.save("a", "saved by four");
+    members.losePower();
+    members.wipe("a");
+    members.wipe("b");
+    members.cluster = oldFile;
+    members.start("a", "b", "c");
+    List<String> kept = members.read("c");
+    assertThat(members.log("c").era()).isPositive();
+    KnownBugs.demand(() -> assertThat(kept).contains("saved by four"));
   }
 
   @Test

@@ -38,7 +38,7 @@ record Deputy(
     }
     return inputs.get().stream()
         .filter(member -> member.name().equals(leading))
-        .findAny()
+        .findFirst()
         .map(probe)
         .orElse(completedFuture(Optional.empty()))
         .thenApply(status -> status.map(own -> own.path("deaf").asBoolean(false)).orElse(true));

@@ -214,7 +214,7 @@ public final class InputController implements AutoCloseable {
       new TraceRoutes(configuration, waits, monitor::health, workers).addTo(routes);
       new LagRoutes(configuration, history, waits, workers).addTo(routes);
       new ForgetRoutes(configuration, workers).addTo(routes);
-      new LogRoutes(log).addTo(routes);
+      new LogRoutes(log, configuration).addTo(routes);
       new StatusRoutes(
               cluster,
               name,

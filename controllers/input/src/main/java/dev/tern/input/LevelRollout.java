@@ -70,7 +70,7 @@ final class LevelRollout {
   private CompletableFuture<Boolean> knowsTop(String name) {
     return Stream.concat(inputs.get().stream(), lower.stream())
         .filter(member -> member.name().equals(name))
-        .findAny()
+        .findFirst()
         .map(probe)
         .orElse(completedFuture(Optional.empty()))
         .thenApply(

@@ -3,6 +3,8 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.OperationParser;
+import dev.tern.config.Problem;
+import dev.tern.config.Refusal;
 import dev.tern.consensus.ReplicatedLog;
 import dev.tern.node.http.Response;
 import java.util.Map;
@@ -13,14 +15,14 @@ import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Operators look after the replicated log: its members, their disks, and backups. */
-record LogRoutes(ReplicatedLog<?> log, Semaphore downloads) {
+record LogRoutes(ReplicatedLog<?> log, Configuration configuration, Semaphore downloads) {
   private static final int MAX_MEMBERS = 9;
 
   /** Each keeps the state of its moment in memory, as far as that has changed since. */
   private static final int MOST_BACKUPS = 2;
 
-  LogRoutes(ReplicatedLog<?> log) {
-    this(log, new Semaphore(MOST_BACKUPS));
+  LogRoutes(ReplicatedLog<?> log, Configuration configuration) {
+    this(log, configuration, new Semaphore(MOST_BACKUPS));
   }
 
   void addTo(Routes routes) {
@@ -41,8 +43,17 @@ record LogRoutes(ReplicatedLog<?> log, Semaphore downloads) {
           400, "expected {\"members\": [...]}, with up to " + MAX_MEMBERS + " names");
     }
     Set<String> wanted = names.valueStream().map(JsonNode::asString).collect(Collectors.toSet());
-    return log.changeMembers(wanted)
+    return log.changeMembers(wanted, () -> checkCaller(call))
         .thenApply(_ -> Response.json(Map.of("members", wanted.stream().sorted().toList())));
+  }
+
+  /** A change of members can take minutes. */
+  private void checkCaller(Call call) {
+    if (configuration.accessOf(call.caller()) == null) {
+      throw new Refusal(Problem.Code.UNAUTHENTICATED, "the token was revoked");
+    } else if (call.request().over().isDone()) {
+      throw Api.waitedTooLong();
+    }
   }
 
   private CompletableFuture<Response> trustDisk(Call call) {

@@ -229,7 +229,7 @@ class LogCertificatesTest {
           loop.every(
               10_000_000,
               () -> {
-                peers.noteVoters(voters.getOrDefault(self.name(), List.of()));
+                peers.noteVoters(voters.getOrDefault(self.name(), List.of()), false);
                 peers.tick(30);
                 for (PeerLink link : peers.links()) {
                   link.send(FrameType.COMMANDS, _ -> {});

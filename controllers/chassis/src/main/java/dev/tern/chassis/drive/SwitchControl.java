@@ -520,7 +520,6 @@ final class SwitchControl implements Session.Listener {
     duty.review(session != null && !stalled() && !waitsForLeader(), sector.twin, backlog, driver);
     if (duty.driving() != drove) {
       author = Author.UNKNOWN; // The twin has written since, or will.
-      descent.forget();
       jobs.changedHands(planned);
       LaggingSwitch twins = duty.twinsEntry();
       if (duty.driving() && twins != null && !twins.spoiled().isEmpty()) {

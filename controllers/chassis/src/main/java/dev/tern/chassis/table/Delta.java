@@ -126,10 +126,13 @@ public record Delta(List<EncodedRule> deletes, List<EncodedRule> adds) {
     }
   }
 
-  /** The counts and one of the rules, for a log. The delta must not be empty. */
+  /** The counts and one of the rules, for a log. */
   public String summary() {
-    return "%d deleted and %d written, such as %s"
-        .formatted(deletes.size(), adds.size(), (deletes.isEmpty() ? adds : deletes).getFirst());
+    return size() == 0
+        ? "no rule that a dump can show"
+        : "%d deleted and %d written, such as %s"
+            .formatted(
+                deletes.size(), adds.size(), (deletes.isEmpty() ? adds : deletes).getFirst());
   }
 
   public int size() {

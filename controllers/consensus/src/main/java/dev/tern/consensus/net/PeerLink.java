@@ -66,8 +66,8 @@ public final class PeerLink implements LinkHandler {
   /** Empty until the peer has said hello. */
   private String name = "";
 
-  /** Once true it stays so, since a member that is being removed may have to finish that. */
   private boolean hasSay;
+  private long vouchedAtTick;
 
   private @Nullable Roster sent;
   private @Nullable Roster heard;
@@ -85,6 +85,8 @@ public final class PeerLink implements LinkHandler {
 
   /** The tick at which the last bytes came. */
   long heardAtTick;
+
+  long pingedAtTick = -1;
 
   PeerLink(Peers peers) {
     this.peers = peers;
@@ -232,11 +234,12 @@ public final class PeerLink implements LinkHandler {
     }
     heardAtTick = peers.ticks;
     frameAtTick = peers.ticks;
-    hasSay = hasSay || (!name.isEmpty() && peers.vouchedFor(name));
+    reviewSay();
     switch (type) {
       case HELLO -> hello(frame);
       case PING -> {
         if (peers.sameCluster(this, frame.readLong())) {
+          pingedAtTick = peers.ticks;
           heard = frame.isReadable() ? Roster.read(frame) : heard;
           if (hasSay && heard != null) {
             peers.learn(heard);
@@ -281,6 +284,19 @@ public final class PeerLink implements LinkHandler {
           peers.listener.frame(this, type, frame);
         }
       }
+    }
+  }
+
+  /** Asks again once in a tick at most, while the peer has a say. */
+  private void reviewSay() {
+    if (name.isEmpty() || (hasSay && vouchedAtTick == peers.ticks)) {
+      return;
+    }
+    if (peers.vouchedFor(name)) {
+      hasSay = true;
+      vouchedAtTick = peers.ticks;
+    } else {
+      hasSay &= peers.sayLasts(vouchedAtTick);
     }
   }
 

@@ -58,6 +58,9 @@ public final class Peers {
 
   private static final int TIMEOUTS_BEFORE_STRANGERS = 10;
 
+  /** A member that is being removed may have to finish that. */
+  private static final int TIMEOUTS_OF_A_LAST_SAY = 20;
+
   final Loop loop;
   final Member self;
   final long process;
@@ -71,6 +74,11 @@ public final class Peers {
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
   private final List<Loop.Handle> handles = new ArrayList<>();
   private final Set<String> strangers = new TreeSet<>();
+
+  /** Those that this process has seen leave the voters. */
+  private final Set<String> departed = new TreeSet<>();
+
+  private final Set<String> everVoters = new TreeSet<>();
   private final Set<String> turnedAway = new TreeSet<>();
   private List<Member> listed = List.of();
   private Roster own;
@@ -126,8 +134,17 @@ public final class Peers {
     }
   }
 
-  /** Takes the voters as this member's log has them, once in each tick. */
-  public void noteVoters(List<String> names) {
+  /**
+   * Takes the voters as this member's log has them, once in each tick.
+   *
+   * @param whole false while the log may be passing through lists of long ago
+   */
+  public void noteVoters(List<String> names, boolean whole) {
+    everVoters.addAll(names);
+    if (whole) {
+      departed.addAll(everVoters);
+    }
+    departed.removeAll(names);
     own = roster(names);
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
     List<Member> inTouch =
@@ -201,21 +218,37 @@ public final class Peers {
   }
 
   /**
-   * Whether a peer of this name has a say in the log: the cluster file lists it, or it is a voter
-   * here or at a peer that has a say. The last case is for a member whose log is behind. So the
-   * certificate of a removed member is worth nothing once the file no longer lists it. Only a
-   * member that has long heard no majority takes any input controller's word: the voters may have
-   * changed without it.
+   * Whether a peer of this name has a say in the log. A voter has, and for the sake of a member
+   * whose log is behind, so has whoever is a voter at another peer with a say. Unless this process
+   * has seen the name removed, it is also enough that the cluster file lists it, or that no
+   * majority has been heard for long: the voters may have changed without this member.
    */
   public boolean vouchedFor(String name) {
-    return lists(name)
-        || ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks
-        || Stream.concat(Stream.of(own), rosters())
+    boolean lost = ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks;
+    return own.voters().contains(name)
+        || (!departed.contains(name) && (lists(name) || lost))
+        || rosters()
+            .filter(roster -> !roster.speaker().name().equals(name))
+            .filter(roster -> !departed.contains(roster.speaker().name()))
             .anyMatch(roster -> roster.voters().contains(name));
   }
 
+  /** Whether a say that last had its ground at this tick still stands. */
+  boolean sayLasts(long vouchedAtTick) {
+    return ticks - vouchedAtTick <= TIMEOUTS_OF_A_LAST_SAY * silentTicks;
+  }
+
+  /** A peer's second link is mostly idle, and its roster may be old. */
   private Stream<Roster> rosters() {
-    return open.stream().flatMap(link -> Stream.ofNullable(link.roster()));
+    return open.stream()
+        .filter(
+            link ->
+                open.stream()
+                    .noneMatch(
+                        other ->
+                            other.name().equals(link.name())
+                                && other.pingedAtTick > link.pingedAtTick))
+        .flatMap(link -> Stream.ofNullable(link.roster()));
   }
 
   private boolean lists(String name) {

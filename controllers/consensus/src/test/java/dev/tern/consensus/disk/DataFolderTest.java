@@ -11,6 +11,8 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Promises;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
 import dev.tern.node.Pause;
 import java.io.ByteArrayOutputStream;
@@ -189,6 +191,20 @@ class DataFolderTest {
       assertThat(folder.forgetful()).isTrue();
     }
     open(true).close();
+  }
+
+  /** The power failed before the mark's sync, and the disk then lost just the entries beyond it. */
+  @Test
+  @KnownBug("last-moment-of-log-is-lost-unseen")
+  void aLogThatHasLostItsLastMomentIsDamaged() throws IOException {
+    Forgetful.unmark(data);
+    Files.delete(NoteFile.pathOf(member));
+    Files.delete(segments().getLast());
+    new EndMark(data.resolve("log"), new LogScan(data.resolve("log"), LogEnd.EMPTY).end).close();
+    try (var folder = open(false)) {
+      assertThat(folder.promises().log().index()).isBetween(1L, 9L);
+      KnownBugs.demand(() -> assertThat(folder.forgetful()).isTrue());
+    }
   }
 
   @Test

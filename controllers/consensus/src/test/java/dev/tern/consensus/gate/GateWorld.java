@@ -269,7 +269,7 @@ final class GateWorld implements AutoCloseable {
     wires.lossPercent = 0;
     zombies.clear();
     long before = lastValue;
-    for (int round = 0; round < 200; round++) {
+    for (int round = 0; round < 100; round++) {
       names.stream()
           .filter(name -> running.containsKey(name) && member(name).superseded())
           .forEach(this::stop);
@@ -281,7 +281,7 @@ final class GateWorld implements AutoCloseable {
           return;
         }
       } else if (round % 10 == 9) {
-        running.values().forEach(ModelMember::stepDown);
+        running.values().forEach(ModelMember::checkQuorum);
       }
       if (round % 40 == 39) {
         if (mayLose && running.values().stream().allMatch(member -> member.log().size() <= 1)) {

@@ -89,6 +89,15 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     candidate = false;
   }
 
+  /** As in JRaft, a leader that no majority follows gives up. */
+  void checkQuorum() {
+    Predicate<String> follows =
+        peer -> world.running.containsKey(peer) && world.member(peer).gate.mayFollow();
+    if (leader && !quorum(voters(), follows)) {
+      stepDown();
+    }
+  }
+
   private void meet(long term) {
     if (term > term()) {
       stepDown();
