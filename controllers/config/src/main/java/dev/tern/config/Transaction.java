@@ -269,13 +269,14 @@ final class Transaction {
     return new Result.Accepted(group, views, reached(false, repeated), reached(true, repeated));
   }
 
-  /** What the first write reached, for each unchanged switch that is among the moves. */
+  /**
+   * The resources on each unchanged switch that is among the moves. Its first write reached those.
+   */
   private List<Resource> repeated() {
     List<Resource> reached = new ArrayList<>(0);
     for (Draft draft : drafts.of(Kind.SWITCH)) {
       if (draft.after instanceof Switch node && isIdle(draft) && moves.has(node.key())) {
         reached.addAll(store.referrers(node));
-        tombstones.named(node.name()).forEach(reached::add);
       }
     }
     return reached;

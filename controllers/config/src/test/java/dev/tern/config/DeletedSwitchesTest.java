@@ -94,7 +94,7 @@ class DeletedSwitchesTest {
     driver.reload();
     Result.Accepted again = driver.accept(write);
     assertThat(again.tenants()).isEqualTo(first.tenants());
-    assertThat(again.switches()).isEqualTo(first.switches());
+    assertThat(again.switches()).containsExactly(driver.saved("switch hv-1").key());
     driver.settle();
     assertThat(driver.accept(write).tenants()).isEmpty();
   }
