@@ -40,8 +40,7 @@ public final class Agent {
     var database = new Database(ovs, complaints);
     var rollback = new Rollback(ovs, complaints);
     var binder =
-        new Binder(
-            ovs, database, complaints, TunnelProbe.RULES, rollback::behind, supervisor::alive);
+        new Binder(ovs, database, complaints, TunnelProbe.RULES, rollback, supervisor::alive);
     var zones = new Zones(ovs);
     var upkeep = new Upkeep(ovs, database, zones, complaints);
     start("database", database);

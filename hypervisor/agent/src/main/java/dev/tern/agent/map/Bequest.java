@@ -35,7 +35,7 @@ final class Bequest {
       try {
         Files.move(Files.write(Path.of(file + ".new"), next), file, ATOMIC_MOVE);
       } catch (IOException e) {
-        LOG.warn("cannot note its guests: {}", e.toString());
+        LOG.warn("cannot write {}: {}", file, e.toString());
       }
     }
   }

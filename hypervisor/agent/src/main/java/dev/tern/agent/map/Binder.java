@@ -12,10 +12,11 @@ import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.InterfaceMap.Entry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,12 +35,18 @@ public final class Binder implements Runnable {
   private final Database database;
   private final Complaints complaints;
   private final Set<EncodedRule> standing;
-  private final BooleanSupplier withheld;
+  private final Rollback rollback;
   private final Runnable alive;
   private final Bequest notes;
   private final NoFlooding noFlooding;
   private final Mapper mapper;
   private final CachedVerdicts verdicts = new CachedVerdicts();
+
+  /** Entries that saved rules may have, with when each left the map. */
+  private final Map<Entry, Long> departed = new HashMap<>();
+
+  private Set<Entry> mapped = Set.of();
+  private long calledAt;
 
   private volatile @Nullable SwitchLink link;
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -49,7 +56,6 @@ public final class Binder implements Runnable {
    * Nothing happens until it is run.
    *
    * @param standing further rules to keep in the map's tables
-   * @param withheld whether to map nothing. It changes only with the complaints
    * @param alive is run at least every two seconds
    */
   public Binder(
@@ -57,9 +63,9 @@ public final class Binder implements Runnable {
       Database database,
       Complaints complaints,
       Set<EncodedRule> standing,
-      BooleanSupplier withheld,
+      Rollback rollback,
       Runnable alive) {
-    this.withheld = withheld;
+    this.rollback = rollback;
     this.standing = standing;
     this.ovs = ovs;
     this.database = database;
@@ -107,13 +113,20 @@ public final class Binder implements Runnable {
   private void serve(SwitchView view) throws IOException {
     LOG.info("serving {}", ovs.bridge());
     var reopener = new Reopener(ovs);
+    var gate = new Gate(ovs);
+    boolean caughtUp = false;
     while (true) {
       boolean news = view.awaitNews();
       if (view.known()) {
         news |= woken.getAndSet(false);
         Database.Reading reading = database.reading();
-        if (news) {
-          look(view, reading, reopener);
+        calledAt = view.called() ? System.nanoTime() : calledAt;
+        boolean behind = rollback.behind();
+        caughtUp |= view.called() && !rollback.hasSeenNewerThan(view.version());
+        if (news && view.called() && !caughtUp && !behind) {
+          view.readAgain(); // Either the reading is stale, or the other thread has yet to notice.
+        } else if (news) {
+          look(view, reading, reopener, gate, behind);
           noFlooding.flag(view.takeNewcomers());
         }
       }
@@ -121,12 +134,36 @@ public final class Binder implements Runnable {
     }
   }
 
-  private void look(SwitchView view, Database.@Nullable Reading reading, Reopener reopener)
+  /** If so, the kernel's cache can carry guests through the whole of a restart. */
+  private boolean savedRulesAreHarmless(Map<Integer, SwitchPort> ports) {
+    return !mapped.isEmpty()
+        && rollback.steadyAt(calledAt)
+        && mapped.stream().allMatch(entry -> entry.fits(ports.get(entry.number())))
+        && departed.keySet().stream().noneMatch(entry -> ports.containsKey(entry.number()));
+  }
+
+  private void remember(Set<Entry> entries) {
+    long now = System.nanoTime();
+    mapped.forEach(entry -> departed.put(entry, now));
+    departed.keySet().removeAll(entries);
+    departed.values().removeIf(leftAt -> now - leftAt > Rollback.SAVED_NANOS);
+    mapped = entries;
+  }
+
+  private void look(
+      SwitchView view,
+      Database.@Nullable Reading reading,
+      Reopener reopener,
+      Gate gate,
+      boolean behind)
       throws IOException {
     called = view.called();
     verdicts.switchHas(view.ports());
     if (!view.called()) {
       view.write(Set.of()); // An older release's controllers take any rule here for a stray one.
+      if (savedRulesAreHarmless(view.ports())) {
+        gate.open();
+      }
       return;
     }
     Set<Entry> held = view.entries();
@@ -136,13 +173,21 @@ public final class Binder implements Runnable {
     if (reading != null) {
       entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
     }
-    if (withheld.getAsBoolean()) {
+    if (behind) {
       entries = Set.of();
     }
     Set<EncodedRule> rules = new HashSet<>(standing);
     entries.forEach(entry -> rules.addAll(entry.rules()));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
+    if (!gate.tried() && view.hasAny(Gate.RULES)) {
+      view.readAgain(); // A shut gate goes in one bundle with the map that it has held back.
+    } else if (!gate.tried()) {
+      view.write(rules);
+      gate.open();
+    }
+    rules.addAll(gate.rules());
     view.write(rules);
+    remember(entries);
     notes.keep(mapper.memory());
     for (Entry entry : entries) {
       SwitchPort port = view.ports().get(entry.number());

@@ -5,9 +5,6 @@ import dev.tern.openflow.SwitchPort;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.net.UnixDomainSocketAddress;
-import java.nio.channels.Channels;
-import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -22,8 +19,9 @@ import org.slf4j.LoggerFactory;
 final class NoFlooding {
   private static final Logger LOG = LoggerFactory.getLogger(NoFlooding.class);
 
-  // Headers: version, type, length and xid.
-  private static final long HELLO = 0x01_00_0008_00000000L;
+  private static final int VERSION = 1;
+
+  /** The header: version, type, length and xid. */
   private static final long PORT_MOD = 0x01_0f_0020_00000000L;
 
   private static final int NO_FLOOD = 1 << 4;
@@ -41,20 +39,17 @@ final class NoFlooding {
     }
   }
 
-  /**
-   * The switch hangs up once it has read all. It refuses only for a port that has changed again.
-   */
+  /** The switch refuses for a port that has changed again, and that is then flagged anew. */
   private void send(List<SwitchPort> ports) {
-    ByteBuf out = Unpooled.buffer().writeLong(HELLO);
+    ByteBuf out = Unpooled.buffer();
     for (SwitchPort port : ports) {
       out.writeLong(PORT_MOD).writeLong((long) port.number() << 48 | port.mac());
       out.writeInt(NO_FLOOD).writeInt(NO_FLOOD).writeZero(8);
     }
-    try (var link = SocketChannel.open(UnixDomainSocketAddress.of(ovs.openFlowSocket()))) {
-      link.write(out.nioBuffer());
-      Channels.newInputStream(link.shutdownOutput()).readAllBytes();
+    try {
+      ovs.tell(VERSION, out);
     } catch (IOException e) {
-      LOG.warn("cannot turn flooding off: {}", e.toString());
+      LOG.warn("cannot turn flooding off for every port: {}", e.toString());
     }
   }
 }

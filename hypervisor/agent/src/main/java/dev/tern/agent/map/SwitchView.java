@@ -44,7 +44,7 @@ final class SwitchView {
 
   /** Table 0 is read last, so entries that a takeover brings are never seen without its rules. */
   private static final List<Integer> TABLES =
-      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, 0);
+      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, Gate.EMPTY, Gate.BEYOND, 0);
 
   private final SwitchLink link;
   private final LongSupplier tickets;
@@ -53,6 +53,7 @@ final class SwitchView {
   private final Map<Integer, Long> ticketOfPort = new HashMap<>();
   private final List<SwitchPort> newcomers = new ArrayList<>();
   private final Set<EncodedRule> rules = new HashSet<>();
+  private final List<EncodedRule> version = new ArrayList<>();
 
   private boolean called;
   private boolean reading;
@@ -90,6 +91,8 @@ final class SwitchView {
       called = false;
       rules.clear();
       TABLES.forEach(table -> Messages.dumpFlows(link.out(), READ, table));
+      version.clear();
+      Messages.dumpFlows(link.out(), READ, InterfaceMap.VERSION);
       Messages.barrier(link.out(), READ);
     }
     boolean news = false;
@@ -134,6 +137,8 @@ final class SwitchView {
   private void put(EncodedRule rule) {
     if (InterfaceMap.hasTable(rule.table())) {
       rules.add(rule);
+    } else if (rule.table() == InterfaceMap.VERSION) {
+      version.add(rule);
     } else {
       Action call = Action.resubmit(InterfaceMap.FROM);
       called |= rule.decode().filter(known -> known.actions().contains(call)).isPresent();
@@ -150,6 +155,16 @@ final class SwitchView {
     return called;
   }
 
+  /** The version's table when the others were read. Its edits cause no reading. */
+  List<EncodedRule> version() {
+    return version;
+  }
+
+  /** The next news comes after the switch has handled all that was written. */
+  void readAgain() {
+    outdated = true;
+  }
+
   Map<Integer, SwitchPort> ports() {
     return ports;
   }
@@ -164,6 +179,10 @@ final class SwitchView {
   /** The database's ticket that was taken after this port last changed. */
   long ticket(int number) {
     return ticketOfPort.getOrDefault(number, Long.MAX_VALUE);
+  }
+
+  boolean hasAny(Set<EncodedRule> these) {
+    return these.stream().anyMatch(rules::contains);
   }
 
   Set<Entry> entries() {

@@ -1,7 +1,12 @@
 package dev.tern.agent.ovs;
 
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.net.SocketException;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +20,8 @@ import tools.jackson.databind.JsonNode;
  * @param folder where Open vSwitch has its sockets
  */
 public record LocalSwitch(Path folder, String bridge) {
+  private static final int HELLO_BYTES = 8;
+
   /** A file of the agent's own, which lasts until the machine boots. */
   public Path ownFile(String ending) {
     return folder.resolve("tern-agent-" + bridge + "." + ending);
@@ -22,6 +29,21 @@ public record LocalSwitch(Path folder, String bridge) {
 
   public SwitchLink openFlow() throws IOException {
     return new SwitchLink(openFlowSocket());
+  }
+
+  /**
+   * Sends messages of an older OpenFlow version that have no answer, and waits until the switch has
+   * obeyed. It hangs up once it has read all, and says more than its hello only to refuse.
+   */
+  public void tell(int version, ByteBuf messages) throws IOException {
+    try (var link = SocketChannel.open(UnixDomainSocketAddress.of(openFlowSocket()))) {
+      link.write(ByteBuffer.allocate(HELLO_BYTES).putInt(0, version << 24 | HELLO_BYTES));
+      link.write(messages.nioBuffer());
+      var said = ByteBuffer.wrap(Channels.newInputStream(link.shutdownOutput()).readAllBytes());
+      if (said.limit() < HELLO_BYTES || said.limit() > said.getShort(2)) {
+        throw new IOException("the switch refuses");
+      }
+    }
   }
 
   public Path openFlowSocket() {

@@ -26,7 +26,7 @@ final class BridgeRepair implements Upkeep.Chore {
   private static final Map<String, String> DEFAULTS =
       Map.of("dst_port", "6081", "in_key", "flow", "out_key", "flow", "packet_type", "legacy_l2");
 
-  private static final List<String> PROTOCOLS = List.of("OpenFlow10", "OpenFlow15");
+  private static final List<String> PROTOCOLS = List.of("OpenFlow10", "OpenFlow12", "OpenFlow15");
 
   private final LocalSwitch ovs;
 

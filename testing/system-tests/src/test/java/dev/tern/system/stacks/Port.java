@@ -52,8 +52,16 @@ final class Port {
 
   /** Saves a patch, and does not wait for the switches. */
   void save(String fields) {
-    site.client()
-        .change(List.of(Json.MAPPER.readTree(op("patch", "port", fields).replace('\'', '"'))));
+    submit(op("patch", "port", fields));
+  }
+
+  /** Saves its group's rules, and does not wait for the switches. */
+  void saveRules(String... rules) {
+    submit(group(rules));
+  }
+
+  private void submit(String op) {
+    site.client().change(List.of(Json.MAPPER.readTree(op.replace('\'', '"'))));
   }
 
   Port bind(String switchName) {

@@ -1,61 +1,151 @@
 package dev.tern.system.stacks;
 
+import static dev.tern.system.Fabric.at;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.system.packets.Datagram;
+import dev.tern.system.packets.Datagram.Kind;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** A revocation reaches hv-1 just after {@code ovs-ctl restart} has saved its rules. */
+/** Things change on hv-1 just after {@code ovs-ctl restart} has saved its rules. */
 @RealStacks
 class SavedRulesTest {
   @RegisterExtension static final Site site = new Site();
 
-  private Vm client;
+  private static int source = 20_000;
+  private Vm near;
+  private Vm far;
   private Vm server;
-  private String newest;
+  private String restore;
 
   @BeforeEach
-  void restartAroundARevocation() {
+  void saveRules() {
     site.tenant("t");
-    client = site.vm("t", "client", "10.0.1.2", "hv-1", ALL_OUT);
+    near = site.vm("t", "near", "10.0.1.2", "hv-1", ALL_OUT);
+    far = site.vm("t", "far", "10.0.1.4", "hv-0", ALL_OUT);
     server = site.vm("t", "server", "10.0.1.3", "hv-1", ALL_IN);
-    client.connect("tcp", server, 22);
-    String restore =
-        site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    assertThat(reached(server)).isEqualTo(2);
+    restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+  }
+
+  private void revoke() {
     server.port().allow(ALL_OUT);
     site.killControllers();
     site.shell("hv-1", "sleep 1"); // Meanwhile ovs-ctl restarts the database.
-    newest = version();
+  }
+
+  private void restart() {
     site.rack().restart("hv-1");
     site.shell("hv-1", restore);
+    site.forgetCachedVerdicts();
   }
 
   private static String version() {
     return site.shell("hv-1", "ovs-ofctl -O OpenFlow15 --no-stats dump-flows br-int table=250");
   }
 
-  @Test
-  void guestsWaitForAControllerAndWhatWasRevokedDoesNotPass() {
+  /** How many of two datagrams for the server a machine gets. One comes through the tunnel. */
+  private long reached(Vm vm) {
+    vm.overheard();
+    for (Vm client : new Vm[] {near, far}) {
+      client.inject(
+          new Datagram(Kind.UDP, client.port().end(source++), server.port().end(9), Datagram.TTL)
+              .bytes());
+    }
+    return vm.overheard().stream().filter(Frames::isIp).count();
+  }
+
+  private void assertGuestsWaitForAController() {
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
-    site.forgetCachedVerdicts();
-    assertThat(client.intrudes("udp", server, 23)).isFalse();
+    assertThat(reached(server)).isZero();
 
     site.startControllers();
-    client.port().awaitUp();
+    near.port().awaitUp();
     server.port().awaitUp();
-    assertThat(client.intrudes("udp", server, 24)).isFalse();
+    assertThat(reached(server)).isZero();
     server.port().allow(ALL_IN);
-    client.connect("tcp", server, 25);
+    near.connect("tcp", server, 25);
+  }
+
+  @Test
+  void guestsWaitForAControllerAndWhatWasRevokedDoesNotPass() {
+    revoke();
+    restart();
+    assertThat(reached(server)).isZero();
+    assertGuestsWaitForAController();
+  }
+
+  @Test
+  void whatWasRevokedPassesNeitherWithoutAnAgentNorUnderTheNext() {
+    revoke();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          restart();
+          assertThat(reached(server)).isZero();
+        });
+    assertGuestsWaitForAController();
+  }
+
+  @Test
+  void guestsGoOnWaitingUnderANewAgent() {
+    revoke();
+    restart();
+    Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
+    site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));
+    Site.await(
+        "the new agent has written the map",
+        () -> site.shell("hv-1", "ovs-ofctl dump-flows br-int table=242").contains("table=242"));
+    assertThat(reached(server)).isZero();
+    assertGuestsWaitForAController();
+  }
+
+  @Test
+  void guestsDoNotWaitForEverIfTheRevocationIsTakenBackMeanwhile() {
+    server.port().allow(ALL_OUT);
+    site.rack().call("hold_controllers", "hv-1", true);
+    try {
+      site.shell("hv-1", "sleep 1");
+      restart();
+      Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
+      server.port().saveRules(ALL_IN);
+    } finally {
+      site.rack().call("hold_controllers", "hv-1", false);
+    }
+    Site.await("they go on", () -> reached(server) == 2);
+  }
+
+  @Test
+  void aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothingAndTheRestNeedNoController() {
+    Vm bystander = site.vm("t", "bystander", "10.0.1.5", "hv-1", ALL_IN);
+    restore = site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+    Vm stranger = site.unplugged(server.port(), "hv-1");
+    int number = Integer.parseInt(server.onHypervisor("ovs-vsctl get interface %s ofport").strip());
+    site.killControllers();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          server.unplug();
+          stranger.plugWith(at(number));
+          restart();
+          assertThat(reached(stranger)).isZero();
+        });
+    near.connect("tcp", bystander, 22);
+    assertThat(reached(stranger)).isZero();
   }
 
   @Test
   @KnownBug("saved-flows-go-back")
   void theTableDoesNotGoBack() {
+    revoke();
+    String newest = version();
+    restart();
     String now = version();
     KnownBugs.demand(() -> assertThat(now).isIn(newest, ""));
   }
