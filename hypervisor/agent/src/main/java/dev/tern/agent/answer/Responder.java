@@ -38,7 +38,7 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out(), sharers).serve(link);
+        new Session(link.out(), sharers).serve(link, ovs);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
@@ -79,9 +79,11 @@ public final class Responder implements Runnable {
           || tables.stream().anyMatch(TableWatch::busy);
     }
 
-    void serve(SwitchLink link) throws IOException {
+    void serve(SwitchLink link, LocalSwitch ovs) throws IOException {
       PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
-      sharers.connected(now());
+      link.flush(); // From here on, what the witnesses would count is heard.
+      Witnesses witnesses = Witnesses.read(ovs);
+      sharers.connected(now(), witnesses);
       long tickedAt = 0;
       while (true) {
         Reply reply = link.receive(busy() ? BUSY_MILLIS : IDLE_MILLIS);

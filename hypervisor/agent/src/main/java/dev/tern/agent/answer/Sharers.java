@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A repeated claim may be stale, so in doubt a port gets the packets. An owner does not yield to
  * a claim whose announcement it should have heard and did not, as after a partition. Nor does a
- * port stand by if its agent and the owner's may have been away together.
+ * port stand by if its agent and the owner's may have been away together, unless the {@link
+ * Witnesses} show that it has announced nothing.
  *
  * <p>Both messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it.
@@ -48,19 +49,21 @@ final class Sharers {
           slot);
     }
 
+    Match match() {
+      return Match.ANY
+          .with(Question.NETWORK, network)
+          .with(Question.OWNER, port)
+          .with(Question.ASKER, zone)
+          .with(Question.MAC, mac)
+          .with(MatchField.ETH_DST, slot);
+    }
+
     EncodedRule rule(Standing standing) {
-      Match match =
-          Match.ANY
-              .with(Question.NETWORK, network)
-              .with(Question.OWNER, port)
-              .with(Question.ASKER, zone)
-              .with(Question.MAC, mac)
-              .with(MatchField.ETH_DST, slot);
       List<Action> actions =
           standing.role == Role.STANDBY ? List.of(Action.set(Question.HUSHED, 1)) : List.of();
       long cookie =
           standing.claim.stamp << 16 | standing.claim.absences << 1 | (standing.owns() ? 1 : 0);
-      return new Rule(Question.STANDBY, 0, match, actions, cookie).encode();
+      return new Rule(Question.STANDBY, 0, match(), actions, cookie).encode();
     }
   }
 
@@ -105,6 +108,11 @@ final class Sharers {
       return role == Role.OWNER;
     }
 
+    /** Whether it is known not to have announced the address since it last stood by. */
+    boolean silent() {
+      return !owns() && !wasAway;
+    }
+
     Standing as(Role next, long now) {
       return new Standing(claim, next, wasAway, now, crossingUntil);
     }
@@ -128,6 +136,7 @@ final class Sharers {
 
   private final LongSupplier wallClock;
   private final Map<Sharer, Standing> standings = new HashMap<>();
+  private Witnesses witnesses = Witnesses.NONE;
   private boolean adopting;
   private long connectedAt;
   private long checkedAt;
@@ -142,7 +151,8 @@ final class Sharers {
   }
 
   /** Nothing could be heard without the switch. */
-  void connected(long now) {
+  void connected(long now, Witnesses found) {
+    witnesses = found;
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
     connectedAt = now;
     adopting = true;
@@ -155,9 +165,19 @@ final class Sharers {
       adopting = false;
     }
     Set<EncodedRule> wanted = new HashSet<>();
-    standings.forEach((sharer, standing) -> wanted.add(sharer.rule(standing)));
+    standings.forEach((sharer, standing) -> wanted.addAll(rules(sharer, standing)));
     rules.stream().filter(rule -> !wanted.remove(rule)).forEach(out::remove);
     wanted.forEach(out::add);
+  }
+
+  private EncodedRule witness(Sharer sharer) {
+    return witnesses.of(sharer.match(), sharer.mac);
+  }
+
+  private List<EncodedRule> rules(Sharer sharer, Standing standing) {
+    return standing.silent()
+        ? List.of(witness(sharer), sharer.rule(standing))
+        : List.of(sharer.rule(standing));
   }
 
   private void adopt(Rule rule, long now) {
@@ -169,9 +189,11 @@ final class Sharers {
     long cookie = rule.cookie();
     Role role =
         (cookie & 1) != 0 ? Role.OWNER : rule.actions().isEmpty() ? Role.UNSURE : Role.STANDBY;
-    if (sharer.mac != 0) {
+    if (sharer.mac != 0 && rule.priority() != Witnesses.PRIORITY) {
       var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
-      standings.putIfAbsent(sharer, new Standing(claim, role, now).afterAbsence(now));
+      var found = new Standing(claim, role, now);
+      boolean silent = !found.owns() && witnesses.sawNothing(witness(sharer));
+      standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now));
     }
   }
 
@@ -246,10 +268,11 @@ final class Sharers {
 
   private void put(Sharer sharer, Standing standing, Outbox out) {
     Standing before = standings.put(sharer, standing);
-    EncodedRule rule = sharer.rule(standing);
-    if (before == null || !rule.equals(sharer.rule(before))) {
-      out.add(rule);
+    if (before != null && before.silent() && !standing.silent()) {
+      out.remove(witness(sharer));
     }
+    List<EncodedRule> there = before == null ? List.of() : rules(sharer, before);
+    rules(sharer, standing).stream().filter(rule -> !there.contains(rule)).forEach(out::add);
   }
 
   void tick(long now, Outbox out) {
@@ -263,7 +286,7 @@ final class Sharers {
               long silence = now - standing.heardAt;
               if (silence > MEMORY_MILLIS) {
                 standings.remove(sharer);
-                out.remove(sharer.rule(standing));
+                rules(sharer, standing).forEach(out::remove);
               } else if (standing.role == Role.STANDBY && silence > STANDBY_MILLIS) {
                 put(sharer, standing.as(Role.UNSURE, now), out);
               } else if (standing.owns()) {

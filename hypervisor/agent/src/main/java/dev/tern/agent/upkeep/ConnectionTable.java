@@ -14,13 +14,16 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shares out the table of tracked connections. Once it is half full, former ports' connections are
  * deleted. If that is not enough, each port with more than an equal part of that half may open only
- * a few more.
+ * a few more. If they have filled the table before they were counted, the largest loses all it has.
  */
 final class ConnectionTable implements Upkeep.Chore {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionTable.class);
   private static final String SETTING = "tern-connections";
   private static final int USUAL_CONNECTIONS = 32_768;
   private static final int USUAL_PORTS = 128;
@@ -159,18 +162,26 @@ final class ConnectionTable implements Upkeep.Chore {
       Tracker table, Census census, Zones.Known known, Bridge bridge, long used, long size)
       throws IOException {
     int ports = known.seats().size();
+    long more = Math.max(1, size / Math.max(4 * ports, USUAL_PORTS));
+    Seat largest = null;
     Set<String> greedy = new TreeSet<>();
     for (Seat seat : known.seats().values()) {
       long held = census.in(seat.zone());
       boolean limited = census.limited.contains(seat.zone());
       if (held > size / 2 / ports && used > (limited ? size * 3 / 8 : size / 2)) {
         greedy.add(nameOf(seat, bridge));
+        largest = largest == null || held > census.in(largest.zone()) ? seat : largest;
         if (!limited) {
-          table.limit(seat.zone(), held, Math.max(1, size / Math.max(4 * ports, USUAL_PORTS)));
+          table.limit(seat.zone(), held, more);
         }
       } else if (limited) {
         table.lift(seat.zone());
       }
+    }
+    if (largest != null && used > size - size / 32) {
+      LOG.warn("{} has filled the table, so its connections are deleted", nameOf(largest, bridge));
+      table.flush(largest.zone());
+      table.limit(largest.zone(), 0, more);
     }
     if (!greedy.isEmpty()) {
       return "its connection table is filling up, so new connections are limited for "

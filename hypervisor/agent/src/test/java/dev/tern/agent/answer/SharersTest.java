@@ -69,7 +69,7 @@ class SharersTest {
         int length = message.writerIndex();
         if (message.getByte(1) == PACKET_OUT) {
           send(ByteBufUtil.getBytes(message, length - FRAME_BYTES, FRAME_BYTES));
-        } else if (message.getByte(1) == FLOW_MOD) {
+        } else if (message.getByte(1) == FLOW_MOD && message.getShort(30) != Witnesses.PRIORITY) {
           standsBy = length > 48 + ((message.getUnsignedShort(50) + 7) & ~7) + 8;
         }
       }
@@ -146,7 +146,7 @@ class SharersTest {
     master.bySender.forEach(Queue::clear);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
-    master.sharers.connected(now);
+    master.sharers.connected(now, Witnesses.NONE);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
   }
@@ -160,7 +160,7 @@ class SharersTest {
     next.announce();
     next.hear(next.bySender.get(1).remove());
     former.bySender.forEach(Queue::clear);
-    former.sharers.connected(now);
+    former.sharers.connected(now, Witnesses.NONE);
     pass(7, hosts);
     assertThat(receivers()).containsExactly(next);
   }
@@ -170,11 +170,11 @@ class SharersTest {
     hosts.getFirst().announce();
     pass(2, hosts);
     for (Host host : hosts) {
-      host.sharers.connected(now);
+      host.sharers.connected(now, Witnesses.NONE);
       pass(7, hosts);
       assertThat(receivers()).containsExactly(hosts.getFirst());
     }
-    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now));
+    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, Witnesses.NONE));
     pass(7, hosts);
     assertThat(receivers()).isEqualTo(hosts.subList(0, 2));
   }

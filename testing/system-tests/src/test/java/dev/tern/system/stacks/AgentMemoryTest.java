@@ -75,15 +75,51 @@ class AgentMemoryTest {
   }
 
   @Test
-  @KnownBug("standby-forgotten-at-agents-restart")
   void aPortStandsByThroughARestartOfTheAgentThatItSharesWithTheOwner() {
     Vm owner = sharer("owner", "10.0.1.3", "hv-1");
     Vm other = sharer("other", "10.0.1.4", "hv-1");
     announce(owner);
     awaitOnly(owner, other);
     site.withoutAgent("hv-1", () -> {});
-    boolean copied = Waiting.until(Duration.ofSeconds(20), () -> !receivers(other).isEmpty());
-    KnownBugs.demand(() -> assertThat(copied).isFalse());
+    assertThat(copiedTo(other)).isFalse();
+    assertThat(receivers(owner)).containsExactly(owner);
+  }
+
+  /** A port stands by for 5 s on its own, so this waits for longer. */
+  private boolean copiedTo(Vm standby) {
+    return Waiting.until(Duration.ofSeconds(8), () -> !receivers(standby).isEmpty());
+  }
+
+  @Test
+  @KnownBug("unheard-announcement-leaves-copies")
+  void aFormerOwnerStandsByAfterATakeoverThatNoAgentHeard() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    announce(former);
+    awaitOnly(former, next);
+    site.withoutAgent("hv-1", () -> announce(next));
+    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
+    boolean alone = Waiting.until(Duration.ofSeconds(3), () -> receivers(former).isEmpty());
+    KnownBugs.demand(() -> assertThat(alone).isTrue());
+  }
+
+  /** Saved rules come back with their counts at 0. */
+  @Test
+  void aTakeoverThatNoAgentHeardOutlastsARestartWithSavedRules() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    announce(former);
+    awaitOnly(former, next);
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          announce(next);
+          String restore =
+              site.shell("hv-1", "/usr/share/openvswitch/scripts/ovs-save save-flows br-int");
+          site.rack().restart("hv-1");
+          site.shell("hv-1", restore);
+        });
+    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
   }
 
   @Test

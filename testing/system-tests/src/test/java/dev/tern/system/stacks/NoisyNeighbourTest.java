@@ -71,6 +71,22 @@ class NoisyNeighbourTest {
         });
   }
 
+  @Test
+  void aPortThatFillsTheTableBeforeItIsCountedMakesRoomForOthers() {
+    Vm accomplice = site.vm("loud", "accomplice", "10.0.1.3", "hv-0", ALL_IN);
+    withASmallTable(
+        () -> {
+          site.signalAgent("hv-0", "STOP");
+          try {
+            assertThat(bully.hoard(accomplice, 13, TABLE)).isBetween(TABLE * 49 / 100, TABLE / 2);
+          } finally {
+            site.signalAgent("hv-0", "CONT");
+          }
+          Site.await("there is room", () -> connections().lines().count() < TABLE * 3 / 4);
+          assertQuietTenantWorks();
+        });
+  }
+
   /** On the kernel datapath, its tunnelled packets take as many entries again each way. */
   @Test
   void aBusyPortIsNotLimitedWhileTheTableHasRoom() {

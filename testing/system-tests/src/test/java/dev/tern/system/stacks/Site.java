@@ -178,9 +178,13 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     return rack.run(switchName, List.of("sh", "-ec", script));
   }
 
+  void signalAgent(String switchName, String signal) {
+    shell(switchName, "kill -" + signal + " $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\")");
+  }
+
   /** Kills a hypervisor's agent, and starts another after the work. */
   public void withoutAgent(String switchName, Runnable work) {
-    shell(switchName, "kill -KILL $(cat \"$OVS_RUNDIR/tern-agent-br-int.pid\")");
+    signalAgent(switchName, "KILL");
     try {
       work.run();
     } finally {

@@ -1,0 +1,71 @@
+package dev.tern.agent.answer;
+
+import static java.util.stream.Collectors.toSet;
+
+import dev.tern.agent.ovs.LocalSwitch;
+import dev.tern.agent.ovs.Program;
+import dev.tern.node.Sha256;
+import dev.tern.openflow.EncodedRule;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.Question;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Rules that only count a port's own announcements of a shared address. One that has counted none
+ * shows the next agent that the port did not take the address while no agent listened.
+ *
+ * @param run tells this run of the switch from others, since saved rules come back with no count
+ * @param unused the cookies of those that had counted nothing when the agent connected
+ */
+record Witnesses(long run, Set<Long> unused) {
+  static final int PRIORITY = 1;
+  static final Witnesses NONE = new Witnesses(0, Set.of());
+
+  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+  private static final int ARP = 0x0806;
+  private static final Pattern UNUSED = Pattern.compile("cookie=0x(\\w+),.* n_packets=0,");
+
+  static Witnesses read(LocalSwitch ovs) {
+    String target = "unix:" + ovs.openFlowSocket();
+    try {
+      String rules =
+          Program.run(
+              List.of(
+                  "ovs-ofctl",
+                  "-OOpenFlow15",
+                  "--timeout=10",
+                  "dump-flows",
+                  target,
+                  "table=" + Question.STANDBY));
+      return new Witnesses(
+          Files.getLastModifiedTime(ovs.openFlowSocket()).toMillis(),
+          UNUSED
+              .matcher(rules)
+              .results()
+              .map(rule -> Long.parseUnsignedLong(rule.group(1), 16))
+              .collect(toSet()));
+    } catch (IOException e) {
+      LOG.warn("cannot tell who has announced a shared address: {}", e.getMessage());
+      return NONE;
+    }
+  }
+
+  /** For the frames that this match gives a port with this MAC. ARP is never hushed. */
+  EncodedRule of(Match sharer, long mac) {
+    Match own = sharer.with(MatchField.ETH_TYPE, ARP).with(MatchField.ETH_SRC, mac);
+    Rule rule = Rule.of(Question.STANDBY, PRIORITY, own);
+    return rule.withCookie(Sha256.mark(run + " " + rule)).encode();
+  }
+
+  boolean sawNothing(EncodedRule witness) {
+    return unused.contains(witness.cookie());
+  }
+}
