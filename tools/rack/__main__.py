@@ -13,6 +13,7 @@ import contextlib
 import json
 import os
 import signal
+import socket
 import sys
 import tempfile
 import traceback
@@ -32,7 +33,7 @@ class Rack:
         self._underlay = Host()
         self._underlay.ip("link add lan up type bridge")
         self._hypervisors, self._machines, self._taps, self._ends = {}, {}, {}, []
-        self._floods, self._flowing, self._pingers = {}, {}, {}
+        self._floods, self._flowing, self._pingers, self._watchers = {}, {}, {}, []
         self._interrupts = threads.named("ksoftirqd", "/proc") if kernel else []
         for number in range(count):
             name = f"hv-{number}"
@@ -86,6 +87,12 @@ class Rack:
 
     def signal_switch(self, hypervisor, name):
         self._hypervisors[hypervisor].daemons["ovs-vswitchd"].send_signal(getattr(signal, name))
+
+    def watch(self, hypervisor, device):
+        """Listens to a device from now on, as tcpdump does."""
+        with self._hypervisors[hypervisor].entered():
+            self._watchers.append(socket.socket(socket.AF_PACKET, socket.SOCK_RAW))
+        self._watchers[-1].bind((device, 3))
 
     def connection_table(self, hypervisor):
         return self._hypervisors[hypervisor].connection_table()

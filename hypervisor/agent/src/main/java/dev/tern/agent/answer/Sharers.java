@@ -30,9 +30,9 @@ import org.jspecify.annotations.Nullable;
  * its port. A port stands by only while it hears one.
  *
  * <p>A repeated claim may be stale, so in doubt a port gets the packets. An owner does not yield to
- * a claim whose announcement it should have heard and did not, as after a partition. Nor does a
- * port stand by if its agent and the owner's may have been away together, unless the {@link
- * Witnesses} show that it has announced nothing.
+ * a claim whose announcement it did not hear, as after a partition or a restart. Nor does a port
+ * stand by if its agent and the owner's may have been away together, unless the {@link Witnesses}
+ * show that it has announced nothing.
  *
  * <p>Both messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it.
@@ -138,7 +138,6 @@ final class Sharers {
   private final Map<Sharer, Standing> standings = new HashMap<>();
   private Witnesses witnesses = Witnesses.NONE;
   private boolean adopting;
-  private long connectedAt;
   private long checkedAt;
 
   /** The clock only orders the claim of a port that has heard none. */
@@ -154,7 +153,6 @@ final class Sharers {
   void connected(long now, Witnesses found) {
     witnesses = found;
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
-    connectedAt = now;
     adopting = true;
   }
 
@@ -218,7 +216,7 @@ final class Sharers {
             frame.getUnsignedShort(Headers.ARP_SENDER_MAC),
             sender);
     Standing after;
-    if (before == null || (own && claim.stamp > before.claim.stamp)) {
+    if (before == null || (own && outlasts(claim, before.claim, check))) {
       after = new Standing(claim, own ? Role.OWNER : Role.STANDBY, now);
     } else if (own) {
       after = before.owns() ? before.as(Role.OWNER, now) : before;
@@ -231,13 +229,17 @@ final class Sharers {
     }
   }
 
+  /** Two owners have one stamp, so a migrated one may first have heard its rival's claim. */
+  private static boolean outlasts(Claim own, Claim believed, boolean check) {
+    return own.stamp > believed.stamp
+        || (check && own.stamp == believed.stamp && own.mac != believed.mac);
+  }
+
   /** An owner that stays takes the rival's stamp, so that it will not yield to it later either. */
-  private Standing contested(Standing owner, Claim rival, long now) {
+  private static Standing contested(Standing owner, Claim rival, long now) {
     boolean later = rival.stamp > owner.claim.stamp;
     boolean crossed = now - owner.crossingUntil < 0 && rival.beats(owner.claim);
-    boolean missed =
-        later && rival.absences == 0 && owner.wasAway && now - connectedAt < STANDBY_MILLIS;
-    if (crossed || missed) {
+    if (crossed) {
       return new Standing(rival, Role.STANDBY, now);
     }
     return later

@@ -8,6 +8,7 @@ import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.openflow.SwitchPort;
 import dev.tern.universal.Seat;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -28,7 +29,10 @@ import org.slf4j.LoggerFactory;
 final class Reopener {
   private static final Logger LOG = LoggerFactory.getLogger(Reopener.class);
 
-  /** The switch hears a device through one of these. The fifth column is the device's index. */
+  /**
+   * The switch hears a device through one of these. The fifth column is the device's index, and the
+   * ninth the socket's inode.
+   */
   private static final Path PACKET_SOCKETS = Path.of("/proc/net/packet");
 
   private final LocalSwitch ovs;
@@ -74,10 +78,15 @@ final class Reopener {
   }
 
   /** The kernel unbinds a device's sockets when it leaves, so this needs no memory of the past. */
-  private static boolean heard(int ifindex) {
+  private boolean heard(int ifindex) {
     try (Stream<String> sockets = Files.lines(PACKET_SOCKETS)) {
-      return sockets.anyMatch(line -> line.split(" +", -1)[4].equals(Integer.toString(ifindex)));
-    } catch (IOException e) {
+      // Others may listen too, such as tcpdump. They count only if the switch cannot be seen.
+      Set<String> own = ovs.openFiles();
+      return sockets
+          .map(line -> line.split(" +", -1))
+          .filter(socket -> socket[4].equals(Integer.toString(ifindex)))
+          .anyMatch(socket -> own.isEmpty() || own.contains("socket:[" + socket[8] + "]"));
+    } catch (IOException | UncheckedIOException e) {
       LOG.warn("cannot tell which devices the switch hears: {}", e.toString());
       return true;
     }

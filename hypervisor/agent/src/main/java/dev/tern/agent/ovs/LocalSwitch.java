@@ -11,7 +11,10 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -66,6 +69,31 @@ public record LocalSwitch(Path folder, String bridge) {
   private static boolean isControlSocket(Path file) {
     String name = file.getFileName().toString();
     return name.startsWith("ovs-vswitchd.") && name.endsWith(".ctl");
+  }
+
+  /** What {@code ovs-vswitchd} has open, as /proc names it. Empty if it runs in a container. */
+  public Set<String> openFiles() throws IOException {
+    Set<String> names = new HashSet<>();
+    try (DirectoryStream<Path> sockets =
+        Files.newDirectoryStream(folder, LocalSwitch::isControlSocket)) {
+      for (Path socket : sockets) {
+        Path process = Path.of("/proc", socket.getFileName().toString().split("\\.", -1)[1]);
+        if (target(process.resolve("exe")).contains("ovs-vswitchd")) {
+          try (Stream<Path> files = Files.list(process.resolve("fd"))) {
+            files.map(LocalSwitch::target).forEach(names::add);
+          }
+        }
+      }
+    }
+    return names;
+  }
+
+  private static String target(Path link) {
+    try {
+      return Files.readSymbolicLink(link).toString();
+    } catch (IOException _) {
+      return "";
+    }
   }
 
   /**

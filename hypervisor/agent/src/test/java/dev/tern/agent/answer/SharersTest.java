@@ -29,7 +29,7 @@ class SharersTest {
 
   private final class Host {
     final int number;
-    final Sharers sharers;
+    Sharers sharers;
     final Outbox out = new Outbox(Unpooled.buffer());
     final List<Queue<byte[]>> bySender =
         List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
@@ -152,7 +152,27 @@ class SharersTest {
   }
 
   @Test
-  void anOwnerYieldsToAnAnnouncementThatCameWhileOnlyItsAgentWasAway() {
+  void anOwnerThatHasARivalKeepsTheAddressWhereItMigratesTo() {
+    Host master = hosts.getFirst();
+    Host backup = hosts.get(1);
+    master.announce();
+    pass(2, hosts);
+    backup.announce();
+    backup.hear(backup.bySender.get(1).remove());
+    master.bySender.forEach(Queue::clear);
+    pass(3, hosts);
+    Sharers source = master.sharers;
+    master.sharers = new Sharers(() -> now);
+    pass(1, List.of(backup));
+    source.tick(now, master.out);
+    master.obey();
+    pass(7, hosts);
+    assertThat(receivers()).contains(master);
+  }
+
+  /** The other guest may have stepped back in silence, as keepalived does. */
+  @Test
+  void anOwnerKeepsItsPacketsAfterAnAnnouncementThatCameWhileItsSwitchWasAway() {
     Host former = hosts.getFirst();
     Host next = hosts.get(1);
     former.announce();
@@ -162,7 +182,7 @@ class SharersTest {
     former.bySender.forEach(Queue::clear);
     former.sharers.connected(now, Witnesses.NONE);
     pass(7, hosts);
-    assertThat(receivers()).containsExactly(next);
+    assertThat(receivers()).containsExactly(former, next);
   }
 
   @Test

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What an agent has learned outlasts restarts, and ends with what it describes. */
 @RealStacks
@@ -91,7 +93,7 @@ class AgentMemoryTest {
   }
 
   @Test
-  @KnownBug("unheard-announcement-leaves-copies")
+  @KnownBug("unheard-announcement-is-not-followed")
   void aFormerOwnerStandsByAfterATakeoverThatNoAgentHeard() {
     Vm former = sharer("former", "10.0.1.3", "hv-1");
     Vm next = sharer("next", "10.0.1.4", "hv-1");
@@ -101,6 +103,22 @@ class AgentMemoryTest {
     Site.await("it gets the packets", () -> !receivers(next).isEmpty());
     boolean alone = Waiting.until(Duration.ofSeconds(3), () -> receivers(former).isEmpty());
     KnownBugs.demand(() -> assertThat(alone).isTrue());
+  }
+
+  @Test
+  @KnownBug(value = "unheard-announcement-is-not-followed", sometimes = true)
+  void aPortGetsAnAddressThatItAnnouncedWhileItsSwitchHadNoRules() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-2");
+    announce(former);
+    awaitOnly(former, next);
+    site.killControllers();
+    site.rack().restart("hv-2");
+    announce(next);
+    site.startControllers();
+    awaitAnswer(next, client.port().ip());
+    boolean gets = Waiting.until(Duration.ofSeconds(3), () -> !receivers(next).isEmpty());
+    KnownBugs.demand(() -> assertThat(gets).isTrue());
   }
 
   /** Saved rules come back with their counts at 0. */
@@ -135,8 +153,9 @@ class AgentMemoryTest {
     awaitOnly(second, first);
   }
 
-  @Test
-  void aGuestThatRebootsWhileTheAgentIsAwayWorksAgain() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGuestThatRebootsWhileTheAgentIsAwayWorksAgain(boolean watched) {
     Vm vm = site.vm("red", "vm", "10.0.1.3", "hv-1", ALL_IN, ALL_OUT);
     site.withoutAgent(
         "hv-1",
@@ -146,6 +165,9 @@ class AgentMemoryTest {
           vm.setUp();
           site.shell(
               "hv-1", "ovs-vsctl wait-until interface %s admin_state=up".formatted(vm.device()));
+          if (watched) {
+            site.rack().call("watch", "hv-1", vm.device());
+          }
         });
     awaitAnswer(vm, client.port().ip());
   }

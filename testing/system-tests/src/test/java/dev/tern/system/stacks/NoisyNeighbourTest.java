@@ -4,6 +4,8 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -139,15 +142,26 @@ class NoisyNeighbourTest {
 
   @Test
   void aFloodOfNewFlowsStopsNoOtherTenant() {
-    List<byte[]> frames =
-        IntStream.range(0, 10_000)
-            .mapToObj(i -> new End(GATEWAY_MAC, "10.0.2." + i % 256, i + 1))
-            .map(to -> new Datagram(Kind.UDP, bully.port().end(9), to, 2 + to.port() / 256).bytes())
-            .toList();
-    assertQuietTenantOutlasts(frames);
+    assertQuietTenantOutlasts(newFlows());
   }
 
-  /** The kernel queues every port's cache misses together, so there only cached flows are safe. */
+  private List<byte[]> newFlows() {
+    return IntStream.range(0, 10_000)
+        .mapToObj(i -> new End(GATEWAY_MAC, "10.0.2." + i % 256, i + 1))
+        .map(to -> new Datagram(Kind.UDP, bully.port().end(9), to, 2 + to.port() / 256).bytes())
+        .toList();
+  }
+
+  /** The kernel queues every port's cache misses together. */
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug(value = "flood-stops-other-tenants-new-flows", sometimes = true)
+  void onTheKernelAFloodStopsNoOtherTenantsNewFlows() {
+    bully.floodDuring(
+        newFlows(), () -> KnownBugs.demand(this::assertQuietTenantWorksWithNothingCached));
+  }
+
+  /** On the kernel datapath only cached flows are safe. */
   private void assertQuietTenantOutlasts(List<byte[]> frames) {
     Connection cached = client.connect("tcp", server, 22);
     assertThat(cached.ways()).allMatch(way -> way.carries(100));

@@ -273,6 +273,50 @@ class PluggingTest {
     assertGetsNothing(vm);
   }
 
+  /** A host's crash leaves its rows, and the agent's files go. */
+  @Test
+  void afterACrashOfTheHostATapsNextUserGetsNothingOfItsLast() {
+    Port twin = open("other", "twin", "10.0.1.3").bind("hv-1");
+    Vm vm = runningUnderLibvirt();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          site.rack().call("stop", "hv-1");
+          vm.crash();
+          site.shell("hv-1", "rm \"$OVS_RUNDIR\"/tern-agent-br-int.*");
+          site.rack().restart("hv-1");
+        });
+    vm.startNamesake();
+    site.vm("bank", "later", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    assertThat(vm.mappedAs(database.label())).isFalse();
+    vm.relabel(twin.label());
+    vm.setUp();
+    assertApart(vm, app);
+    twin.awaitUp();
+    assertApart(vm, app);
+    database.awaitDown();
+  }
+
+  /** Nobody is left to strike the old entry out. */
+  @Test
+  @KnownBug("namesake-gets-old-labels-traffic")
+  void withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast() {
+    Vm vm = runningUnderLibvirt();
+    site.killControllers();
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          int number =
+              Integer.parseInt(vm.onHypervisor("ovs-vsctl get interface %s ofport").strip());
+          vm.unplug();
+          vm.crash();
+          vm.startNamesake();
+          vm.plugWith(labelled("another"), at(number));
+          vm.setUp();
+          KnownBugs.demand(() -> assertApart(vm, app));
+        });
+  }
+
   /** libvirt gives a tap its guest's MAC, but for the first byte. */
   private String ownTap() {
     return "ip link set %s address fe" + database.mac().substring(2);

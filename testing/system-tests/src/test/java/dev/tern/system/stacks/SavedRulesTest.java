@@ -61,6 +61,13 @@ class SavedRulesTest {
     return vm.overheard().stream().filter(Frames::isIp).count();
   }
 
+  private static void awaitMap() {
+    Site.await(
+        "the new agent has written the map",
+        () -> site.shell("hv-1", "ovs-ofctl dump-flows br-int table=242").contains("table=242"));
+    site.forgetCachedVerdicts();
+  }
+
   private void assertGuestsWaitForAController() {
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
     assertThat(reached(server)).isZero();
@@ -99,9 +106,7 @@ class SavedRulesTest {
     restart();
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
     site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));
-    Site.await(
-        "the new agent has written the map",
-        () -> site.shell("hv-1", "ovs-ofctl dump-flows br-int table=242").contains("table=242"));
+    awaitMap();
     assertThat(reached(server)).isZero();
     assertGuestsWaitForAController();
   }
@@ -138,6 +143,20 @@ class SavedRulesTest {
         });
     near.connect("tcp", bystander, 22);
     assertThat(reached(stranger)).isZero();
+  }
+
+  @Test
+  @KnownBug("saved-flows-go-back")
+  void aRevocationThatNoAgentSawIsNotUndone() {
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          revoke();
+          restart();
+          site.shell("hv-1", "ovs-ofctl del-flows br-int table=242");
+        });
+    awaitMap();
+    KnownBugs.demand(() -> assertThat(reached(server)).isZero());
   }
 
   @Test
