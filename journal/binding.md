@@ -47,7 +47,7 @@ worth a second hash for each port in the apply thread.
 | --- | --- |
 | The kernel's cached verdicts reach a guest that is replaced during `ovs-ctl restart` (1.2 s under emulation) | **Closed.** While the switch is away, the agent watches its devices in `/sys`, and empties the cache if one leaves. Nothing crossed in 4 tries. A restart with no such guest lost none of 1,802 datagrams |
 | A tap is set up under an old row before it is labelled | **Closed for libvirt's MACs,** once the switch has missed the old tap. One random MAC in 32 starts as libvirt's do, so a row is held to its `attached-mac` only after it has had such a tap. Under emulation, with 250 ms between the taps, the switch once deleted and added the port in one step, and 4 to 10 datagrams crossed in each of 4 tries. With 2 s, none did. The story now scales that gap like its other waits |
-| The agent is away during `ovs-ctl restart`, and a number changes hands | Stays. It needs state that a restart forgets and that fails closed. `ovs-save` keeps every rule and group, a port's flags fail open, and a table's action on a miss can be set only in OpenFlow 1.2 |
+| The agent is away during `ovs-ctl restart`, and a number changes hands | [Closed in 0.5.0](bugs/saved-rules-pass-packets.md), by a table's action on a miss |
 | The agent and both controllers are away | Stays. Nobody is left to notice |
 
 ## Finding a blocked tunnel

@@ -1,17 +1,18 @@
-# After an agent restarts, a standby port may also get a shared address's packets
+# After an agent restarted, a standby port also got a shared address's packets
 
-Status: open
+Status: fixed
 
 **Found by** the authors, who listed it as a limit.
 
-**How it showed.** It lasts until the next announcement, which keepalived by default never sends.
+**How it showed.** It lasted until the next announcement, which keepalived by default never sends.
 
-**Cause.** A new agent deleted what the last had learned, since it could not know what it had missed.
+**Cause.** A new agent could not know whether the port had announced the address meanwhile.
 
-**Fix.** Only for agents that are away in turn: a new one adopts those rules, and the repeated claim corrects them. See [the
-claims](late-sharer-gets-owners-packets.md). It stays open where the owner's agent and the port's were away together, as when they are one. Believing
-the old claim there was tried, and [left a new holder dark](failover-while-agent-is-down-stays-dark.md). Only the guests know, and no rule passes
-their answer to an ARP request on to the agent.
+**Fix.** The switch keeps count. A port that stands by has a rule that matches only its own announcements. If that has counted none, in the same
+run of the switch, the next agent lets the port stand by. Believing the old claim with no such proof was tried first, and
+[left a new holder dark](failover-while-agent-is-down-stays-dark.md).
 
-**Test.** `AgentMemoryTest.aSharedAddressStaysWithItsOwnerAsPortsJoinAndAgentsAndSwitchesRestart` has the closed case.
-`aPortStandsByThroughARestartOfTheAgentThatItSharesWithTheOwner` is expected to fail.
+**Test.** `AgentMemoryTest.aPortStandsByThroughARestartOfTheAgentThatItSharesWithTheOwner`, which was an expected failure.
+`aTakeoverThatNoAgentHeardOutlastsARestartWithSavedRules` shows that restored counts prove nothing.
+
+**Cost.** One more rule for each standby port, and one run of `ovs-ofctl` when the agent connects.

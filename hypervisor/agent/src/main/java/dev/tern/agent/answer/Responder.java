@@ -81,9 +81,9 @@ public final class Responder implements Runnable {
 
     void serve(SwitchLink link, LocalSwitch ovs) throws IOException {
       PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
-      link.flush(); // From here on, what the witnesses would count is heard.
-      Witnesses witnesses = Witnesses.read(ovs);
-      sharers.connected(now(), witnesses);
+      link.flush(); // From here on, what the tallies would count is heard.
+      Tallies tallies = Tallies.read(ovs);
+      sharers.connected(now(), tallies);
       long tickedAt = 0;
       while (true) {
         Reply reply = link.receive(busy() ? BUSY_MILLIS : IDLE_MILLIS);

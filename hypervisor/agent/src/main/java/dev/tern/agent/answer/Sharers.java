@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A repeated claim may be stale, so in doubt a port gets the packets. An owner does not yield to
  * a claim whose announcement it did not hear, as after a partition or a restart. Nor does a port
- * stand by if its agent and the owner's may have been away together, unless the {@link Witnesses}
+ * stand by if its agent and the owner's may have been away together, unless the {@link Tallies}
  * show that it has announced nothing.
  *
  * <p>Both messages are ARP frames with no target address, which no guest can send to a slot. Each
@@ -136,7 +136,7 @@ final class Sharers {
 
   private final LongSupplier wallClock;
   private final Map<Sharer, Standing> standings = new HashMap<>();
-  private Witnesses witnesses = Witnesses.NONE;
+  private Tallies tallies = Tallies.NONE;
   private boolean adopting;
   private long checkedAt;
 
@@ -150,8 +150,8 @@ final class Sharers {
   }
 
   /** Nothing could be heard without the switch. */
-  void connected(long now, Witnesses found) {
-    witnesses = found;
+  void connected(long now, Tallies found) {
+    tallies = found;
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
     adopting = true;
   }
@@ -168,13 +168,13 @@ final class Sharers {
     wanted.forEach(out::add);
   }
 
-  private EncodedRule witness(Sharer sharer) {
-    return witnesses.of(sharer.match(), sharer.mac);
+  private EncodedRule tally(Sharer sharer) {
+    return tallies.of(sharer.match(), sharer.mac);
   }
 
   private List<EncodedRule> rules(Sharer sharer, Standing standing) {
     return standing.silent()
-        ? List.of(witness(sharer), sharer.rule(standing))
+        ? List.of(tally(sharer), sharer.rule(standing))
         : List.of(sharer.rule(standing));
   }
 
@@ -187,10 +187,10 @@ final class Sharers {
     long cookie = rule.cookie();
     Role role =
         (cookie & 1) != 0 ? Role.OWNER : rule.actions().isEmpty() ? Role.UNSURE : Role.STANDBY;
-    if (sharer.mac != 0 && rule.priority() != Witnesses.PRIORITY) {
+    if (sharer.mac != 0 && rule.priority() != Tallies.PRIORITY) {
       var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
       var found = new Standing(claim, role, now);
-      boolean silent = !found.owns() && witnesses.sawNothing(witness(sharer));
+      boolean silent = !found.owns() && tallies.sawNothing(tally(sharer));
       standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now));
     }
   }
@@ -271,7 +271,7 @@ final class Sharers {
   private void put(Sharer sharer, Standing standing, Outbox out) {
     Standing before = standings.put(sharer, standing);
     if (before != null && before.silent() && !standing.silent()) {
-      out.remove(witness(sharer));
+      out.remove(tally(sharer));
     }
     List<EncodedRule> there = before == null ? List.of() : rules(sharer, before);
     rules(sharer, standing).stream().filter(rule -> !there.contains(rule)).forEach(out::add);

@@ -113,7 +113,7 @@ public final class Binder implements Runnable {
   private void serve(SwitchView view) throws IOException {
     LOG.info("serving {}", ovs.bridge());
     var reopener = new Reopener(ovs);
-    var gate = new Gate(ovs);
+    var latch = new Latch(ovs);
     boolean caughtUp = false;
     while (true) {
       boolean news = view.awaitNews();
@@ -126,7 +126,7 @@ public final class Binder implements Runnable {
         if (news && view.called() && !caughtUp && !behind) {
           view.readAgain(); // Either the reading is stale, or the other thread has yet to notice.
         } else if (news) {
-          look(view, reading, reopener, gate, behind);
+          look(view, reading, reopener, latch, behind);
           noFlooding.flag(view.takeNewcomers());
         }
       }
@@ -154,7 +154,7 @@ public final class Binder implements Runnable {
       SwitchView view,
       Database.@Nullable Reading reading,
       Reopener reopener,
-      Gate gate,
+      Latch latch,
       boolean behind)
       throws IOException {
     called = view.called();
@@ -162,7 +162,7 @@ public final class Binder implements Runnable {
     if (!view.called()) {
       view.write(Set.of()); // An older release's controllers take any rule here for a stray one.
       if (savedRulesAreHarmless(view.ports())) {
-        gate.open();
+        latch.open();
       }
       return;
     }
@@ -179,13 +179,13 @@ public final class Binder implements Runnable {
     Set<EncodedRule> rules = new HashSet<>(standing);
     entries.forEach(entry -> rules.addAll(entry.rules()));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
-    if (!gate.tried() && view.hasAny(Gate.RULES)) {
-      view.readAgain(); // A shut gate goes in one bundle with the map that it has held back.
-    } else if (!gate.tried()) {
+    if (!latch.tried() && view.hasAny(Latch.RULES)) {
+      view.readAgain(); // A shut latch goes in one bundle with the map that it has held back.
+    } else if (!latch.tried()) {
       view.write(rules);
-      gate.open();
+      latch.open();
     }
-    rules.addAll(gate.rules());
+    rules.addAll(latch.rules());
     view.write(rules);
     remember(entries);
     notes.keep(mapper.memory());

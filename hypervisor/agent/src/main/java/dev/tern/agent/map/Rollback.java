@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The thread that notices when a restarted switch gets back older rules than it had, as from {@code
  * ovs-ctl restart}. Those may allow what has been revoked, so no interface is mapped meanwhile.
- * Until it is known whether they are older, the {@link Gate} keeps them from passing anything.
+ * Until it is known whether they are older, the {@link Latch} keeps them from passing anything.
  */
 public final class Rollback implements Runnable {
   private static final String TOPIC = "rollback";
@@ -73,7 +73,7 @@ public final class Rollback implements Runnable {
   private final Complaints complaints;
   private final Bequest bequest;
   private volatile @Nullable Version newest;
-  private volatile long changedAt = System.nanoTime();
+  private volatile long changedAt;
   private boolean caughtUp;
   private volatile boolean behind;
 
@@ -87,9 +87,7 @@ public final class Rollback implements Runnable {
             .map(Version::parse)
             .findAny()
             .orElse(null);
-    if (newest == null) {
-      changedAt -= SAVED_NANOS;
-    }
+    this.changedAt = System.nanoTime() - (newest == null ? SAVED_NANOS : 0);
   }
 
   /** Any thread may ask. The complaints change whenever this has. */

@@ -44,7 +44,7 @@ final class SwitchView {
 
   /** Table 0 is read last, so entries that a takeover brings are never seen without its rules. */
   private static final List<Integer> TABLES =
-      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, Gate.EMPTY, Gate.BEYOND, 0);
+      List.of(InterfaceMap.FROM, InterfaceMap.TO, InterfaceMap.PULSE, Latch.EMPTY, Latch.BEYOND, 0);
 
   private final SwitchLink link;
   private final LongSupplier tickets;

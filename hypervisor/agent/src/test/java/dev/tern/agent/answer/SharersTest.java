@@ -69,7 +69,7 @@ class SharersTest {
         int length = message.writerIndex();
         if (message.getByte(1) == PACKET_OUT) {
           send(ByteBufUtil.getBytes(message, length - FRAME_BYTES, FRAME_BYTES));
-        } else if (message.getByte(1) == FLOW_MOD && message.getShort(30) != Witnesses.PRIORITY) {
+        } else if (message.getByte(1) == FLOW_MOD && message.getShort(30) != Tallies.PRIORITY) {
           standsBy = length > 48 + ((message.getUnsignedShort(50) + 7) & ~7) + 8;
         }
       }
@@ -146,7 +146,7 @@ class SharersTest {
     master.bySender.forEach(Queue::clear);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
-    master.sharers.connected(now, Witnesses.NONE);
+    master.sharers.connected(now, Tallies.NONE);
     pass(7, hosts);
     assertThat(receivers()).contains(master);
   }
@@ -180,7 +180,7 @@ class SharersTest {
     next.announce();
     next.hear(next.bySender.get(1).remove());
     former.bySender.forEach(Queue::clear);
-    former.sharers.connected(now, Witnesses.NONE);
+    former.sharers.connected(now, Tallies.NONE);
     pass(7, hosts);
     assertThat(receivers()).containsExactly(former, next);
   }
@@ -190,11 +190,11 @@ class SharersTest {
     hosts.getFirst().announce();
     pass(2, hosts);
     for (Host host : hosts) {
-      host.sharers.connected(now, Witnesses.NONE);
+      host.sharers.connected(now, Tallies.NONE);
       pass(7, hosts);
       assertThat(receivers()).containsExactly(hosts.getFirst());
     }
-    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, Witnesses.NONE));
+    hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, Tallies.NONE));
     pass(7, hosts);
     assertThat(receivers()).isEqualTo(hosts.subList(0, 2));
   }

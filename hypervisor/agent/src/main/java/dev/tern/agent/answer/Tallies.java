@@ -25,15 +25,15 @@ import org.slf4j.LoggerFactory;
  * @param run tells this run of the switch from others, since saved rules come back with no count
  * @param unused the cookies of those that had counted nothing when the agent connected
  */
-record Witnesses(long run, Set<Long> unused) {
+record Tallies(long run, Set<Long> unused) {
   static final int PRIORITY = 1;
-  static final Witnesses NONE = new Witnesses(0, Set.of());
+  static final Tallies NONE = new Tallies(0, Set.of());
 
-  private static final Logger LOG = LoggerFactory.getLogger(Witnesses.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Tallies.class);
   private static final int ARP = 0x0806;
   private static final Pattern UNUSED = Pattern.compile("cookie=0x(\\w+),.* n_packets=0,");
 
-  static Witnesses read(LocalSwitch ovs) {
+  static Tallies read(LocalSwitch ovs) {
     String target = "unix:" + ovs.openFlowSocket();
     try {
       String rules =
@@ -45,7 +45,7 @@ record Witnesses(long run, Set<Long> unused) {
                   "dump-flows",
                   target,
                   "table=" + Question.STANDBY));
-      return new Witnesses(
+      return new Tallies(
           Files.getLastModifiedTime(ovs.openFlowSocket()).toMillis(),
           UNUSED
               .matcher(rules)
@@ -65,7 +65,7 @@ record Witnesses(long run, Set<Long> unused) {
     return rule.withCookie(Sha256.mark(run + " " + rule)).encode();
   }
 
-  boolean sawNothing(EncodedRule witness) {
-    return unused.contains(witness.cookie());
+  boolean sawNothing(EncodedRule tally) {
+    return unused.contains(tally.cookie());
   }
 }

@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * <p>Each packet loses its input port, and gets it back only beyond an empty table. A miss there
  * leads on by a setting that the switch forgets when it restarts, and that nothing saves.
  */
-final class Gate {
+final class Latch {
   static final int EMPTY = 248;
   static final int BEYOND = EMPTY + 1;
 
@@ -50,7 +50,7 @@ final class Gate {
                   Action.set(XREG7, 0))
               .encode());
 
-  private static final Logger LOG = LoggerFactory.getLogger(Gate.class);
+  private static final Logger LOG = LoggerFactory.getLogger(Latch.class);
 
   /** OpenFlow 1.2 is the last that has the setting. */
   private static final int VERSION = 3;
@@ -64,8 +64,8 @@ final class Gate {
   private boolean tried;
   private boolean open;
 
-  /** It is good for one connection to the switch, and takes the gate to be shut. */
-  Gate(LocalSwitch ovs) {
+  /** It is good for one connection to the switch, and takes the latch to be shut. */
+  Latch(LocalSwitch ovs) {
     this.ovs = ovs;
   }
 
