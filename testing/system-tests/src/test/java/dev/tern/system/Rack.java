@@ -80,7 +80,7 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
     var words = new ArrayList<String>();
     if (KERNEL) {
       words.add(Cli.ROOT.resolve("tools/guest").toString());
-      words.addAll(List.of("--share", System.getProperty("user.home") + "/.m2"));
+      words.addAll(List.of("--read", System.getProperty("user.home") + "/.m2"));
       IntStream.range(firstPort, firstPort + SWITCHES.size())
           .forEach(port -> words.addAll(List.of("--forward", "" + port)));
     }
