@@ -7,8 +7,8 @@ Status: open
 **How it showed.** A live migration lost a ping now and then, when the destination's tap was made. The migration tests had been changed to make it
 before they counted.
 
-**Cause.** Any change of a link makes Open vSwitch 3.1 empty its routes and read them again (`route_table_reset`), and a tunnel has no route
-meanwhile. While 60 devices came and went, 34 of about 14,000 datagrams were lost, at the sender's host and at the receiver's alike.
+**Cause.** Any change of a link makes Open vSwitch 3.1 empty its routes and read them again (`name_table_change` and `route_table_reset` in
+`lib/route-table.c`; 3.7 still empties them first), and a tunnel has no route meanwhile. While 60 devices came and went, 34 of about 14,000 datagrams were lost, at the sender's host and at the receiver's alike.
 
 **Fix.** None in Tern. An added route alone does not help. With `--disable-system-route` as well, the same two runs lost nothing, so the manual now
 gives that setting. It is an option of the daemon, which the agent cannot set. `GuestsTest` runs with it, and again makes the tap in the manual's

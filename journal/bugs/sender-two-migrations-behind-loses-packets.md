@@ -8,7 +8,9 @@ Status: open
 
 **Cause.** A port has one `migrated_from`, and the second migration's end replaces it.
 
-**Fix.** No attempt yet. It needs a list of former switches, or a wait before the second migration ends.
+**Fix.** None. It cannot happen in the manual's order: step 1 of the second migration is not installed until the sender has caught up, which the
+test checks. For an operator who goes on without that wait, it needs a list of former switches in the port, and so a new stored field. Refusing the second
+end instead would turn away programs that migrate twice within a second.
 
 **Test.** `GuestsTest.aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing`, which is expected to fail. It looks at the first source's rules, and
 counts no packets.

@@ -1,5 +1,7 @@
 package dev.tern.input;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tern.config.Caller;
 import dev.tern.config.Catalog;
 import dev.tern.config.Change;
@@ -8,6 +10,7 @@ import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
 import dev.tern.config.Operation;
 import dev.tern.config.OperationParser;
+import dev.tern.confirm.InstallStatus;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -34,13 +38,20 @@ import tools.jackson.databind.node.ObjectNode;
 final class FinishedMigrations implements Consumer<Group> {
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** A switch that is this late is not waited for. The one that the port left may well be dead. */
+  /**
+   * After this, late switches are not waited for if the one that the port left is out of reach. It
+   * may well be switched off. While it runs, it relays for as long as any sender needs that.
+   */
   private static final long PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final int MOST_AT_ONCE = 100;
 
   /** A port as it was after a group. */
-  private record Moved(Port port, long group, long since) {}
+  private record Moved(Port port, long group, long since) {
+    boolean overdue() {
+      return System.nanoTime() - since >= PATIENCE_NANOS;
+    }
+  }
 
   private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
 
@@ -92,11 +103,26 @@ final class FinishedMigrations implements Consumer<Group> {
       underWay =
           deputy.ifOnDuty(
               () ->
-                  CompletableFuture.allOf(
-                      some.stream()
-                          .map(moved -> review(moved, configuration, waits, changes))
-                          .toArray(CompletableFuture[]::new)));
+                  lostSwitches(some, waits)
+                      .thenCompose(
+                          lost ->
+                              CompletableFuture.allOf(
+                                  some.stream()
+                                      .map(
+                                          moved ->
+                                              review(moved, lost, configuration, waits, changes))
+                                      .toArray(CompletableFuture[]::new))));
     }
+  }
+
+  private static CompletableFuture<IntPredicate> lostSwitches(
+      List<Moved> some, InstallWaits waits) {
+    if (some.stream().noneMatch(Moved::overdue)) {
+      return CompletableFuture.completedFuture(_ -> false);
+    }
+    var status = new CompletableFuture<InstallStatus>();
+    waits.installs().status(status::complete);
+    return status.thenApply(now -> now.sound().negate());
   }
 
   private List<Moved> nextInTurn() {
@@ -111,11 +137,17 @@ final class FinishedMigrations implements Consumer<Group> {
   }
 
   private CompletableFuture<?> review(
-      Moved moved, Configuration configuration, InstallWaits waits, OwnChanges changes) {
-    if (!installed.contains(moved) && System.nanoTime() - moved.since < PATIENCE_NANOS) {
+      Moved moved,
+      IntPredicate lost,
+      Configuration configuration,
+      InstallWaits waits,
+      OwnChanges changes) {
+    if (!installed.contains(moved)) {
+      boolean hopeless =
+          moved.overdue() && lost.test(requireNonNull(moved.port.migratedFrom()).switchKey());
       return waits
           .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
-          .thenApply(everywhere -> everywhere && installed.add(moved));
+          .thenApply(everywhere -> (everywhere || hopeless) && installed.add(moved));
     }
     String task =
         "the end of the migration of port " + moved.port.name() + " (" + moved.port.key() + ")";

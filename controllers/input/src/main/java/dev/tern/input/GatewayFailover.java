@@ -12,7 +12,9 @@ import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.node.Json;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +37,7 @@ final class GatewayFailover {
   private final Installs installs;
   private final Deputy deputy;
   private final OwnChanges changes;
-  private final GatewayHealth health = new GatewayHealth();
+  private final Map<String, GatewayHealth> healthByUplink = new HashMap<>();
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
 
   GatewayFailover(Configuration configuration, Installs installs, Deputy deputy) {
@@ -53,22 +55,25 @@ final class GatewayFailover {
   }
 
   private CompletableFuture<Void> review(List<ExternalNetwork> networks) {
+    healthByUplink
+        .keySet()
+        .retainAll(networks.stream().map(ExternalNetwork::label).collect(Collectors.toSet()));
     if (networks.isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
-    Set<Integer> gateways =
-        networks.stream().flatMap(each -> each.switches().stream()).collect(Collectors.toSet());
     var status = new CompletableFuture<InstallStatus>();
     installs.status(status::complete);
     return status.thenCompose(
-        now -> {
-          health.review(gateways, now::knows, key -> now.laggingByKey().get(key));
-          return CompletableFuture.allOf(
-              networks.stream().map(this::record).toArray(CompletableFuture[]::new));
-        });
+        now ->
+            CompletableFuture.allOf(
+                networks.stream()
+                    .map(each -> record(each, now))
+                    .toArray(CompletableFuture[]::new)));
   }
 
-  private CompletableFuture<?> record(ExternalNetwork network) {
+  private CompletableFuture<?> record(ExternalNetwork network, InstallStatus now) {
+    GatewayHealth health = healthByUplink.computeIfAbsent(network.label(), GatewayHealth::new);
+    health.review(Set.copyOf(network.switches()), now::knows, key -> now.laggingByKey().get(key));
     List<Integer> down = health.down(network.switches(), network.downSwitches());
     String task = "the failover of external network " + network.name();
     if (Set.copyOf(down).equals(Set.copyOf(network.downSwitches())) || changes.resting(task)) {

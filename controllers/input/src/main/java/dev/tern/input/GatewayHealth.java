@@ -11,9 +11,10 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Judges which gateways are down, from a review of them five times a second. One is down once no
- * chassis controller has reached it for a second. It must then be well for ten, so that one which
- * comes and goes stays out, unless no other is left.
+ * Judges which gateways of one external network are down, from a review of them five times a
+ * second. One is down once no chassis controller has reached it for a second, or its uplink has had
+ * no link for that long. It must then be well for ten, so that one which comes and goes stays out,
+ * unless no other is left.
  */
 final class GatewayHealth {
   static final int REVIEWS_UNTIL_DOWN = 5;
@@ -34,11 +35,14 @@ final class GatewayHealth {
     }
 
     /** Another cluster's switch says nothing: it runs as before, until it is adopted. */
-    void review(boolean heard, @Nullable LaggingSwitch entry) {
+    void review(boolean heard, @Nullable LaggingSwitch entry, String noLink) {
       boolean known = heard && (entry == null || entry.foreignCluster() == 0);
       LaggingSwitch listed = known ? entry : null;
       String reason = listed == null ? "" : listed.reason();
-      boolean lost = listed != null && listed.condition() == LaggingSwitch.Condition.DOUBTFUL;
+      boolean lost =
+          listed != null
+              && (listed.condition() == LaggingSwitch.Condition.DOUBTFUL
+                  || reason.contains(noLink));
       agentless = reason.equals(AgentReport.MISSING);
       boolean well = known && !lost && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
       lostFor = lost ? Math.min(lostFor + 1, REVIEWS_UNTIL_DOWN) : 0;
@@ -48,7 +52,15 @@ final class GatewayHealth {
     }
   }
 
+  private final String noLink;
   private Int2ObjectMap<Course> courses = new Int2ObjectOpenHashMap<>();
+
+  /**
+   * @param uplink the label of the network's uplinks
+   */
+  GatewayHealth(String uplink) {
+    noLink = AgentReport.noLink(uplink);
+  }
 
   /**
    * @param heard whether a switch would have an entry if something were wrong with it
@@ -58,7 +70,7 @@ final class GatewayHealth {
     Int2ObjectMap<Course> next = new Int2ObjectOpenHashMap<>();
     for (int key : switches) {
       Course course = courses.getOrDefault(key, new Course());
-      course.review(heard.test(key), entries.apply(key));
+      course.review(heard.test(key), entries.apply(key), noLink);
       next.put(key, course);
     }
     courses = next;

@@ -17,7 +17,7 @@ class GatewayHealthTest {
   private static final LaggingSwitch FOREIGN = entry("adopt it", Condition.DOUBTFUL, 7);
   private static final LaggingSwitch AGENTLESS = entry(AgentReport.MISSING, Condition.SOUND, 0);
 
-  private final GatewayHealth health = new GatewayHealth();
+  private final GatewayHealth health = new GatewayHealth("uplink/out");
   private final Map<Integer, LaggingSwitch> entries = new HashMap<>();
   private List<Integer> down = List.of();
 
@@ -41,6 +41,19 @@ class GatewayHealthTest {
     entries.clear();
     assertThat(downAfter(9800)).containsExactly(1);
     assertThat(downAfter(200)).isEmpty();
+  }
+
+  @Test
+  void aGatewayIsDownWhileItsUplinkToThisNetworkHasNoLink() {
+    entries.put(
+        1, entry(AgentReport.reasonFor(AgentReport.noLink("uplink/out2")), Condition.SOUND, 0));
+    assertThat(downAfter(2000)).isEmpty();
+    entries.put(
+        1, entry(AgentReport.reasonFor(AgentReport.noLink("uplink/out")), Condition.SOUND, 0));
+    assertThat(downAfter(1000)).containsExactly(1);
+    assertThat(downAfter(60_000)).containsExactly(1);
+    entries.clear();
+    assertThat(downAfter(10_000)).isEmpty();
   }
 
   @Test

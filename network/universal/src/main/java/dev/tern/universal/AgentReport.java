@@ -19,6 +19,11 @@ public record AgentReport(String complaints, List<String> unanswered) {
   private static final String UNANSWERED = "its tunnel gets no answer from ";
   private static final String SEPARATOR = "; ";
 
+  /** The complaint about the uplink with this label. */
+  public static String noLink(String label) {
+    return "its " + label + " has no link";
+  }
+
   /** The last complaint of a note, if there are such peers. */
   public static String unansweredBy(Collection<String> peers) {
     return UNANSWERED + String.join(" ", peers);

@@ -13,6 +13,7 @@ import tools.jackson.databind.JsonNode;
  * @param request the number that it asks for, or 0
  * @param ifindex the kernel's number for its device, or 0
  * @param error why it has no device, or empty
+ * @param deadUplink its label, if that is an uplink's and it has no link; otherwise empty
  */
 public record Interface(
     String uuid,
@@ -24,13 +25,16 @@ public record Interface(
     int ofport,
     int request,
     int ifindex,
-    String error) {
+    String error,
+    String deadUplink) {
   static final String COLUMNS =
-      "name type options external_ids ofport ofport_request ifindex error";
+      "name type options external_ids ofport ofport_request ifindex error link_state";
 
   static Interface read(String uuid, JsonNode row) {
     Map<String, String> ids = Datum.map(row.path("external_ids"));
     String label = ids.get("iface-id");
+    boolean dead =
+        Datum.text(row.path("link_state")).equals("down") || Datum.number(row.path("ofport")) < 0;
     return new Interface(
         uuid,
         Datum.text(row.path("name")),
@@ -41,7 +45,8 @@ public record Interface(
         Datum.number(row.path("ofport")),
         Datum.number(row.path("ofport_request")),
         Datum.number(row.path("ifindex")),
-        Datum.text(row.path("error")));
+        Datum.text(row.path("error")),
+        dead && label != null && label.startsWith("uplink/") ? label : "");
   }
 
   /** Whether it names a device that somebody else made, such as a guest's tap. */

@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A copy of part of the database, which its monitor keeps up to date. */
 final class Mirror {
-  /** What to monitor. Counters and link states change often, and are left out. */
+  /** What to monitor. Counters change often, and are left out. */
   static final Map<String, Object> COLUMNS =
       Map.of(
           "Bridge", columns("name datapath_type fail_mode protocols external_ids ports controller"),

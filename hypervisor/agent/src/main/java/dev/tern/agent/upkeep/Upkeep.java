@@ -31,6 +31,7 @@ public final class Upkeep implements Runnable {
     this.chores =
         Map.of(
             "bridge", new BridgeRepair(ovs),
+            "uplinks", new Uplinks(),
             "certificate", new Renewal(),
             "authorities", new Retirement(ovs),
             "connection table", connections);

@@ -19,7 +19,8 @@ class MapperTest {
   private final Mapper mapper = new Mapper(Set.of());
 
   private static Interface row(String type) {
-    return new Interface("row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "");
+    return new Interface(
+        "row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "", "");
   }
 
   private static SwitchPort port(long mac, boolean down) {
@@ -78,7 +79,8 @@ class MapperTest {
   @Test
   void aSecondInterfaceWaitsThoughTheSwitchHasForgottenTheFirst() {
     entries(row(""), port(OWN_TAP, false));
-    var rows = List.of(new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, ""), row(""));
+    var rows =
+        List.of(new Interface("second", "a", "", Map.of(), MARK, "", 2, 0, 8, "", ""), row(""));
     var ports = Map.of(1, port(OWN_TAP, false), 2, new SwitchPort(2, "a", 5, false, false));
     assertThat(mapper.entries(rows, ports, number -> number == 2, Set.of())).isEmpty();
     assertThat(mapper.entries(rows, ports, _ -> true, Set.of()))

@@ -11,6 +11,8 @@ import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
 import static dev.tern.system.stacks.Site.SILENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -338,6 +340,17 @@ class GatewayTest {
     Vm again = site.boot(vm.port().bind("hv-1"));
     Site.await("it has a way out", () -> again.pings(FAR, 56));
     assertThat(outside.from(again, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  @KnownBug("failover-forgets-source-nat")
+  void aServerReachesItsClientThroughARoutersAddressAfterAFailover() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Connection flow = outside.from(vm, "udp", ROUTER);
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    outside.open("['hv-2']");
+    Site.await("it has a way out", () -> vm.pings(FAR, 56));
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(flow.backwards()))).hasSize(1));
   }
 
   @Test

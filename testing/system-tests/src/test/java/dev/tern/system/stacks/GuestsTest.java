@@ -238,6 +238,22 @@ class GuestsTest {
   }
 
   @Test
+  void aGatewayWhoseUplinkLosesItsLinkIsReplaced() {
+    outside.open("['hv-1','hv-2']");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    String dead = outside.gateway();
+    site.shell(dead, "ip link set out down");
+    try {
+      Site.await("another takes over", () -> !outside.gateway().equals(dead) && pings(vm, FAR));
+      assertThat(site.troubles()).contains("its uplink/public has no link");
+    } finally {
+      site.shell(dead, "ip link set out up");
+    }
+    Site.await("the link is back", () -> !site.troubles().contains("has no link"));
+  }
+
+  @Test
   void aLiveMigrationLosesNothingWhileTheSenderLags() {
     migrate(/* lagging= */ true);
   }
@@ -418,6 +434,28 @@ class GuestsTest {
   }
 
   @Test
+  @OnRequest
+  void aSenderThatLagsOverAMinuteLosesNothingWhileTheSourceRuns() {
+    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1"));
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    vm.switchOver();
+    site.rack().call("hold_controllers", "hv-0", true);
+    try {
+      vm.port().save("'switch':'hv-2'");
+      Pause.sleep(Duration.ofSeconds(65));
+      assertThat(client.pings(vm)).isTrue();
+      site.rack().call("hold_controllers", "hv-1", true);
+      Site.await(
+          "a source that is out of reach is given up",
+          () -> !vm.port().read().has("migrated_from"));
+    } finally {
+      List.of("hv-0", "hv-1").forEach(name -> site.rack().call("hold_controllers", name, false));
+    }
+  }
+
+  @Test
   @KnownBug("sender-two-migrations-behind-loses-packets")
   void aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing() {
     Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
@@ -428,8 +466,11 @@ class GuestsTest {
     site.rack().call("hold_controllers", "hv-0", true);
     try {
       vm.port().save("'switch':'hv-2'");
-      vm.port().save("'migrating_to':'hv-0'");
+      long begun = vm.port().save("'migrating_to':'hv-0'");
       awaitRule("hv-2", RELAYING);
+      assertThat(site.client().get("/v1/groups/" + begun).get("installed").asBoolean())
+          .as("the wait of step 1")
+          .isFalse();
       assertThat(client.pings(vm)).isTrue();
       vm.port().save("'switch':'hv-0'");
       String toPort = "dl_dst=" + vm.port().mac();

@@ -50,9 +50,9 @@ final class Port {
     return this;
   }
 
-  /** Saves a patch, and does not wait for the switches. */
-  void save(String fields) {
-    submit(op("patch", "port", fields));
+  /** Saves a patch, and does not wait for the switches. Returns its group. */
+  long save(String fields) {
+    return submit(op("patch", "port", fields));
   }
 
   /** Saves its group's rules, and does not wait for the switches. */
@@ -60,8 +60,9 @@ final class Port {
     submit(group(rules));
   }
 
-  private void submit(String op) {
-    site.client().change(List.of(Json.MAPPER.readTree(op.replace('\'', '"'))));
+  private long submit(String op) {
+    JsonNode change = Json.MAPPER.readTree(op.replace('\'', '"'));
+    return site.client().change(List.of(change)).get("group").asLong();
   }
 
   Port bind(String switchName) {

@@ -196,6 +196,30 @@ class SwitchCachesTest {
   }
 
   @Test
+  @KnownBug("large-packets-vanish-between-networks")
+  void whoeverSendsTooMuchForAnotherNetworkIsToldOrHasItCutUp() {
+    site.install("{'op':'patch','kind':'network','tenant':'blue','name':'b','mtu':1300}");
+    Vm narrow = site.vm("blue", "narrow", "10.0.2.2", "hv-1", ALL_IN);
+    narrow.run("ip link set eth0 mtu 1300");
+    assertThat(client.pings(narrow)).isTrue();
+    KnownBugs.demand(
+        () ->
+            assertThat(
+                    site.rack().call("ping", client.device(), "10.0.2.2", 1400, 1).asBoolean()
+                        || client.run("ip route get 10.0.2.2").contains("mtu 1300"))
+                .isTrue());
+  }
+
+  @Test
+  @KnownBug("connection-stalls-when-both-ends-forget")
+  void aServerReachesItsClientAfterBothSwitchesHaveForgotten() {
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", Rules.in("udp", 53));
+    Connection flow = client.connect("udp", far, 53);
+    Rack.SWITCHES.forEach(name -> site.rack().appctl(name, "dpctl/flush-conntrack"));
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(flow.backwards()))).hasSize(1));
+  }
+
+  @Test
   void aClientsSourcePortsShareOneCachedVerdict() {
     server.overheard();
     IntStream.range(0, 40).forEach(i -> client.inject(udp(20_000 + i, 53)));

@@ -1,0 +1,14 @@
+# A connection that both switches have forgotten waits for its opener
+
+Status: open
+
+**Found by** the packet model.
+
+**How it showed.** Both ends of an idle connection migrate, or lose their Open vSwitch. What the server then sends is dropped, until the client sends again.
+
+**Cause.** Only the guests still know who opened it, and a switch must not believe a guest: any could then reach a closed port by choosing its source port.
+OpenFlow has no message that exports or imports a tracked connection. A reply in fragments proves nothing either; see [connections](../connections.md).
+
+**Fix.** None is known that lets nothing forbidden through.
+
+**Test.** `SwitchCachesTest.aServerReachesItsClientAfterBothSwitchesHaveForgotten`, which is expected to fail.
