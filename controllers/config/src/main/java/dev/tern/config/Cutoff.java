@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A port that is running, and whose guest a change would take off the network. One that is
  * migrating counts as running at both ends, since its guest may be at either.
  *
- * @param reason follows "the port is up, and"
+ * @param reason follows "the port is running, and"
  */
 public record Cutoff(String tenant, String name, String reason) {
   /**
@@ -55,7 +55,7 @@ public record Cutoff(String tenant, String name, String reason) {
     Cutoff first = found.getFirst();
     return new Refusal(
             Problem.Code.RUNNING,
-            "port " + first.tenant + "/" + first.name + " is up, and " + first.reason)
+            "port " + first.tenant + "/" + first.name + " is running, and " + first.reason)
         .problem()
         .with("cuts_off", found);
   }

@@ -43,7 +43,7 @@ class SparingTest {
         .isEmpty();
     comeUp();
     Result result = spare("key", op);
-    assertThat(Driver.refused(result)).startsWith("409 port acme/vm is up, and would");
+    assertThat(Driver.refused(result)).startsWith("409 port acme/vm is running, and would");
     assertThat(((Result.Refused) result).problem().more().get("cuts_off"))
         .isEqualTo(
             driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(op))).cutsOff());

@@ -15,6 +15,8 @@ import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
@@ -204,6 +206,21 @@ class PortsUpTest {
                 .get("cuts_off"))
         .hasSize(1);
     api.send("PATCH", port, unbind, "Idempotency-Key", "new").ok();
+  }
+
+  @Test
+  @KnownBug("port-stays-up-while-no-chassis-is-heard")
+  void aDeadGuestDoesNotReadAsUpWhileNoChassisControllerIsHeard() throws Exception {
+    addSwitches(1);
+    api.addTenant("acme");
+    api.change("", put("port", "acme/a", ON_0)).ok();
+    chassis.plugAll();
+    String port = "/v1/tenants/acme/ports/a";
+    assertThat(api.get(port + "?wait=up&timeout=60s").ok().get("up").asBoolean()).isTrue();
+    chassis.host.close();
+    Thread.sleep(3000);
+    boolean up = api.get(port).ok().path("up").asBoolean(false);
+    KnownBugs.demand(() -> assertThat(up).isFalse());
   }
 
   @Test
