@@ -8,12 +8,11 @@ Status: fixed
 
 **Cause.** Whoever the cluster file listed had a say, and a link that once had a say kept it.
 
-**Fix.** A name that a process has seen leave the voters is neither listed nor a possible newcomer any more. It has a say again once it is a
+**Fix.** A name that a process has seen leave the voters no longer counts as listed. It has a say again once it is a
 voter here, or at another peer with a say. A link's say ends 20 election timeouts after its ground, which lets a member finish its own removal.
 The first attempt failed, because an old list of voters on a peer's idle second link went on vouching for the name. A removal that is never committed gives the say back as soon as the log is cut.
 
-Suppose a member sees a name removed and is then cut off, while that name is added again and comes to lead. If no third member is left to say
-so, the first does not follow it until it is restarted. That costs time only. A restart also forgets
-[who was removed](removed-member-is-heard-without-a-majority.md).
+At first such a name had no say at a member without a majority either. The tester of this fix added it again while that member hung, and killed
+the third. The two that ran were a majority, and elected nobody. So [that exception](removed-member-is-heard-without-a-majority.md) stays.
 
 **Test.** `ReplacementTest.aRemovedMemberLosesItsSayUntilItIsAddedAgain` (`tools/mutants 1 remembering-a-removal ending-a-say`).

@@ -21,6 +21,6 @@ the one that knows less: that is [a rollback](rolled-back-machine-votes-away-cha
 any time; `withoutLivesItDoes` shows the loss. Spin searched three and five members with such a process (2.7 and 22 million states), and loses
 an entry without lives, and with five if they are not passed on. `tools/mutants` removes three parts.
 
-**Cost.** Each peer syncs a small file when a member reboots. Starting a second process by mistake puts the first out until it is restarted.
+**Cost.** Each peer syncs a small file when a member reboots. A second process puts a silent first one out until that is restarted.
 So does a start with the wrong folder: the right one then needs proof. Hellos and rosters have more fields, which older releases ignore.
 Their own processes are not fenced.

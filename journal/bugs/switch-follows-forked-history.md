@@ -14,16 +14,18 @@ A lone witness was a second gap. Only the driver read a switch, and its word alo
 
 **Fix.** The version's cookie holds 32 bits of the history's chain, and a check that tells it from a cookie set by hand. Before a driver writes
 over a version that it has not computed, and that its twin does not vouch for, an input controller must clear it (`Descent`). One whose log has
-another chain there never does, and takes it for evidence. A driver that waits for 0.5 s gives up its cover, so the twin reads the switch too.
+another chain there never does, and takes it for evidence. A driver that waits for 1 s gives up its cover, so the twin reads the switch too.
 That makes two witnesses at any time. With the twin down, the switch keeps its rules and is listed until it is back.
 
 Refusing changes after a power loss until the chassis layer has reported was rejected. It has no bound, and misses a switch that comes late.
 The first attempt forgot its question whenever the twin took over, and the two replicas passed the switch to and fro.
+It also took the first answer, so the tester of this fix got past it by restarting one follower. An input controller that no longer knows the
+chain now clears a version only if no other objects within 250 ms (`StampQuestionTest`).
 
-An input controller knows the chains of its last 65,536 groups since its snapshot at start. Beyond those it clears a version. So the loss
+An input controller knows the chains of its last 65,536 groups since its snapshot at start. Beyond those it has no objection. So the loss
 still goes unnoticed if no chassis controller reads an affected switch until then, or if an earlier release wrote the switch last.
 
 **Test.** `NewHistoryTest.aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain` and `LostHistoryTest` (`tools/mutants 1 clearing-a-switch`).
 
 **Cost.** Each bundle looks up a chain and sets a cookie. When both replicas of a shard start cold, their switches wait for one round trip to any
-input controller, with or without a majority.
+input controller, with or without a majority. For a switch that has long been idle, and with an input controller down, they wait up to 0.5 s.

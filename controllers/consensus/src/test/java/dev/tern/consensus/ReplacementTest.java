@@ -84,6 +84,25 @@ class ReplacementTest {
     }
   }
 
+  /** The one that serves is needed for a majority, and the other could get no proof. */
+  @Test
+  void aSecondProcessDoesNotPutOutOneThatAnswers() {
+    members.stop("c");
+    Members.Running serving = members.disown("b");
+    try {
+      members.start("b");
+      Pause.sleep(Duration.ofSeconds(1)); // It dials at once, and again and again.
+      members.save("a", "after");
+      assertThat(String.valueOf(serving.log().status().waitingFor()))
+          .doesNotContain("another process");
+    } finally {
+      serving.log().close();
+      serving.host().close();
+    }
+    members.start("c");
+    assertThat(members.read("b")).containsExactly("before", "after");
+  }
+
   /** As when an older release has filled an empty folder, and is then upgraded again. */
   @Test
   @KnownBug("upgrade-is-taken-for-a-second-process")
@@ -203,7 +222,7 @@ class ReplacementTest {
     assertThat(members.read("c")).containsExactly("before", "without c");
   }
 
-  /** No file lists it, and a member that has restarted cannot tell it from a newcomer. */
+  /** No file lists it, but it might have been added again meanwhile. */
   @Test
   @KnownBug("removed-member-is-heard-without-a-majority")
   void aRemovedMemberHasNoSayAtOneThatRestartsAlone() {

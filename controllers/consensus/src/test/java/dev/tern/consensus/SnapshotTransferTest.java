@@ -4,13 +4,23 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
+import dev.tern.consensus.jraft.Replies;
+import dev.tern.consensus.net.PeerLink;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.Loop;
+import dev.tern.node.Pause;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -96,6 +106,36 @@ class SnapshotTransferTest {
     members.stop(leader);
     members.start(leader);
     assertThat(members.read("c")).isEqualTo(members.read("a"));
+  }
+
+  /** The leader is held up meanwhile, so that the first copy is still under way. */
+  @Test
+  void twoOffersOfOneSnapshotAreBothAnswered() {
+    found("a", "b", "c");
+    String leader = members.leader();
+    String follower = members.followers().getFirst();
+    var offer =
+        InstallSnapshotRequest.newBuilder()
+            .setGroupId(members.part(follower, "node", NodeImpl.class).getGroupId())
+            .setServerId(PeerNames.id(leader).toString())
+            .setPeerId(PeerNames.id(follower).toString())
+            .setTerm(members.log(follower).status().term())
+            .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(1000).setLastIncludedTerm(1))
+            .setUri("remote://" + PeerNames.id(leader) + "/1")
+            .build();
+    var answers = new AtomicInteger();
+    members.part(leader, "loop", Loop.class).execute(() -> Pause.sleep(Duration.ofMillis(100)));
+    RaftCalls calls = members.part(follower, "calls", RaftCalls.class);
+    PeerLink link = members.part(follower, "peers", Peers.class).link(leader);
+    for (int i = 0; i < 2; i++) {
+      members
+          .part(follower, "loop", Loop.class)
+          .execute(
+              () -> calls.receive(link, offer, Replies.closure(_ -> answers.incrementAndGet())));
+    }
+    members.await("both answers", () -> answers.get() == 2);
+    members.save(leader, "after");
+    assertThat(members.read(follower)).containsExactly("after");
   }
 
   /** The five minutes that JRaft allows are cut to 5 s here, and the copy takes longer. */

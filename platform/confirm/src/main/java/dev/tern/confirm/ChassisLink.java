@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.confirm.StampQuestion.Verdict;
 import dev.tern.confirm.Tier.Voice;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
@@ -17,7 +18,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +27,10 @@ final class ChassisLink implements LinkHandler {
   private static final int MAX_SHARDS = 1 << 15;
   private static final int MAX_RULES = 4 << 20;
 
+  interface StampJudge {
+    @Nullable Verdict verdictOn(String node, Stamp stamp);
+  }
+
   private record Heard(Voice voice, SeatReports.Replica seats) {}
 
   private final Loop loop;
@@ -35,7 +39,7 @@ final class ChassisLink implements LinkHandler {
   private final SeatReports seatReports;
   private final AdoptionQuestions adoptions;
   private final CommitPoint.Source commitPoints;
-  private final BiPredicate<String, Stamp> clears;
+  private final StampJudge judge;
   private final Supplier<List<Endpoint>> voters;
   private final Runnable afterReport;
   private final Int2ObjectMap<Heard> replicas = new Int2ObjectLinkedOpenHashMap<>();
@@ -58,10 +62,10 @@ final class ChassisLink implements LinkHandler {
       SeatReports seatReports,
       AdoptionQuestions adoptions,
       CommitPoint.Source commitPoints,
-      BiPredicate<String, Stamp> clears,
+      StampJudge judge,
       Supplier<List<Endpoint>> voters,
       Runnable afterReport) {
-    this.clears = clears;
+    this.judge = judge;
     this.voters = voters;
     this.loop = loop;
     this.tiers = tiers;
@@ -122,8 +126,14 @@ final class ChassisLink implements LinkHandler {
       case Frames.ASK_COMMIT_POINT -> askLeader(frame.readLong());
       case Frames.STAMP -> {
         Stamp stamp = Stamp.read(frame);
-        if (clears.test(node, stamp)) {
-          send(Frames.STAMP, stamp::write);
+        Verdict verdict = judge.verdictOn(node, stamp);
+        if (verdict != null) {
+          send(
+              Frames.STAMP,
+              out -> {
+                Wire.writeString(out, verdict.name());
+                stamp.write(out);
+              });
         }
       }
       case Frames.SHARD -> reportingShard = Wire.readVarInt(frame);

@@ -1,5 +1,6 @@
 package dev.tern.confirm;
 
+import dev.tern.confirm.StampQuestion.Verdict;
 import dev.tern.confirm.Tier.Voice;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,23 +66,23 @@ final class Divergences {
     return ++ticks % TICKS_PER_QUESTION == 0;
   }
 
-  /** Whether the node may write to a switch with this stamp. If that is evidence, it is noted. */
-  boolean clears(String node, Stamp stamp, AppliedLog log, Chains chains) {
+  /** Null until the log has come that far. If the stamp is evidence, it is noted. */
+  @Nullable Verdict verdictOn(String node, Stamp stamp, AppliedLog log, Chains chains) {
     if (stamp.cluster() != log.cluster() || stamp.group() > log.group()) {
-      return false;
+      return null;
     }
     int mark = chains.mark(stamp.group());
-    if (stamp.group() < historyBegan.getAsLong()
-        || mark == stamp.mark()
-        || (mark == Chains.NO_MARK && !refuted.contains(stamp))) {
-      return true;
+    if (stamp.group() < historyBegan.getAsLong() || mark == stamp.mark()) {
+      return Verdict.SOUND;
+    } else if (mark == Chains.NO_MARK && !refuted.contains(stamp)) {
+      return Verdict.UNKNOWN;
     }
     refuted.add(stamp);
     shownSinceReview.merge(
         node,
         new Suspicion(stamp.group(), true, "a switch of " + node + " holds another group "),
         HIGHER);
-    return false;
+    return Verdict.REFUTED;
   }
 
   void review(List<Voice> voices, AppliedLog log) {

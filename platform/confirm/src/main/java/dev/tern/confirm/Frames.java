@@ -68,9 +68,7 @@ final class Frames {
   /** Input: its first frame, if it reads the next. */
   static final int JUDGES_STAMPS = 17;
 
-  /**
-   * Chassis: a {@link Stamp}, again and again. Input: the same, once nothing is known against it.
-   */
+  /** Chassis: a {@link Stamp}, again and again. Input: its verdict, and the same stamp. */
   static final int STAMP = 18;
 
   private Frames() {}

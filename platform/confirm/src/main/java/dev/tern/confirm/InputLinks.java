@@ -3,6 +3,7 @@ package dev.tern.confirm;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.tern.confirm.StampQuestion.Verdict;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Link;
 import dev.tern.node.LinkHandler;
@@ -69,7 +70,7 @@ public final class InputLinks {
   private final List<ToInput> open = new ArrayList<>();
   private final Map<Endpoint, Loop.Handle> dialed = new LinkedHashMap<>();
   private final Map<Integer, SeatReport> seats = new LinkedHashMap<>();
-  private final Map<Stamp, List<Runnable>> uncleared = new LinkedHashMap<>();
+  private final Map<Stamp, StampQuestion> uncleared = new LinkedHashMap<>();
   private List<Endpoint> listed = List.of();
   private volatile boolean everHeard;
 
@@ -230,11 +231,10 @@ public final class InputLinks {
   }
 
   /**
-   * Runs the task once an input controller that has come as far as the stamp's group knows of no
-   * other history there.
+   * Runs the task once the input controllers' answers {@linkplain StampQuestion clear} the stamp.
    */
   public void askToClear(Stamp stamp, Runnable then) {
-    List<Runnable> waiting = uncleared.computeIfAbsent(stamp, _ -> new ArrayList<>());
+    List<Runnable> waiting = uncleared.computeIfAbsent(stamp, _ -> new StampQuestion()).waiting;
     waiting.add(then);
     if (waiting.size() == 1) {
       open.forEach(input -> input.show(stamp));
@@ -246,10 +246,14 @@ public final class InputLinks {
     uncleared.clear();
   }
 
-  private void cleared(Stamp stamp) {
-    List<Runnable> waiting = uncleared.remove(stamp);
-    if (waiting != null) {
-      waiting.forEach(Runnable::run);
+  private void judged(ToInput input, Verdict verdict, Stamp stamp) {
+    StampQuestion question = uncleared.get(stamp);
+    if (question != null) {
+      question.answered(input, verdict, loop.nanoTime());
+      if (question.cleared(dialed.size(), loop.nanoTime())) {
+        uncleared.remove(stamp);
+        question.waiting.forEach(Runnable::run);
+      }
     }
   }
 
@@ -370,7 +374,7 @@ public final class InputLinks {
       if (judgesStamps && link.writable()) {
         Wire.send(link, Frames.STAMP, stamp::write);
       } else if (heard && !judgesStamps) {
-        cleared(stamp);
+        judged(this, Verdict.UNKNOWN, stamp);
       }
     }
 
@@ -384,7 +388,8 @@ public final class InputLinks {
           judgesStamps = true;
           showStamps();
         }
-        case Frames.STAMP -> cleared(Stamp.read(frame));
+        case Frames.STAMP ->
+            judged(this, Verdict.valueOf(Wire.readString(frame)), Stamp.read(frame));
         case Frames.COMMIT_POINT ->
             answered(frame.readLong(), new CommitPoint(frame.readLong(), frame.readLong()));
         case Frames.ECHO -> link.send(Wire.frame(owedSeats(), Frames.ECHO, _ -> {}));
@@ -441,6 +446,7 @@ public final class InputLinks {
     @Override
     public void closed(String reason) {
       open.remove(this);
+      uncleared.values().forEach(question -> question.closed(this));
     }
   }
 }

@@ -80,7 +80,7 @@ public final class Installs {
                       seats,
                       adoptions,
                       commitPoints,
-                      (node, stamp) -> divergences.clears(node, stamp, log.get(), tiers.chains),
+                      (node, stamp) -> divergences.verdictOn(node, stamp, log.get(), tiers.chains),
                       () -> voters,
                       this::heard));
           loop.every(TICK_NANOS, this::tick);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * that this replica did not compute.
  */
 final class Descent {
-  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long OVERDUE_NANOS = MILLISECONDS.toNanos(1000);
 
   private boolean cleared;
   private @Nullable Stamp asked;

@@ -332,6 +332,10 @@ public final class PeerLink implements LinkHandler {
     if (in.isReadable() && !name.equals(peers.self.name())) {
       Map<String, Long> theirs = Roster.readLives(in);
       life = theirs.getOrDefault(name, 0L);
+      if (life > peers.lives().of(name) && peers.nameIsInUse(this)) {
+        close("another process has the name");
+        return;
+      }
       peers.lives().learn(peers.vouchedFor(name) ? theirs : Map.of(name, life));
     }
     peers.reviewLinks();

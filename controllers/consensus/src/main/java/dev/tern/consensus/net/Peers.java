@@ -61,6 +61,8 @@ public final class Peers {
   /** A member that is being removed may have to finish that. */
   private static final int TIMEOUTS_OF_A_LAST_SAY = 20;
 
+  private static final int TIMEOUTS_BEFORE_A_TAKEOVER = 10;
+
   final Loop loop;
   final Member self;
   final long process;
@@ -69,6 +71,7 @@ public final class Peers {
   long ticks;
   private long silentTicks;
   private long ticksWithoutMajority;
+  private long waitingProcess;
 
   private final List<PeerLink> open = new ArrayList<>();
   private final Map<String, PeerLink> chosen = new ConcurrentHashMap<>();
@@ -219,14 +222,15 @@ public final class Peers {
 
   /**
    * Whether a peer of this name has a say in the log. A voter has, and for the sake of a member
-   * whose log is behind, so has whoever is a voter at another peer with a say. Unless this process
-   * has seen the name removed, it is also enough that the cluster file lists it, or that no
-   * majority has been heard for long: the voters may have changed without this member.
+   * whose log is behind, so has a voter at another peer with a say, and one that the cluster file
+   * lists, unless this process has seen it removed. Only a member that has long heard no majority
+   * takes any input controller's word: the voters may have changed without it.
    */
   public boolean vouchedFor(String name) {
     boolean lost = ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks;
     return own.voters().contains(name)
-        || (!departed.contains(name) && (lists(name) || lost))
+        || (lists(name) && !departed.contains(name))
+        || lost
         || rosters()
             .filter(roster -> !roster.speaker().name().equals(name))
             .filter(roster -> !departed.contains(roster.speaker().name()))
@@ -307,6 +311,25 @@ public final class Peers {
           holder.name());
     }
     return false;
+  }
+
+  /**
+   * Whether another process of this link's name is still answering. Then a later life must wait, or
+   * a replaced machine that boots again would put out a voter before it could take its place.
+   */
+  boolean nameIsInUse(PeerLink link) {
+    boolean inUse =
+        open.stream()
+            .filter(other -> other.name().equals(link.name()) && other.process != link.process)
+            .anyMatch(
+                other ->
+                    other.pingedAtTick >= 0
+                        && ticks - other.heardAtTick < TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
+    if (inUse && waitingProcess != link.process) {
+      waitingProcess = link.process;
+      LOG.warn("ignoring a second process as {} for as long as the first answers", link.name());
+    }
+    return inUse;
   }
 
   /** Logs of two clusters can agree in term and index, and must never be mixed. */
