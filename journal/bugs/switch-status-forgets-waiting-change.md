@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** `LagRoutes` had its own idea of what waits: it knew nothing of tenants that had left the switch, or of a datapath that was registered again, and began at group 0.
 
-**Fix.** It asks `Shortfalls`, which uses the same test as the waits, and begins after the group that every switch has confirmed.
+**Fix.** It asks `Shortfalls`, which uses the same test as the waits, and begins after the group that every switch has confirmed. A tester of the fixes found that a switch of which no chassis controller is heard still forgot the tenants that had left it; it now takes them from the log's record of departures.
 
-**Test.** `DutiesTest.aSwitchsStatusNamesJustWhatWaitsForItAfterTheChassisControllersHaveRestarted`, which failed without the fix.
+**Test.** `DutiesTest.aSwitchsStatusNamesJustWhatWaitsForItAfterTheChassisControllersHaveRestarted` and `aSwitchOfWhichNothingIsHeardLacksTheDeletionOfItsTenantsLastPort`, which failed without the fix.

@@ -94,7 +94,7 @@ final class OpenGroup implements Transaction.Effects {
       transaction.commit(this);
       succeed();
       answers.add(transaction.answer());
-      if (state.historyBegan != 0 && transaction.mayCutOff()) {
+      if (state.historyBegan != 0 && transaction.mayCutOff(state.historyBegan)) {
         revoking.add(altered.size());
       }
       altered.add(transaction.altered(change.ops()));

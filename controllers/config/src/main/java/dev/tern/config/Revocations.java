@@ -39,12 +39,21 @@ final class Revocations {
     return draft.after == null;
   }
 
-  /** Whether the rules from before the change may pass something that those after it do not. */
-  static boolean mayCutOff(Draft draft) {
+  /**
+   * Whether the rules of a lost history may pass something that those after the change do not. That
+   * history may have made anything of a resource that has not been written since.
+   */
+  static boolean mayCutOff(Draft draft, long historyBegan) {
     Resource before = draft.before;
     Resource after = draft.after;
-    if (before == null || after == null || draft.replaced || takesAway(draft)) {
-      return before != null;
+    if (before == null) {
+      return after instanceof Port port && !port.enabled();
+    }
+    if (after == null
+        || draft.replaced
+        || takesAway(draft)
+        || (before.kind().inTenant() && before.revision() <= historyBegan)) {
+      return true;
     }
     return switch (before) {
       case Port old -> givesUpAnything(old, (Port) after);

@@ -1,11 +1,14 @@
 package dev.tern.config;
 
+import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -14,35 +17,45 @@ import java.util.function.Consumer;
  * They bear only on when a change is called installed, from {@link FeatureLevel#MENDED} on.
  */
 final class SwitchMoves implements Section {
-  private final Map<Integer, Long> groupByKey = new TreeMap<>();
+  private record Move(long group, List<Integer> tenants) {}
 
-  /** Takes a change's drafts of switches. */
-  void add(List<Draft> drafts, long group) {
+  private final Map<Integer, Move> byKey = new TreeMap<>();
+
+  /** Takes a change's drafts of switches, while the store holds the change. */
+  void add(List<Draft> drafts, Store store, long group) {
     for (Draft draft : drafts) {
-      if (draft.before instanceof Switch old && draft.replaced) {
-        groupByKey.remove(old.key());
-      }
       if (draft.before instanceof Switch old
-          && draft.after instanceof Switch now
-          && (draft.replaced
-              || old.tunnelIp() != now.tunnelIp()
-              || (old.ovsdb() == null && now.ovsdb() != null))) {
-        groupByKey.put(now.key(), group);
+          && (draft.after == null || isMove(old, (Switch) draft.after))) {
+        var tenants = new TreeSet<>(tenantsOf(old.key()));
+        byKey.remove(old.key());
+        if (draft.after != null) {
+          store.referrers(draft.after).forEach(each -> tenants.add(each.tenant()));
+          tenants.remove(Resource.SYSTEM_TENANT);
+          byKey.put(draft.after.key(), new Move(group, List.copyOf(tenants)));
+        }
       }
     }
   }
 
-  boolean has(int switchKey) {
-    return groupByKey.containsKey(switchKey);
+  private static boolean isMove(Switch old, Switch now) {
+    return old.key() != now.key()
+        || old.tunnelIp() != now.tunnelIp()
+        || (old.ovsdb() == null && now.ovsdb() != null);
+  }
+
+  /** Those that were on the switch when it moved. */
+  List<Integer> tenantsOf(int switchKey) {
+    Move move = byKey.get(switchKey);
+    return move == null ? List.of() : move.tenants;
   }
 
   /** Every switch has confirmed this group. */
   void settle(long group) {
-    groupByKey.values().removeIf(moved -> moved <= group);
+    byKey.values().removeIf(move -> move.group <= group);
   }
 
   boolean awaitsSettling() {
-    return !groupByKey.isEmpty();
+    return !byKey.isEmpty();
   }
 
   @Override
@@ -52,16 +65,23 @@ final class SwitchMoves implements Section {
 
   @Override
   public List<Consumer<ByteBuf>> capture() {
-    Map<Integer, Long> copy = new TreeMap<>(groupByKey);
+    Map<Integer, Move> copy = new TreeMap<>(byKey);
     return copy.isEmpty()
         ? List.of()
-        : List.of(out -> copy.forEach((key, group) -> out.writeInt(key).writeLong(group)));
+        : List.of(
+            out ->
+                copy.forEach(
+                    (key, move) ->
+                        Wire.writeList(
+                            out.writeInt(key).writeLong(move.group),
+                            move.tenants,
+                            ByteBuf::writeInt)));
   }
 
   @Override
   public void read(ByteBuf in) {
     while (in.isReadable()) {
-      groupByKey.put(in.readInt(), in.readLong());
+      byKey.put(in.readInt(), new Move(in.readLong(), Wire.readList(in, ByteBuf::readInt)));
     }
   }
 }

@@ -223,7 +223,7 @@ final class Transaction {
       deletions.add(drafts.all(), revision);
       marks.commit(drafts.of(Kind.PORT));
       outlets.commit(group);
-      moves.add(drafts.of(Kind.SWITCH), group);
+      moves.add(drafts.of(Kind.SWITCH), store, group);
     }
     report(effects);
   }
@@ -265,21 +265,19 @@ final class Transaction {
                 access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
       }
     }
-    List<Resource> repeated = repeated();
-    return new Result.Accepted(group, views, reached(false, repeated), reached(true, repeated));
+    return new Result.Accepted(group, views, withRepeated(reached(false)), reached(true));
   }
 
-  /**
-   * The resources on each unchanged switch that is among the moves. Its first write reached those.
-   */
-  private List<Resource> repeated() {
-    List<Resource> reached = new ArrayList<>(0);
-    for (Draft draft : drafts.of(Kind.SWITCH)) {
-      if (draft.after instanceof Switch node && isIdle(draft) && moves.has(node.key())) {
-        reached.addAll(store.referrers(node));
-      }
+  /** An unchanged write of a switch also reaches the tenants that its last move did. */
+  private List<Integer> withRepeated(List<Integer> tenants) {
+    if (drafts.of(Kind.SWITCH).isEmpty()) {
+      return tenants;
     }
-    return reached;
+    var all = new TreeSet<>(tenants);
+    drafts.of(Kind.SWITCH).stream()
+        .filter(this::isIdle)
+        .forEach(draft -> all.addAll(moves.tenantsOf(draft.key)));
+    return List.copyOf(all);
   }
 
   /** Call while the store holds the change. */
@@ -337,8 +335,9 @@ final class Transaction {
     return draft != null && draft.after != null && draft.after.revision() != revision;
   }
 
-  boolean mayCutOff() {
-    return drafts.all().stream().anyMatch(draft -> !isIdle(draft) && Revocations.mayCutOff(draft));
+  boolean mayCutOff(long historyBegan) {
+    return drafts.all().stream()
+        .anyMatch(draft -> !isIdle(draft) && Revocations.mayCutOff(draft, historyBegan));
   }
 
   private boolean onlyTakesAway() {
@@ -347,21 +346,20 @@ final class Transaction {
   }
 
   /** The keys of the switches, or else the tenants, that the change touched: rising, each once. */
-  private List<Integer> reached(boolean switches, List<Resource> repeated) {
+  private List<Integer> reached(boolean switches) {
     Set<Integer> keys = null;
     int last = Resource.NO_KEY;
-    for (List<Resource> touched : List.of(removed, added, repeated)) {
-      for (Resource resource : touched) {
-        int key = switches ? resource.key() : resource.tenant();
-        if (resource instanceof Switch == switches
-            && key != last
-            && !(resource instanceof ExternalNetwork)) {
-          if (last != Resource.NO_KEY) {
-            keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
-            keys.add(key);
-          }
-          last = key;
+    for (int i = 0; i < removed.size() + added.size(); i++) {
+      Resource resource = i < removed.size() ? removed.get(i) : added.get(i - removed.size());
+      int key = switches ? resource.key() : resource.tenant();
+      if (resource instanceof Switch == switches
+          && key != last
+          && !(resource instanceof ExternalNetwork)) {
+        if (last != Resource.NO_KEY) {
+          keys = keys == null ? new TreeSet<>(List.of(last)) : keys;
+          keys.add(key);
         }
+        last = key;
       }
     }
     return keys != null ? List.copyOf(keys) : last == Resource.NO_KEY ? List.of() : List.of(last);

@@ -91,6 +91,7 @@ class DeletedSwitchesTest {
     driver.settle(
         Stream.concat(first.switches().stream(), Stream.of(driver.saved("switch hv-2").key()))
             .toArray(Integer[]::new));
+    driver.accept("delete port acme/vm");
     driver.reload();
     Result.Accepted again = driver.accept(write);
     assertThat(again.tenants()).isEqualTo(first.tenants());

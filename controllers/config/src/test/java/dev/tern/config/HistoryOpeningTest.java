@@ -73,17 +73,21 @@ class HistoryOpeningTest {
           patch floating_ip acme/f {port: null}              | true
           patch router acme/edge {external_network: null}    | true
           patch subnet acme/web {router: 'other'}            | true
+          patch port bolt/vm {filtered: false}               | true
+          put port acme/new {subnet: 'web', enabled: false}  | true
           patch port acme/vm {filtered: false}               | false
           patch subnet acme/web {description: 'd'}           | false
           put port acme/new {subnet: 'web', switch: 'hv-1'}  | false
           """)
   void whatMayCutTrafficOffIsMarkedInANewHistory(String op, boolean marked) {
     Driver driver = Driver.withWayOut();
+    recover(driver, NOW, 0);
     driver.accept(
+        "patch router acme/edge {description: 'new'}",
+        "patch subnet acme/web {description: 'new'}",
         "put router acme/other",
         "put floating_ip acme/f {external_network: 'public', port: 'vm'}",
         "patch port acme/vm {allowed_address_pairs: [{ip: '10.0.0.88'}]}");
-    recover(driver, NOW, 0);
     driver.accept(op);
     assertThat(driver.lastGroup.revoking()).hasSize(marked ? 1 : 0);
   }

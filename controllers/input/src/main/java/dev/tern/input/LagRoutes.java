@@ -4,6 +4,7 @@ import dev.tern.config.Altered;
 import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
 import dev.tern.confirm.AwaitedChange;
+import dev.tern.confirm.Departures;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Shortfalls;
@@ -60,18 +61,21 @@ record LagRoutes(
     Catalog catalog = configuration.current();
     if (late == null) {
       int key = catalog.resource(call.access(), ResourceName.ofSwitch(name)).key();
-      return unconfirmed(name, key, status, catalog);
+      return configuration
+          .peek(machine -> machine.departures(List.of(key)))
+          .thenComposeAsync(left -> unconfirmed(name, key, status, catalog, left), workers.bulk());
     }
     return CompletableFuture.completedFuture(lacking(name, late, status, catalog));
   }
 
   /**
    * For a switch of which no chassis controller has anything bad to say. If none speaks for it, or
-   * changes have yet to reach them, it lacks those of its tenants that are not installed.
+   * changes have yet to reach them, it lacks those of its tenants that are not installed. A tenant
+   * that has left it counts until it has confirmed that.
    */
   private CompletableFuture<Waiting> unconfirmed(
-      String name, int key, InstallStatus status, Catalog catalog) {
-    var carried = new IntOpenHashSet();
+      String name, int key, InstallStatus status, Catalog catalog, Departures left) {
+    var carried = new IntOpenHashSet(left.tenants().getOrDefault(key, Set.of()));
     catalog
         .all(Resource.SYSTEM_TENANT, Kind.TENANT)
         .forEach(

@@ -179,6 +179,15 @@ class DutiesTest {
   }
 
   @Test
+  void aSwitchOfWhichNothingIsHeardLacksTheDeletionOfItsTenantsLastPort() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'")).ok();
+    api.send("DELETE", "/v1/tenants/acme/ports/a", "").ok();
+    JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
+    assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
+    assertThat(waiting.toString()).contains("delete port acme/a");
+  }
+
+  @Test
   void aRefusalOfTernsOwnChangeIsLoggedAndNotRepeatedAtOnce() {
     var now = new AtomicLong();
     var problem = new Problem(Problem.Code.TOO_LARGE, "it is vast", Problem.NO_OP, null, null);

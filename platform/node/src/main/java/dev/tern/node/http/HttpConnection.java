@@ -55,10 +55,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int MOST_PIPELINED = 128;
 
   /**
-   * Nothing tells how old the bytes are that came while reading was stopped. After so long a stop,
-   * the connection ends with the requests that it holds.
+   * Nothing tells how old the bytes are that came while reading was stopped. Once its stops add up
+   * to this, the connection ends with the requests that it holds.
    */
   private static final long LONGEST_STOP_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final long SHORTEST_STOP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   /** A body up to this size is not screened. */
   private static final int SHORT_BODY_BYTES = Room.FREE_BYTES;
@@ -95,6 +97,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** When the oldest request of the last read reached this machine. */
   private long reachedNanos;
+
+  private long stoppedNanos;
 
   /** The request that has no answer yet. While null, what is left of a refused body is dropped. */
   private @Nullable Request current;
@@ -304,10 +308,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     knowsChunks = request.protocolVersion().isKeepAliveDefault();
     keepAlive = knowsChunks && HttpUtil.isKeepAlive(request);
     long sinceArrival = UnreadTime.nanos(channel, !answered, restedNanos, activeNanos);
-    long ageNanos = Math.max(sinceArrival, activeNanos - reachedNanos);
-    reachedNanos = activeNanos - ageNanos;
+    long heldNanos = activeNanos - reachedNanos;
+    reachedNanos = activeNanos - Math.max(sinceArrival, heldNanos);
+    stoppedNanos += pipelined == 0 && heldNanos > SHORTEST_STOP_NANOS ? heldNanos : 0;
     keepAlive &= slot != null;
-    keepAlive &= pipelined > 0 || ageNanos < Math.min(LONGEST_STOP_NANOS, limits.idle().toNanos());
+    keepAlive &= stoppedNanos < Math.min(LONGEST_STOP_NANOS, limits.idle().toNanos());
     if (slot == null && !AdminRoutes.PATHS.contains(request.uri())) {
       refuseAndClose(
           Response.problem(503, "this node has its limit of " + limits.connections() + " clients"));

@@ -3,6 +3,7 @@ package dev.tern.node.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tern.node.Endpoint;
 import java.io.ByteArrayOutputStream;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -439,6 +441,33 @@ class HttpServerTest {
       parked.take();
       assertThat(latest.ageNanos()).isGreaterThan(Duration.ofMillis(300).toNanos());
     }
+  }
+
+  @Test
+  void shorterStopsAddUp() throws Exception {
+    server.close();
+    server = start(0, 100, Duration.ofSeconds(2));
+    try (Socket socket = send("")) {
+      for (int i = 0; i < 2; i++) {
+        socket.getOutputStream().write((post("/park", 0) + post("/park", 0)).getBytes(UTF_8));
+        Consumer<Response> first = parked.take();
+        Thread.sleep(1200);
+        first.accept(Response.text(200, "first"));
+        parked.take().accept(Response.text(200, "second"));
+        if (readThrough(socket, "second").toLowerCase(Locale.ROOT).contains("connection: close")) {
+          return;
+        }
+      }
+    }
+    fail("the connection was kept");
+  }
+
+  private static String readThrough(Socket socket, String end) throws IOException {
+    var text = new StringBuilder();
+    for (int next; text.indexOf(end) < 0 && (next = socket.getInputStream().read()) >= 0; ) {
+      text.append((char) next);
+    }
+    return text.toString();
   }
 
   @Test
