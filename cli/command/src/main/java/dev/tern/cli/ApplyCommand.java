@@ -98,10 +98,14 @@ final class ApplyCommand implements Callable<Integer> {
   }
 
   private int apply(OperationFiles manifest, FileChange sender, ResourceFinder finder) {
-    List<ObjectNode> pruned =
-        prune == null ? null : unlisted(manifest, finder.where("label", prune));
+    FileChange.Pruned pruned =
+        prune == null
+            ? null
+            : new FileChange.Pruned(
+                Stream.concat(Stream.of(prune), owners(manifest).stream()).toList(),
+                unlisted(manifest, finder.where("label", prune)));
     List<ObjectNode> ops = new ArrayList<>(manifest.ops());
-    ops.addAll(pruned == null ? List.of() : pruned);
+    ops.addAll(pruned == null ? List.of() : pruned.ops());
     if (ops.isEmpty()) {
       return sender.reportNothing("apply", owners(manifest));
     }
@@ -114,7 +118,8 @@ final class ApplyCommand implements Callable<Integer> {
       return sender.reportNothing("apply", owners(manifest));
     }
     if (!diff) {
-      return change.report(output, ops, answers);
+      boolean sent = answers.getFirst().has("resources");
+      return change.report(output, sent ? ops : List.of(), answers);
     }
     List<Diff> diffs = Diff.of(finder, ops, answers);
     output.print(

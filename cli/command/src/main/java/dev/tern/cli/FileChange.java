@@ -27,6 +27,13 @@ final class FileChange {
   private final OutputOptions output;
   private final TernClient client;
 
+  /**
+   * The deletes of a command that prunes, which a repeat works out afresh.
+   *
+   * @param scope what they were chosen by
+   */
+  record Pruned(List<String> scope, List<ObjectNode> ops) {}
+
   /** The operations of the latest request. */
   private List<ObjectNode> sent = List.of();
 
@@ -77,24 +84,25 @@ final class FileChange {
   }
 
   /**
-   * Sends one change. What it prunes differs once it is saved, so its key then names the files
-   * alone: if that key is taken, it is by this very command.
+   * Sends one change. What it prunes differs once it is saved, so its key then names the files and
+   * the scope: if that key is taken, it is by this very command.
    *
    * @param pruned null if the command does not prune
    */
-  JsonNode sendWhole(List<ObjectNode> ops, @Nullable List<ObjectNode> pruned, String key) {
+  JsonNode sendWhole(List<ObjectNode> ops, @Nullable Pruned pruned, String key) {
     if (pruned == null) {
       return send(ops, key);
     }
-    String files = "/" + PartKey.digest(ops);
+    String files = "/" + PartKey.digest(List.of(ops, pruned.scope));
     try {
       return send(
-          Stream.concat(ops.stream(), pruned.stream()).toList(),
+          Stream.concat(ops.stream(), pruned.ops.stream()).toList(),
           key.endsWith(files) ? key : key + files);
     } catch (RefusedException refused) {
       if (refused.status() != 409 || !refused.problem().has("group")) {
         throw refused;
       }
+      output.warn("this key's change was saved before, so nothing more is applied or pruned");
       return change.savedEarlier(client, refused.problem().path("group").asLong());
     }
   }
@@ -110,11 +118,11 @@ final class FileChange {
    * Sends one change if the cluster takes that, and else as many as it needs. If one fails, those
    * before it stay saved.
    *
-   * @param pruned deletes that come last, and that a repeated command works out afresh
+   * @param pruned these come last
    * @return the answers, and none for what an earlier command has saved
    */
-  List<JsonNode> sendInParts(List<ObjectNode> ops, @Nullable List<ObjectNode> pruned, String key) {
-    List<ObjectNode> last = pruned == null ? List.of() : pruned;
+  List<JsonNode> sendInParts(List<ObjectNode> ops, @Nullable Pruned pruned, String key) {
+    List<ObjectNode> last = pruned == null ? List.of() : pruned.ops;
     Optional<PartKey> resumed = PartKey.parse(key);
     List<ObjectNode> all = Stream.concat(ops.stream(), last.stream()).toList();
     if (resumed.isEmpty() && Parts.fitOneChange(all)) {

@@ -21,7 +21,7 @@ record PartKey(String command, int from, int to, String before) {
     return new PartKey(command, from, to, digest(ops.subList(0, from)));
   }
 
-  static String digest(List<ObjectNode> ops) {
+  static String digest(List<?> ops) {
     return Sha256.hex(Json.MAPPER.writeValueAsString(ops)).substring(0, 16);
   }
 

@@ -136,6 +136,24 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aPruningApplyUnderAUsedKeyReportsOnlyWhatItDeletes() throws IOException {
+    String network = "- {kind: network, tenant: shop, name: %s, labels: {by: %s}}\n";
+    cluster.cli("apply", "-f", file(network.formatted(1, "a") + network.formatted(2, "b"))).ok();
+    String kept = file("{kind: tenant, name: shop}");
+    for (String label : List.of("a", "b")) {
+      cluster.cli("apply", "-f", kept, "--prune=by=" + label, "--idempotency-key=same").ok();
+      assertThat(
+              cluster.cli("get", "networks", "-l", "by=" + label, "-o", "json").json().get("items"))
+          .isEmpty();
+    }
+    cluster.cli("apply", "-f", file(network.formatted(3, "a"))).ok();
+    var again = cluster.cli("apply", "-f", kept, "--prune=by=a", "--idempotency-key=same").ok();
+    assertThat(again.out()).doesNotContain("delete");
+    assertThat(again.err()).contains("saved before");
+    cluster.cli("delete", "network", "shop/3").ok();
+  }
+
+  @Test
   void applyShowsADiffAndPrunesByLabel() throws IOException {
     String a =
         "- {kind: security_group, name: a, labels: {by: git}, rules: [{direction: egress}]}\n";
