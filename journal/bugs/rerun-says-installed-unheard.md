@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Only the chassis controllers' reports knew that a repeat reaches back before its own group. The log's lists of switches that a tenant has left, and of heirs, did not.
 
-**Fix.** Both now do.
+**Fix.** Both now do. While a shard is not heard, its heirs are pending too; a switch's deletion had read as installed once it was put again.
 
-**Test.** `DutiesTest.aRepeatWaitsForTheSwitchThatItsTenantLeftThoughNoChassisControllerIsHeard` and `InstallsTest.aWriteThatChangesNothingWaitsForTheHeirOfSuchASwitch`.
+**Test.** `DutiesTest.aRepeatWaitsForTheSwitchThatItsTenantLeftThoughNoChassisControllerIsHeard`, `aDeletionWaitsForTheSwitchsHeirThoughNoChassisControllerIsHeard` and `InstallsTest.aWriteThatChangesNothingWaitsForTheHeirOfSuchASwitch`.

@@ -124,6 +124,8 @@ record InstallWaits(Installs installs, Configuration configuration) {
                     .filter(node -> pending.undecided(node.key()))
                     .forEach(node -> names.add(node.name()));
               }
+              var heirs = new Reach(reach.group(), List.of(), installs.heirs(reach.awaited()));
+              names.addAll(carriers(catalog, heirs, pending::undecided));
               long since = installs.mayRepeat(reach.awaited()) ? 0 : reach.group();
               leavers
                   .of(catalog, since, reach.tenants(), reach.switches())

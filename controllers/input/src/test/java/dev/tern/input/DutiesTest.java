@@ -171,7 +171,7 @@ class DutiesTest {
   @Test
   void aRepeatWaitsForTheSwitchThatItsTenantLeftThoughNoChassisControllerIsHeard() {
     api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-1'")).ok();
-    String unbind = put("port", "acme/a", "'subnet': 'web'");
+    String unbind = put("port", "acme/a", "'subnet': 'web', 'switch': null");
     for (int i = 0; i < 2; i++) {
       var answer = api.change("?wait=installed&timeout=1s", unbind).ok();
       assertThat(answer.get("installed").asBoolean()).as("write %d", i).isFalse();
@@ -185,6 +185,20 @@ class DutiesTest {
     JsonNode waiting = api.get("/v1/status/switches/hv-0").ok();
     assertThat(waiting.get("tenants").toString()).isEqualTo("[\"acme\"]");
     assertThat(waiting.toString()).contains("delete port acme/a");
+  }
+
+  @Test
+  void aDeletionWaitsForTheSwitchsHeirThoughNoChassisControllerIsHeard() {
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-1'")).ok();
+    api.change("", put("port", "acme/a", "'subnet': 'web', 'switch': null")).ok();
+    var was = api.get("/v1/switches/hv-1").ok();
+    String delete = "{'op': 'delete', 'kind': 'switch', 'name': 'hv-1'}";
+    long group = api.change("", delete).ok().get("group").asLong();
+    String fields =
+        "'address': %s, 'datapath_id': %s, 'tunnel_ip': %s"
+            .formatted(was.get("address"), was.get("datapath_id"), was.get("tunnel_ip"));
+    api.change("", put("switch", "hv-1", fields)).ok();
+    assertThat(api.get("/v1/groups/" + group).ok().get("installed").asBoolean()).isFalse();
   }
 
   @Test

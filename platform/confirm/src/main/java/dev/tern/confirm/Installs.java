@@ -133,6 +133,15 @@ public final class Installs {
     return tiers.meetsLostRules(marked(change));
   }
 
+  /** The keys of the switches that answer for what their datapaths may lack of the change. */
+  public List<Integer> heirs(AwaitedChange change) {
+    AwaitedChange marked = marked(change);
+    return log.get().successions().stream()
+        .filter(each -> each.covers(marked))
+        .map(Succession::heir)
+        .toList();
+  }
+
   /** Whether the change must also wait for the switches that its tenants had left before it. */
   public boolean mayRepeat(AwaitedChange change) {
     return marked(change).repeats();
