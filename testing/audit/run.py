@@ -48,6 +48,7 @@ def run(cluster, options, program, say):
     crowd = Crowd(client, manifest, names, options.seed)
     # The load takes every switch that is registered when it starts, and must not get the spare.
     client.require(rng, "DELETE", f"/v1/switches/{spare}")
+    del switches[spare]["revision"]  # It is to be made anew.
     first_group = recover(cluster, client, rng) if options.recovered else 1
     record.add("setup", first_group=first_group, spare=spare, edited=crowd.edited, cores=os.cpu_count(),
                tunnel_ips={name: switch["tunnel_ip"] for name, switch in switches.items()},
