@@ -1,15 +1,15 @@
-# Under overload, with a controller of each layer killed, accepted changes can take over 10 s
+# Under overload, with a controller of each layer killed, accepted changes took over 10 s
 
-Status: open
+Status: fixed
 
 **Found by** the tester of overload, as a run that came within a second of the limit. It then failed on a busy machine while admission was being mended.
 
-**How it showed.** With the logical layer slowed tenfold and 2,500 clients, changes waited up to 4.5 s to be saved, and then over 6 s below the log, where 2.5 s are planned. The worst of two runs took 10.0 and 10.7 s.
+**How it showed.** With the logical layer slowed tenfold and 2,500 clients, changes waited up to 4.5 s to be saved, or up to 11.3 s below the log, where 2.5 s are planned.
 
-**Cause.** Admission sizes the backlog by the last second's speed. When the layers below then slow down, as while a restarted controller loads, what they already hold takes longer. The wait before the log did not shrink for that either.
+**Cause.** Admission sized the backlog by the last second's speed. Slowed layers finish in bursts, and one quick second let in up to 18,000 units where 500 drained in a usual one. It also ended the refusals for a moment, so the flood was forgotten, and the queue grew long again.
 
-**Fix.** In part. A queued change may now wait only what the age of the oldest unwritten work leaves of the 7 s, and at least 0.7 s. The worst of three runs then took 8.0, 11.4 and 9.3 s, on five cores of a busy machine. Release 0.4.0 took 7.6, 9.0 and 10.5 s there, so these runs show no gain from it. That cannot help a change that was saved before the slowdown showed. What is left to try is a smaller backlog and a shorter queue during a flood, which costs refusals.
+**Fix.** An overload is remembered for 6 s. Meanwhile the layers hold what they write in 1.2 s, and no more than their average over 6 s allows, and the queue stays short. A first fix only let a change queue for less when the work below was old. It is kept, but showed no gain: 8.0, 11.4 and 9.3 s.
 
-**Test.** `AdmissionTest.theOlderTheWorkBelowTheLessAChangeMayWait` failed without that part. `whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood` shows the rest, and is expected to fail.
+**Test.** `AdmissionTest.oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten` and `whatIsAcceptedIsInstalledInTimeThoughTheLayersSlowDownUnderAFlood`. The runs are in [bound](../bound.md). [A far steeper slowdown](sudden-slowdown-passes-the-bound.md) can still pass 10 s.
 
-**Cost.** While the layers below are over 2.5 s behind, queued changes get their 429 sooner.
+**Cost.** For 6 s after a flood, a stall such as an election brings 429s. Layers that take over 1.2 s whatever their load stay below their capacity once a flood has begun, and go on refusing until the load falls; that used to take 2 s.

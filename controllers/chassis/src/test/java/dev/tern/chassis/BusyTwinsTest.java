@@ -48,9 +48,23 @@ class BusyTwinsTest {
           assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
           // The survivor's status is as old as its queue. The load goes on while that catches up.
-          story.play(ofSeconds(1), ofMillis(50));
+          assertThat(story.play(ofSeconds(1), ofMillis(50)).getLast()).isLessThan(ofSeconds(3));
+          assertThat(story.dumps()).isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-1", false)).isZero();
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
+        });
+  }
+
+  @Test
+  void aSwitchWhoseRoundTripRisesToASecondIsStillServedInTime() {
+    Seeds.play(
+        3,
+        seed -> {
+          var story = new Story(seed, 40, 4);
+          story.bed.world.after(
+              ofSeconds(1), () -> story.bed.machine(1).host().delay(ofSeconds(1)));
+          Duration worst = story.play(ofSeconds(20), ofMillis(50)).getLast();
+          assertThat(worst).isBetween(ofSeconds(1), ofSeconds(7));
         });
   }
 

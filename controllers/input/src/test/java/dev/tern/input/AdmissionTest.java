@@ -114,6 +114,20 @@ class AdmissionTest {
     assertThat(worst(near)).isLessThan(3 * SECOND);
   }
 
+  @Test
+  @KnownBug("small-changes-outrun-one-switch")
+  void norCanChangesThatAreTooSmallToCount() {
+    cluster.rulesPerMs = 25;
+    List<Sent> load = new ArrayList<>();
+    for (int ms = 0; ms < 5000; ms++) {
+      load.add(cluster.send(ms % 3, new Job("/t" + ms % 80, false, 100, new int[] {0}, 0, true)));
+      cluster.run(1);
+    }
+    cluster.run(20_000);
+    assertThat(load).allMatch(it -> it.refused() || it.installed());
+    KnownBugs.demand(() -> assertThat(worst(load)).isLessThan(10 * SECOND));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {100, 15})
   void newcomersCannotOverfillASwitchAndLearnWhenToReturn(int rulesPerMs) {

@@ -10,6 +10,8 @@ import dev.tern.load.ChangeKind;
 import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -275,6 +277,32 @@ class CheckTest {
     long earlierUs = attempts.getFirst().sentUs() - 2000;
     attempts.addFirst(new Attempt(1, earlierUs, earlierUs + 1000, 429, "{}"));
     assertThat(broken()).containsExactly(Promise.BOUNDED_DELAY);
+  }
+
+  @Test
+  void twoNewHistoriesInARowAreFollowed() throws IOException {
+    recoverTwice(true);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("check-misses-unrecorded-history")
+  void soTheyAreIfTheRecordNeverSawTheFirst() throws IOException {
+    recoverTwice(false);
+    Set<Promise> broken = broken();
+    KnownBugs.demand(() -> assertThat(broken).isEmpty());
+  }
+
+  private void recoverTwice(boolean firstRecorded) {
+    run.recover(1_000_000, firstRecorded);
+    run.recover(2_000_000, true);
+    run.change(
+        ChangeKind.POPULATE,
+        """
+        {'op':'put','kind':'tenant','name':'u'},
+        {'op':'put','kind':'network','tenant':'u','name':'n'},
+        {'op':'put','kind':'subnet','tenant':'u','name':'s','network':'n','cidr':'10.0.0.0/24'},
+        {'op':'put','kind':'port','tenant':'u','name':'p','subnet':'s'}""");
   }
 
   @Test

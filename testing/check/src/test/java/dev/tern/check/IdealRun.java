@@ -12,6 +12,7 @@ import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.load.RecordFolder;
 import dev.tern.model.Kind;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Json;
 import dev.tern.pipeline.Pipeline;
 import dev.tern.pipeline.PlainCompiler;
@@ -87,6 +88,18 @@ final class IdealRun {
       if (!tables.get(i).getLast().equals(tables.get(i).get((int) held))) {
         logs.get(i).add(bundle(i, held, group));
       }
+    }
+  }
+
+  /** Starts a new history, which the record may never have seen. */
+  void recover(long timeMillis, boolean recorded) {
+    if (machine.levels().current() < FeatureLevel.TOP) {
+      var _ = machine.replay(FeatureLevel.TOP, List.of());
+      groups.add(Map.of("group", machine.position().group(), "feature_level", FeatureLevel.TOP));
+    }
+    var _ = machine.startHistory(timeMillis, false);
+    if (recorded) {
+      groups.add(Map.of("group", machine.position().group()));
     }
   }
 
