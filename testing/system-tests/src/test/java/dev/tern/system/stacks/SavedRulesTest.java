@@ -5,10 +5,12 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
+import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -107,7 +109,7 @@ class SavedRulesTest {
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
     site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=242"));
     awaitMap();
-    assertThat(reached(server)).isZero();
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> reached(server) > 0)).isFalse();
     assertGuestsWaitForAController();
   }
 
