@@ -6,27 +6,36 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
+- [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reports broken promises after two recoveries with nothing recorded between them
+- [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state cannot make its tenant again
+- [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
+- [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
+- [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
+- [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
+- [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that fails just as the cluster grows to four does not know the new one
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
-- [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes can take over 10 s
-- [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
+- [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard is heard, a dead guest's port reads as up
+- [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
-- [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client cannot connect to the outside from its old port after a failover
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
-- [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that ping one host with one id, the second gets no answer
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed tells some changes as installed twice
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
-- [standby-forgotten-at-agents-restart](standby-forgotten-at-agents-restart.md): After an agent restarts, a standby port may also get a shared address's packets
+- [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes can outrun one switch, with no 429
+- [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
+- [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A shared address does not follow an announcement that an agent missed
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled is taken for a replaced process
 
 ## Fixed
 
 - [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
+- [allocated-ofport-refused-after-restore](allocated-ofport-refused-after-restore.md): After a restore, a port that asked for no ofport got a 503 for the one that Tern chose
 - [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
 - [appliance-declines-its-own-lease](appliance-declines-its-own-lease.md): An appliance declined every lease
 - [appliance-icmp-error-stalls-nat-download](appliance-icmp-error-stalls-nat-download.md): An appliance's ICMP errors stalled a download, and never reached a client
+- [arriving-server-never-learns-its-connections](arriving-server-never-learns-its-connections.md): A failover in the middle of a live migration stalled a server's connections
 - [attach-again-cuts-switch-off](attach-again-cuts-switch-off.md): Running `tern-attach` again left a hypervisor with no listener
 - [attach-replace-leaves-bridge-unusable](attach-replace-leaves-bridge-unusable.md): `tern-attach --replace` succeeded, and the switch never got a rule
 - [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
@@ -35,6 +44,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
+- [checker-excuses-any-refusal](checker-excuses-any-refusal.md): The checker started a change's 10 s again at any 429 or 503
 - [chunked-uploads-share-one-room](chunked-uploads-share-one-room.md): One tenant's chunked uploads got everyone's chunked changes refused
 - [clock-behind-repeats-history](clock-behind-repeats-history.md): With the clock five minutes behind, a second recovery repeated the lost history's numbers
 - [crashed-client-cannot-reconnect-from-its-port](crashed-client-cannot-reconnect-from-its-port.md): A crashed client could not connect again from the same port
@@ -44,9 +54,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
+- [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
 - [delete-ignores-revision](delete-ignores-revision.md): A delete ignored a stale `revision`
 - [deleted-switch-blocks-adopt](deleted-switch-blocks-adopt.md): A deleted switch in a backup made `tern adopt --all` adopt nothing, and was never emptied
 - [diff-hides-icmp-type](diff-hides-icmp-type.md): `--diff` hid that an ICMP rule was widened
+- [diff-hides-replaced-tenant](diff-hides-replaced-tenant.md): `--diff` hid that a tenant would be deleted and made again
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
@@ -56,24 +68,29 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
 - [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
 - [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
+- [first-changes-meet-no-budget](first-changes-meet-no-budget.md): A cluster that had just started admitted large changes without limit
 - [flipped-bit-drops-saved-change](flipped-bit-drops-saved-change.md): One flipped bit in the log's last record passed for an interrupted write
 - [floating-connection-dies-after-failover-and-migration](floating-connection-dies-after-failover-and-migration.md): A connection through a floating IP died at a migration that followed a failover
 - [floating-ip-dark-after-address-change](floating-ip-dark-after-address-change.md): A floating IP's flows died for good when its port's address changed
 - [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
+- [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
 - [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
 - [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
 - [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
+- [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
 - [full-tenant-cannot-delete-by-file](full-tenant-cannot-delete-by-file.md): A tenant whose kept answers were full could not delete by file
 - [gateway-cuts-fragments-too-small](gateway-cuts-fragments-too-small.md): A gateway cut fragments too small to pass
+- [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
+- [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
@@ -84,12 +101,17 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
+- [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
 - [local-upgrade-empties-switches](local-upgrade-empties-switches.md): `tern upgrade` emptied every switch of a local cluster
 - [long-pause-applies-change-again](long-pause-applies-change-again.md): A member that was paused for 11 minutes applied a retried change again
 - [lost-fail-mode-joins-tenants](lost-fail-mode-joins-tenants.md): Tenants reached each other when a bridge's `fail_mode` was changed
+- [lower-layers-forget-new-inputs](lower-layers-forget-new-inputs.md): The lower layers forgot new input controllers, and did not follow one that had moved
 - [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
+- [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
+- [migrating-port-is-called-up](migrating-port-is-called-up.md): A refusal said that a port "is up", though it read as down
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
+- [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
@@ -97,6 +119,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
+- [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
 - [no-failover-while-other-gateway-is-on-probation](no-failover-while-other-gateway-is-on-probation.md): A failover took ten seconds in a rolling restart of the gateways
 - [null-in-rule-allows-everyone](null-in-rule-allows-everyone.md): `remote_cidr: null` in the API opened a port to everyone
@@ -108,23 +131,34 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay
 - [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
 - [outside-address-changes-unseen](outside-address-changes-unseen.md): Public addresses and gateways changed with no revision, event, diff or audit entry
+- [outside-fragments-use-a-ports-allowance](outside-fragments-use-a-ports-allowance.md): Fragments from outside used up a port's allowance with the agent
+- [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes took over 10 s
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
+- [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
+- [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
+- [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
+- [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
+- [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
+- [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
 - [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
+- [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
 - [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
+- [rerun-with-nothing-to-send-succeeds-early](rerun-with-nothing-to-send-succeeds-early.md): After exit 5, a rerun that had nothing left to send exited with 0
 - [resize-check-misses-unreachable-switches](resize-check-misses-unreachable-switches.md): A resize's check passed though the new tier reached no switch
 - [resize-retires-the-tier-that-works](resize-retires-the-tier-that-works.md): `tern resize` retired the only tier that worked
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
+- [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic
@@ -136,14 +170,19 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
+- [revoked-outbound-connection-resumes](revoked-outbound-connection-resumes.md): A revoked connection to the outside resumed after a failover and a migration
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
+- [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
+- [saved-rules-pass-packets](saved-rules-pass-packets.md): Rules that `ovs-ctl restart` put back passed revoked packets, and gave a guest another's
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port
 - [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
+- [second-offer-of-snapshot-sticks](second-offer-of-snapshot-sticks.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
+- [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up
@@ -156,12 +195,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [stale-members-set-undoes-later-one](stale-members-set-undoes-later-one.md): A copy of `tern members set` at a paused member undid a later change of members
 - [stale-switch-write-undoes-change](stale-switch-write-undoes-change.md): A stale write-back of a switch undid its new `datapath_id`
 - [stale-write-revives-deleted-port](stale-write-revives-deleted-port.md): A stale write-back made a deleted resource again
+- [standby-forgotten-at-agents-restart](standby-forgotten-at-agents-restart.md): After an agent restarted, a standby port also got a shared address's packets
+- [status-installed-passes-deleted-switch](status-installed-passes-deleted-switch.md): The status's `installed` passed a group that waited for a deleted switch
 - [status-installed-skips-unconfirmed-group](status-installed-skips-unconfirmed-group.md): The status's `installed` passed a group that a switch had not confirmed
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
+- [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
+- [switch-restart-darkens-shared-address](switch-restart-darkens-shared-address.md): A restart of the master's switch left a shared address dark
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
@@ -179,5 +222,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
+- [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen
