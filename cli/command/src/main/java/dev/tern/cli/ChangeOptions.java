@@ -89,21 +89,33 @@ final class ChangeOptions {
       return answer;
     }
     Answer answer = send.apply("&spare_running=true");
-    JsonNode problem =
-        answer.status() == 400 || answer.status() == 409
-            ? answer.json()
-            : MissingNode.getInstance();
-    JsonNode cut = problem.path("cuts_off");
+    JsonNode cut = problem(answer).path("cuts_off");
     if (!cut.isEmpty()) {
       if (!allowed(cut)) {
-        throw new IllegalStateException(
-            "this would cut off " + guests(cut) + "\nAdd --force to do it anyway.");
+        throw needsForce(cut);
+      }
+      // Another port may have come up meanwhile.
+      answer = send.apply(force ? "" : "&spare_enabled=true");
+      JsonNode others = problem(answer).path("cuts_off");
+      if (!others.isEmpty()) {
+        throw needsForce(others);
       }
       warn("this cuts off " + guests(cut));
     }
-    // Release 0.3.0, which serves until an upgrade is done, does not know the parameter.
-    boolean again = !cut.isEmpty() || problem.path("field").asString("").equals("query");
+    // An earlier release, which serves until an upgrade is done, does not know the parameter.
+    boolean again = problem(answer).path("field").asString("").equals("query");
     return (again ? send.apply("") : answer).orThrow().json();
+  }
+
+  private static JsonNode problem(Answer answer) {
+    return answer.status() == 400 || answer.status() == 409
+        ? answer.json()
+        : MissingNode.getInstance();
+  }
+
+  private static IllegalStateException needsForce(JsonNode cut) {
+    return new IllegalStateException(
+        "this would cut off " + guests(cut) + "\nAdd --force to do it anyway.");
   }
 
   /** Stands for the answer to a change that is known only by its group. */
@@ -145,7 +157,9 @@ final class ChangeOptions {
     return (cut.size() == 1 ? "a running guest:" : cut.size() + " running guests:")
         + cut.valueStream()
             .limit(MOST_LISTED)
-            .map(port -> "\n  port " + port(port) + " is up, and " + port.path("reason").asString())
+            .map(
+                port ->
+                    "\n  port " + port(port) + " is running, and " + port.path("reason").asString())
             .collect(Collectors.joining())
         + (cut.size() > MOST_LISTED ? "\n  and " + (cut.size() - MOST_LISTED) + " more" : "");
   }

@@ -41,6 +41,7 @@ class RunningGuestsTest {
       apply -t t -f               | {kind: port, name: vm, enabled: false}     | 0 | true
       apply -t t -f               | {op: patch, kind: port, name: vm, ip: x}   | 1 | false
       apply -t t -f               | {op: patch, kind: port, name: vm, enabled: no} | 0 | true
+      apply -t t -f               | [{kind: port, name: vm, enabled: no}, {kind: port, name: late}] | 1 | false
       apply -t t -f               | {op: patch, kind: subnet, name: vm}        | 1 | false
       """)
   void eachSaysSoAndGoesOnOnlyIfAsked(
@@ -63,7 +64,7 @@ class RunningGuestsTest {
                   .execute(args.toArray(String[]::new)))
           .isEqualTo(exitCode);
       assertThat(saved).isEqualTo(saves);
-      assertThat(err.toString()).contains("port t/vm is up, and why");
+      assertThat(err.toString()).contains("port t/vm is running, and why");
       assertThat(err.toString().contains("--force")).isEqualTo(!saves);
     } finally {
       server.stop(0);
@@ -72,7 +73,9 @@ class RunningGuestsTest {
 
   private void serve(HttpExchange exchange) throws IOException {
     String url = exchange.getRequestURI().toString();
-    boolean spares = url.contains("spare_running");
+    // A port named late comes up after the first request.
+    boolean late = new String(exchange.getRequestBody().readAllBytes(), UTF_8).contains("late");
+    boolean spares = url.contains("spare_running") || (late && url.contains("spare_enabled"));
     String body = spares ? CUT : url.contains("dry_run") ? "{\"dry_run\":" + CUT + "}" : "{}";
     if (url.endsWith("/ports") && !saved) {
       body = "{\"items\":[{\"kind\":\"port\",\"tenant\":\"t\",\"name\":\"vm\"}]}";

@@ -52,9 +52,11 @@ public sealed interface Command {
    * Applies a change, unless it would {@link Cutoff cut off} a running guest.
    *
    * @param change a {@link Submit} or a {@link Conditional}
+   * @param onlyEnabled a port that it leaves disabled is not spared
    */
-  record Sparing(Command change) implements Command {
+  record Sparing(Command change, boolean onlyEnabled) implements Command {
     static final byte TYPE = 51;
+    static final byte ENABLED_TYPE = 53;
 
     @Override
     public void require(Levels levels) {
@@ -262,7 +264,9 @@ public sealed interface Command {
               precondition.write(out.writeByte(Conditional.TYPE));
               out.writeBytes(submit.encode());
             }
-            case Sparing(Command change) -> out.writeByte(Sparing.TYPE).writeBytes(change.encode());
+            case Sparing(Command change, boolean onlyEnabled) ->
+                out.writeByte(onlyEnabled ? Sparing.ENABLED_TYPE : Sparing.TYPE)
+                    .writeBytes(change.encode());
             case Dated(long clock, Command request) ->
                 out.writeByte(Dated.TYPE).writeLong(clock).writeBytes(request.encode());
             case Refuse(Problem problem, Command change) -> {
@@ -345,7 +349,8 @@ public sealed interface Command {
               Objects.requireNonNull(readSubmitter(in)),
               AnswerCodec.optional(in),
               decode(ByteBufUtil.getBytes(in)));
-      case Sparing.TYPE -> new Sparing(decode(ByteBufUtil.getBytes(in)));
+      case Sparing.TYPE, Sparing.ENABLED_TYPE ->
+          new Sparing(decode(ByteBufUtil.getBytes(in)), type == Sparing.ENABLED_TYPE);
       case Dated.TYPE -> new Dated(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());

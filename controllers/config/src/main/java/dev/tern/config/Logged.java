@@ -30,6 +30,9 @@ final class Logged {
   /** Whether it came in a {@link Command.Sparing}. */
   final boolean sparing;
 
+  /** See {@link Command.Sparing#onlyEnabled}. */
+  final boolean sparesOnlyEnabled;
+
   /** Its caller has no room even for a refusal. */
   boolean reserveIsFull;
 
@@ -50,7 +53,8 @@ final class Logged {
     ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
     cameAt =
         bytes[in.readerIndex()] == Command.Dated.TYPE ? in.skipBytes(1).readLong() : Long.MAX_VALUE;
-    sparing = bytes[in.readerIndex()] == Command.Sparing.TYPE;
+    sparesOnlyEnabled = bytes[in.readerIndex()] == Command.Sparing.ENABLED_TYPE;
+    sparing = sparesOnlyEnabled || bytes[in.readerIndex()] == Command.Sparing.TYPE;
     int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;

@@ -67,6 +67,9 @@ final class Transaction {
   /** It may cut off no running guest. */
   boolean mustSpare;
 
+  /** That does not hold for a port that it leaves disabled. */
+  boolean sparesOnlyEnabled;
+
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
 
@@ -326,7 +329,7 @@ final class Transaction {
 
   private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
     String reason = Cutoff.reason((Port) old, (Port) now, store, upPorts);
-    if (reason != null) {
+    if (reason != null && !(sparesOnlyEnabled && now instanceof Port port && !port.enabled())) {
       found.add(new Cutoff(tenant, old.name(), reason));
     }
   }

@@ -24,10 +24,15 @@ class SparingTest {
   }
 
   private Result spare(String key, String op) {
+    return spare(key, false, op);
+  }
+
+  private Result spare(String key, boolean onlyEnabled, String... ops) {
     return driver.apply(
         new Command.Sparing(
             new Command.Submit(
-                Caller.OPERATOR, new Change(OperationParser.change(Driver.body(op)), key))));
+                Caller.OPERATOR, new Change(OperationParser.change(Driver.body(ops)), key)),
+            onlyEnabled));
   }
 
   @ParameterizedTest
@@ -48,6 +53,16 @@ class SparingTest {
         .isEqualTo(
             driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(op))).cutsOff());
     Driver.accepted(driver.send(Caller.OPERATOR, "key", op));
+  }
+
+  @Test
+  void disablingOnePortStillSparesTheOthers() {
+    driver.accept("put port acme/bad {subnet: 'web', switch: 'hv-1', migrating_to: 'hv-2'}");
+    String disable = "patch port acme/bad {enabled: false}";
+    comeUp();
+    assertThat(Driver.refused(spare("key", true, disable, "patch port acme/vm {ip: '10.0.0.99'}")))
+        .startsWith("409 port acme/vm is running");
+    Driver.accepted(spare("key", true, disable));
   }
 
   @Test

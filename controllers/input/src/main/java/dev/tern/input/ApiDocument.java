@@ -25,7 +25,8 @@ final class ApiDocument {
           "key",
           "if_match",
           "if_none_match",
-          "if_revision");
+          "if_revision",
+          "spare_enabled");
 
   private final ObjectNode paths;
   private final ObjectNode schemas;

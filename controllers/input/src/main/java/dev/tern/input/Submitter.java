@@ -29,11 +29,13 @@ record Submitter(Configuration configuration, Settler settler, Workers workers, 
 
   /** A wide change takes longest to install, so it does not also wait for others to join it. */
   CompletableFuture<Result> submit(Call call, Change change, boolean wide) {
+    boolean all = call.flag("spare_running");
+    boolean enabled = call.flag("spare_enabled");
     Command command =
         configuration.dated(
             call,
-            call.flag("spare_running") && logSpares(configuration)
-                ? new Command.Sparing(command(call, change))
+            (all || enabled) && logSpares(configuration)
+                ? new Command.Sparing(command(call, change), !all)
                 : command(call, change));
     byte[] bytes = command.encode();
     return pass(call, configuration.prepare(command, bytes, wide))
