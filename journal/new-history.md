@@ -42,7 +42,5 @@ barrier between the election and the batch that starts the history. [restart-gat
 
 ## What is left
 
-- Old copies of most disks, on machines that have also rebooted, look like a cluster that lost power. Nothing starts a new history.
-- Below feature level 4 a forced recovery skips nothing, and below 5 it revokes no token, since a member of an older release would not follow.
-- If a history that itself began with a skip is lost, and the clock has been set back to within it, numbers can repeat.
-- A cluster that is founded anew counts from 1.
+- A cluster that is founded anew counts from 1. It is another cluster, with another id.
+- Old copies of most disks start no new history by themselves. They are [noticed](bugs/old-disks-say-installed.md) by the layers below.

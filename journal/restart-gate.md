@@ -100,8 +100,9 @@ those are caught only by a story or a scripted test, and by none of 150 to 2,000
 
 ### What is left
 
-- Neither check covers unsynced names in a folder, notes in the model, or a clock that is set back behind an earlier forced recovery.
-- If every cluster file is old too, a majority of the old members goes on without the new ones. That does start a new history.
+- Neither check covers unsynced names in a folder, which `PowerLossTest` tries on a real file system. The model has no notes and no clock. The
+  simulation passed 10,000 seeds with clocks that jump both ways.
+- A member can still [miss a growth](bugs/member-misses-growth-to-four.md).
 - A leader whose disk goes back without a reboot may have noted an entry that was never committed. If it also has the best log, and
   others have rebooted, it asks for `trust-disk` though nothing is lost: 3 seeds in 100,000.
-- A last record that damage has zeroed looks torn.
+- The [last moment](bugs/last-moment-of-log-is-lost-unseen.md) before a power loss can be lost unseen.

@@ -13,6 +13,9 @@ Then a and b lost their disks, and started with the old cluster file. The three 
 which d is in the log without a vote, and the gate, its model and older releases know no such members. Writing the name beside the log was
 considered, but a growth that is given up would then make every later recovery wait for a machine that never joined.
 
+A member that was removed also misses every later growth. That shows only if it is started again, and the emptied members still have the file
+from before its removal, both against the manual.
+
 The same faults lose the same change if the cluster does not grow at all, so the growth makes nothing less safe. The loss is noticed, and d's
 disk still has the change.
 

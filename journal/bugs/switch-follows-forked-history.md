@@ -20,7 +20,8 @@ That makes two witnesses at any time. With the twin down, the switch keeps its r
 Refusing changes after a power loss until the chassis layer has reported was rejected. It has no bound, and misses a switch that comes late.
 The first attempt forgot its question whenever the twin took over, and the two replicas passed the switch to and fro.
 It also took the first answer, so the tester of this fix got past it by restarting one follower. An input controller that no longer knows the
-chain now clears a version only if no other objects within 250 ms (`StampQuestionTest`).
+chain now clears a version only if no other objects within 250 ms (`StampQuestionTest`), and never while the log is in doubt: the tester next
+stopped the ones that knew.
 
 An input controller knows the chains of its last 65,536 groups since its snapshot at start. Beyond those it has no objection. So the loss
 still goes unnoticed if no chassis controller reads an affected switch until then, or if an earlier release wrote the switch last.

@@ -63,6 +63,15 @@ class LostHistoryTest {
   }
 
   @Test
+  void anInputControllerInDoubtThatHasForgottenTheChainClearsNothing() {
+    bed.installs.doubtWhile(() -> true);
+    restart();
+    assertThat(machine.version()).isEqualTo(held);
+    bed.installs.doubtWhile(() -> false);
+    bed.converge();
+  }
+
+  @Test
   void oneOfThisHistoryIsBroughtUpToDate() {
     bed.installs.applied(held.group(), Integer.toUnsignedLong(held.mark()));
     restart();

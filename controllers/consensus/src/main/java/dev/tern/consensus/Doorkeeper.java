@@ -116,8 +116,9 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     }
   }
 
-  private boolean doubted() {
-    return peers.doubt().era() >= Eras.of(folder.promises().term());
+  /** For any thread, also before the peers have been given the folder's doubt. */
+  boolean doubted() {
+    return peers.doubt().orLater(folder.doubt()).era() >= Eras.of(folder.promises().term());
   }
 
   /** The operator's word. A member that follows a leader needs none to get all that was saved. */

@@ -53,11 +53,8 @@ final class RaftCalls {
   private final Supplier<LogEnd> snapshotEnd;
   private final Ballot ballot = new Ballot();
 
-  /**
-   * The indexes of the offered snapshots that are not answered yet. JRaft answers on its own
-   * threads.
-   */
-  private final Set<Long> installs = ConcurrentHashMap.newKeySet();
+  /** Requests to take a snapshot that are not answered yet. JRaft answers on its own threads. */
+  private final Set<RpcRequestClosure> installs = ConcurrentHashMap.newKeySet();
 
   /** News of a commit whose entry has not come yet, as a heartbeat from the leader. */
   private @Nullable AppendEntriesRequest earlyCommit;
@@ -183,17 +180,12 @@ final class RaftCalls {
     }
   }
 
-  /** After a second offer of the snapshot that it is copying, JRaft would never finish either. */
   private void install(InstallSnapshotRequest request, RpcRequestClosure reply) {
-    long index = request.getMeta().getLastIncludedIndex();
-    if (!installs.add(index)) {
-      reply.run(new Status(RaftError.EBUSY, "that snapshot is being copied"));
-      return;
-    }
+    installs.add(reply);
     RpcRequestClosure done =
         Replies.closure(
             response -> {
-              installs.remove(index);
+              installs.remove(reply);
               reply.sendResponse(response);
             });
     answerOffLoop(done, () -> node.handleInstallSnapshot(request, done));

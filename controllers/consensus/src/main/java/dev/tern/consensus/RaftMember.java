@@ -14,6 +14,7 @@ import dev.tern.consensus.disk.SnapshotFile;
 import dev.tern.consensus.gate.Eras;
 import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.jraft.DirectAppends;
+import dev.tern.consensus.jraft.DroppedOffers;
 import dev.tern.consensus.jraft.Internals;
 import dev.tern.consensus.jraft.PreVoteOrder;
 import dev.tern.consensus.jraft.RaftNodes;
@@ -218,6 +219,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
+    if (sequencer != null) {
+      DroppedOffers.renew(node);
+    }
     if (sequencer != null && era() == Eras.of(folder.promises().term()) && applier.owesHistory()) {
       doorkeeper.enterNextEra();
     }
@@ -373,6 +377,11 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   @Override
   public CompletableFuture<Void> trustDisk() {
     return CompletableFuture.runAsync(() -> doorkeeper.trust(leader != null), loop);
+  }
+
+  @Override
+  public boolean inDoubt() {
+    return doorkeeper.doubted();
   }
 
   @Override

@@ -72,7 +72,7 @@ public interface ReplicatedLog<R> extends AutoCloseable {
 
   LogStatus status();
 
-  /** The voters that this member is in touch with, also those that its cluster file lacks. */
+  /** The voters that it is in touch with, itself first, also those that its cluster file lacks. */
   List<Member> voters();
 
   /**
@@ -92,6 +92,9 @@ public interface ReplicatedLog<R> extends AutoCloseable {
 
   /** Captures every command acknowledged before the call. The image writes a whole backup file. */
   CompletableFuture<StateMachine.Image> backUp();
+
+  /** Whether there is evidence that the log has lost saved changes, and no new history yet. */
+  boolean inDoubt();
 
   /** A number for the history that this member has applied. A new one has a higher number. */
   long era();

@@ -3,24 +3,20 @@ package dev.tern.consensus;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
-import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
-import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
-import dev.tern.consensus.jraft.Replies;
-import dev.tern.consensus.net.PeerLink;
+import com.alipay.sofa.jraft.core.Replicator;
+import com.alipay.sofa.jraft.util.ThreadId;
 import dev.tern.consensus.net.PeerNames;
-import dev.tern.consensus.net.Peers;
-import dev.tern.node.Loop;
-import dev.tern.node.Pause;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -108,34 +104,40 @@ class SnapshotTransferTest {
     assertThat(members.read("c")).isEqualTo(members.read("a"));
   }
 
-  /** The leader is held up meanwhile, so that the first copy is still under way. */
+  /** JRaft does just this when the follower's refusal of earlier entries comes late. */
   @Test
-  void twoOffersOfOneSnapshotAreBothAnswered() {
+  void anOfferThatTheLeaderHasDroppedIsMadeAgain() throws Exception {
     found("a", "b", "c");
-    String leader = members.leader();
-    String follower = members.followers().getFirst();
-    var offer =
-        InstallSnapshotRequest.newBuilder()
-            .setGroupId(members.part(follower, "node", NodeImpl.class).getGroupId())
-            .setServerId(PeerNames.id(leader).toString())
-            .setPeerId(PeerNames.id(follower).toString())
-            .setTerm(members.log(follower).status().term())
-            .setMeta(SnapshotMeta.newBuilder().setLastIncludedIndex(1000).setLastIncludedTerm(1))
-            .setUri("remote://" + PeerNames.id(leader) + "/1")
-            .build();
-    var answers = new AtomicInteger();
-    members.part(leader, "loop", Loop.class).execute(() -> Pause.sleep(Duration.ofMillis(100)));
-    RaftCalls calls = members.part(follower, "calls", RaftCalls.class);
-    PeerLink link = members.part(follower, "peers", Peers.class).link(leader);
-    for (int i = 0; i < 2; i++) {
-      members
-          .part(follower, "loop", Loop.class)
-          .execute(
-              () -> calls.receive(link, offer, Replies.closure(_ -> answers.incrementAndGet())));
+    members.stop("c");
+    members.wipe("c");
+    for (int i = 0; i < 100; i++) {
+      members.save("a", i + "x".repeat(300));
     }
-    members.await("both answers", () -> answers.get() == 2);
-    members.save(leader, "after");
-    assertThat(members.read(follower)).containsExactly("after");
+    saveUntil("a", () -> logStart("a") > 100 && logStart("b") > 100);
+    members.slowDown(200_000);
+    members.stop("a", "b");
+    members.start("a", "b", "c");
+    members.await("a copy under way", () -> files("c", "snapshot/temp").findAny().isPresent());
+    NodeImpl leader = members.part(members.leader(), "node", NodeImpl.class);
+    var group = (ReplicatorGroup) field(leader, "replicatorGroup");
+    ThreadId lock = group.getReplicator(PeerNames.id("c"));
+    Method drop = Replicator.class.getDeclaredMethod("resetInflights");
+    drop.setAccessible(true);
+    Object replicator = lock == null ? null : lock.lock(); // Null after a change of leaders.
+    if (replicator != null) {
+      if (field(replicator, "state") == Replicator.State.Snapshot) {
+        drop.invoke(replicator);
+      }
+      lock.unlock();
+    }
+    members.save("a", "after");
+    assertThat(members.read("c")).isEqualTo(members.read("a"));
+  }
+
+  private static Object field(Object owner, String name) throws ReflectiveOperationException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field.get(owner);
   }
 
   /** The five minutes that JRaft allows are cut to 5 s here, and the copy takes longer. */

@@ -101,6 +101,7 @@ public final class InputController implements AutoCloseable {
               cluster.endpoint(self, Service.CONFIRMATIONS),
               machine::appliedLog,
               this::fetchCommitPoint);
+      installs.doubtWhile(() -> !startedLog.isDone() || startedLog.join().inDoubt());
       installs.historyBeganAt(machine::historyBegan);
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       admission =

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class Divergences {
 
   private Map<String, Suspicion> shownSinceReview = new HashMap<>();
   private Consumer<Divergence> listener = _ -> {};
+  private volatile BooleanSupplier inDoubt = () -> false;
   private int ticks;
   private volatile boolean judgedOnce;
   private volatile boolean suspects;
@@ -54,6 +56,10 @@ final class Divergences {
     listener = next;
   }
 
+  void doubtWhile(BooleanSupplier condition) {
+    inDoubt = condition;
+  }
+
   long highestHeard() {
     return highestHeard;
   }
@@ -66,7 +72,7 @@ final class Divergences {
     return ++ticks % TICKS_PER_QUESTION == 0;
   }
 
-  /** Null until the log has come that far. If the stamp is evidence, it is noted. */
+  /** Null if it cannot tell yet. If the stamp is evidence, it is noted. */
   @Nullable Verdict verdictOn(String node, Stamp stamp, AppliedLog log, Chains chains) {
     if (stamp.cluster() != log.cluster() || stamp.group() > log.group()) {
       return null;
@@ -75,7 +81,7 @@ final class Divergences {
     if (stamp.group() < historyBegan.getAsLong() || mark == stamp.mark()) {
       return Verdict.SOUND;
     } else if (mark == Chains.NO_MARK && !refuted.contains(stamp)) {
-      return Verdict.UNKNOWN;
+      return inDoubt.getAsBoolean() ? null : Verdict.UNKNOWN;
     }
     refuted.add(stamp);
     shownSinceReview.merge(

@@ -152,6 +152,11 @@ public final class Installs {
     loop.execute(() -> divergences.tellTo(listener));
   }
 
+  /** While the log is in doubt, a switch whose history cannot be told keeps its rules. */
+  public void doubtWhile(BooleanSupplier condition) {
+    divergences.doubtWhile(condition);
+  }
+
   /** The highest group of this cluster that a replica has reported, as its own or a switch's. */
   public long highestHeard() {
     return divergences.highestHeard();

@@ -22,7 +22,7 @@ final class SenderLink implements LinkHandler {
   private long sentThrough;
   private long head;
   private List<Message.Sender> named = List.of();
-  private List<Message.Sender> lastNamed = List.of();
+  private Message.@Nullable Sender lastHolder;
   private Loop.@Nullable Handle dialing;
   private boolean takesRelax;
   private boolean relaxed;
@@ -52,9 +52,9 @@ final class SenderLink implements LinkHandler {
     return named;
   }
 
-  /** Whether the sender was among the last that it named, on any link. */
-  boolean lastNamed(Message.Sender sender) {
-    return lastNamed.contains(sender);
+  /** Whether this sender was the last to answer here, on any link. Each names itself first. */
+  boolean lastHeldBy(Message.Sender sender) {
+    return sender.equals(lastHolder);
   }
 
   @Override
@@ -81,7 +81,7 @@ final class SenderLink implements LinkHandler {
       takesRelax = true;
     } else if (message instanceof Message.Senders senders) {
       named = senders.senders();
-      lastNamed = named.isEmpty() ? lastNamed : named;
+      lastHolder = named.isEmpty() ? lastHolder : named.getFirst();
     }
     subscription.received(this, message);
   }

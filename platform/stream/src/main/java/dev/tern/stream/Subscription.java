@@ -121,7 +121,7 @@ final class Subscription {
   /** The file's address may be a proxy's. But a sender that has moved never answered there. */
   private boolean reachedByFile(Message.Sender named) {
     Endpoint filed = inFile.apply(named.name());
-    return senders.stream().anyMatch(it -> it.endpoint.equals(filed) && it.lastNamed(named));
+    return senders.stream().anyMatch(it -> it.endpoint.equals(filed) && it.lastHeldBy(named));
   }
 
   /** From now on a second sender is relaxed while the first keeps up. */

@@ -114,6 +114,17 @@ class ChoosingSendersTest {
   }
 
   @Test
+  void anotherSenderAtTheFilesAddressIsNoProxyForOneThatHasMoved() {
+    new Sender(0, OURS, Duration.ZERO);
+    Sender moved = new Sender(3, OURS, Duration.ZERO);
+    named =
+        List.of(new Message.Sender("heir", endpoint(0)), new Message.Sender("listed", endpoint(3)));
+    startReceiver();
+    world.run(ofSeconds(1));
+    expectToBeHeard(moved);
+  }
+
+  @Test
   void aSenderThatHasNoMajorityToNameMakesNobodyForgotten() {
     new Sender(0, OURS, Duration.ZERO);
     named = List.of(new Message.Sender("new", endpoint(3)));

@@ -41,8 +41,8 @@ import tools.jackson.databind.node.ObjectNode;
  * expected.json is what the API then listed. From format 2 on, answers.json has the answers to some
  * idempotency keys, which lie in the snapshot's parts. Format 3 is format 2 upgraded, with every
  * kind and field added. Format 4 is format 3 restored, with the same again and two ports that are
- * up. Format 5 is format 4 restored, with every kind and field again. When a format changes, add a
- * folder with tools/make-fixture, and keep the others.
+ * up. Format 5 is format 4 restored, with every kind and field again, and so is format 6 from 5.
+ * When a format changes, add a folder with tools/make-fixture, and keep the others.
  */
 class StoredFormatTest {
   private static final Path RESOURCES = Cli.ROOT.resolve("testing/system-tests/src/test/resources");
@@ -61,7 +61,9 @@ class StoredFormatTest {
     "4, data",
     "4, backup",
     "5, data",
-    "5, backup"
+    "5, backup",
+    "6, data",
+    "6, backup"
   })
   void stillGivesTheSameResources(int format, String source) throws IOException {
     Path stored = RESOURCES.resolve("format-" + format);
@@ -154,7 +156,7 @@ class StoredFormatTest {
 
   /** A member that has not raised its level must write what the older members read. */
   @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4, 5})
+  @ValueSource(ints = {2, 3, 4, 5, 6})
   void anImageIsWrittenBackAsItWasStored(int format) throws IOException {
     var written = new ByteArrayOutputStream();
     loaded(format).writeTo(written);
@@ -186,7 +188,12 @@ class StoredFormatTest {
   @Test
   void theStoredFoldersHaveEveryKindAndField() {
     JsonNode stored =
-        Json.MAPPER.createArrayNode().add(expected(3)).add(expected(4)).add(expected(5));
+        Json.MAPPER
+            .createArrayNode()
+            .add(expected(3))
+            .add(expected(4))
+            .add(expected(5))
+            .add(expected(6));
     assertThat(stored.findValuesAsString("kind"))
         .containsAll(Stream.of(Kind.values()).map(Kind::toString).toList());
     List<String> fields =

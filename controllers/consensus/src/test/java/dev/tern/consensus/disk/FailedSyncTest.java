@@ -7,6 +7,19 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.error.RaftError;
+import com.alipay.sofa.jraft.option.NodeOptions;
+import com.alipay.sofa.jraft.option.RaftOptions;
+import com.alipay.sofa.jraft.option.SnapshotCopierOptions;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.impl.core.DefaultRaftClientService;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
+import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotStorage;
+import com.alipay.sofa.jraft.util.Endpoint;
+import dev.tern.consensus.jraft.LinkRpcFactory;
+import dev.tern.consensus.jraft.Replies;
 import dev.tern.node.Member;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,7 +54,7 @@ class FailedSyncTest {
 
   @AfterEach
   void unmount() throws Exception {
-    var _ = Shell.succeeds(root, "umount disk; umount -l under");
+    var _ = Shell.succeeds(root, "umount -l disk; umount -l under");
     Files.deleteIfExists(NoteFile.pathOf(member));
   }
 
@@ -53,9 +66,7 @@ class FailedSyncTest {
       folder.append(entry(1));
     }
     try (var folder = open()) {
-      Shell.run(
-          root,
-          "sync -f disk && fallocate --dig-holes under/image && ! cat /dev/zero >under/filler");
+      failTheDevice();
       assertThatThrownBy(() -> folder.append(entry(2))).isInstanceOf(IOException.class);
       Shell.run(root, "rm under/filler");
     }
@@ -74,6 +85,76 @@ class FailedSyncTest {
             .isEqualTo(entry(index).getFirst().getData());
       }
     }
+  }
+
+  /** The page cache would show a whole copy, so only a sync can tell. */
+  @Test
+  void aFetchedSnapshotThatDidNotReachTheDeviceIsNotTaken() throws Exception {
+    NodeOptions node =
+        new LinkRpcFactory.Options(
+            (_, request, _, callback) ->
+                Thread.startVirtualThread(
+                    () ->
+                        callback.complete(
+                            request instanceof GetFileRequest get
+                                ? Replies.readFile(get, Replies.closure(_ -> {}))
+                                : null,
+                            null)));
+    var client =
+        new DefaultRaftClientService(null, null) {
+          @Override
+          public boolean connect(Endpoint leader) {
+            return true;
+          }
+
+          @Override
+          public boolean checkConnection(Endpoint leader, boolean createIfAbsent) {
+            return true;
+          }
+        };
+    client.init(node);
+    var options = new SnapshotCopierOptions("tern", client, null, node.getRaftOptions(), node);
+    var own =
+        new LocalSnapshotStorage(root.resolve("disk/own").toString(), "", node.getRaftOptions());
+    own.init(null);
+    try (SnapshotReader offered = leadersSnapshot(node.getRaftOptions())) {
+      String uri = offered.generateURIForCopy();
+      failTheDevice();
+      var failing = SnapshotFetch.begin(own, uri, options);
+      failing.join();
+      assertThat(failing.getRaftError()).isEqualTo(RaftError.EIO);
+      assertThat(own.open()).isNull();
+
+      var elsewhere =
+          new LocalSnapshotStorage(root.resolve("well").toString(), "", node.getRaftOptions());
+      elsewhere.init(null);
+      var sound = SnapshotFetch.begin(elsewhere, uri, options);
+      sound.join();
+      assertThat(sound.isOk()).as("%s", sound).isTrue();
+    } finally {
+      client.shutdown();
+    }
+  }
+
+  private SnapshotReader leadersSnapshot(RaftOptions options) throws IOException {
+    var storage = new LocalSnapshotStorage(root.resolve("leader").toString(), "", options);
+    storage.init(null);
+    storage.setServerAddr(new Endpoint("b", 1));
+    var meta = SnapshotMeta.newBuilder().setLastIncludedIndex(5).setLastIncludedTerm(1).build();
+    try (SnapshotWriter writer = storage.create()) {
+      var header = new SnapshotFile.Header(7, false, 8, 0).describing(meta);
+      byte[] image = new byte[256 << 10];
+      Arrays.fill(image, (byte) 1);
+      SnapshotFile.create(Path.of(writer.getPath()), header, out -> out.write(image), null);
+      writer.addFile(SnapshotFile.NAME);
+      writer.saveMeta(meta);
+    }
+    return storage.open();
+  }
+
+  private void failTheDevice() throws Exception {
+    Shell.run(
+        root, "sync -f disk && fallocate --dig-holes under/image && ! cat /dev/zero >under/filler");
   }
 
   private DataFolder open() throws IOException {

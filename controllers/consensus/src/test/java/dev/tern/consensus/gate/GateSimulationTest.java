@@ -84,6 +84,19 @@ class GateSimulationTest {
     assertThat(disksLost.sum()).isPositive();
   }
 
+  /** Only forced recoveries read the clock. */
+  @Test
+  void withWrongClocksEntriesAreStillLostOnlyWhereANewHistoryStarts() {
+    Seeds.play(
+        400,
+        seed -> {
+          int founders = 3 + (int) (seed % 3);
+          var world = new GateWorld(seed, founders, Weakness.NONE, true, _ -> new MemoryDisk());
+          world.wrongClocks = true;
+          new Adversary(world).withEverything().play();
+        });
+  }
+
   private static Adversary zombies(long seed, boolean fenced) {
     int founders = 3 + (int) (seed % 3);
     var world = new GateWorld(seed, founders, Weakness.NONE, false, fenced, _ -> new MemoryDisk());

@@ -63,6 +63,7 @@ final class GateWorld implements AutoCloseable {
   private final Map<String, String> told = new HashMap<>();
   private long lastValue;
   private long clockSeconds = 1000;
+  boolean wrongClocks;
   int failedWrites;
   int wordsNeeded;
 
@@ -198,9 +199,9 @@ final class GateWorld implements AutoCloseable {
     }
   }
 
-  /** Each reading may be far ahead of the last. One that is behind it is not covered. */
+  /** Each reading may be far ahead of the last, or if the clocks are wrong, far behind it. */
   long nowSeconds() {
-    clockSeconds += random.nextLong(100, 1_000_000);
+    clockSeconds = (wrongClocks ? 0 : clockSeconds) + random.nextLong(100, 1_000_000);
     return clockSeconds;
   }
 
