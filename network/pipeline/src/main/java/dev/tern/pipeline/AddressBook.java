@@ -55,12 +55,16 @@ final class AddressBook {
 
   static Rule port(Port port, int network) {
     List<Action> actions = new ArrayList<>(1 + 2 * port.securityGroups().size());
-    actions.add(Register.IDENTITY.set((long) port.key() << MatchField.ETH_SRC.bits() | port.mac()));
+    actions.add(identify(port, port.mac()));
     for (int group : port.securityGroups()) {
       actions.add(Register.REMOTE_GROUP.set(group));
       actions.add(Table.ALLOW.call());
     }
     return new Rule(Table.ADDRESSES.id(), OWN_PRIORITY, address(network, port.ip()), actions);
+  }
+
+  static Action identify(Port port, long mac) {
+    return Register.IDENTITY.set((long) port.key() << MatchField.ETH_SRC.bits() | mac);
   }
 
   static Rule gateway(Subnet subnet) {

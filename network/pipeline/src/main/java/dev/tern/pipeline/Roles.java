@@ -37,6 +37,18 @@ import java.util.stream.Stream;
 final class Roles {
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
+
+  /**
+   * A segment in the middle of a connection, to a port of the range that clients draw from, and
+   * from one below it. Where both ends have forgotten the opener, that is the best sign left.
+   */
+  private static final Match LIKE_A_SERVERS =
+      Packets.WHOLE_TCP
+          .with(MatchField.TCP_FLAGS, Packets.ACK, Packets.SYN | Packets.ACK)
+          .with(MatchField.TCP_SRC, 0, 0x8000)
+          .with(MatchField.TCP_DST, 0x8000, 0x8000)
+          .and(Register.FRAGMENTED.is(0));
+
   private static final Action JUDGE = Table.JUDGE.call();
   private static final Action VERDICT = Table.VERDICT.call();
   private static final Action OR_SWAPPED = Table.PEERS.call();
@@ -55,6 +67,7 @@ final class Roles {
   /** {@link Table#PASSED} drops an unproven reply whose claim no rule here has withdrawn. */
   private static List<Rule> inbound() {
     Match in = INBOUND.is(1);
+    Match unknown = in.and(UNKNOWN.is(1));
     Match ours = in.and(WE_OPENED);
     Match sure = ours.and(SURE.is(1));
     Action accept = VouchedRole.EITHER.make();
@@ -65,12 +78,12 @@ final class Roles {
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
             5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
-        Table.ROLE.rule(
-            5,
-            in.and(UNKNOWN.is(1)).and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)),
-            INGRESS.set(1),
-            JUDGE,
-            VERDICT),
+        bothWays(unknown.and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)), 0),
+        bothWays(unknown.and(VouchedRole.EITHER.made()).and(LIKE_A_SERVERS), 1),
+        Table.DOUBT.rule(
+            4, in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)), INGRESS.set(0), JUDGE, VERDICT),
+        Table.DOUBT.rule(3, in.and(VouchedRole.EITHER.made()), VERDICT),
+        Table.DOUBT.rule(3, in.and(VouchedRole.REPLY.made())),
         learn(4, in.and(VouchedRole.OPENER.made()), 1),
         learn(4, in.and(VouchedRole.REPLY.made()), 0),
         Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),
@@ -119,6 +132,20 @@ final class Roles {
     return rules;
   }
 
+  /** A packet that may be a reply counts as one only if it could also open a connection. */
+  private static Rule bothWays(Match match, int store) {
+    return Table.ROLE.rule(
+        5,
+        match,
+        INGRESS.set(0),
+        JUDGE,
+        ALLOWED_AS_REPLY.copyFrom(ALLOWED),
+        INGRESS.set(1),
+        JUDGE,
+        STORE.set(store),
+        Table.DOUBT.call());
+  }
+
   private static Rule learn(int priority, Match match, int ingress) {
     return Table.ROLE.rule(priority, match, INGRESS.set(ingress), STORE.set(1), JUDGE, VERDICT);
   }
@@ -156,8 +183,9 @@ final class Roles {
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
         // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
+        // They are tried only as an opener's, and must say so.
         Table.ROLE.rule(
-            1, out.with(Fragment.YES), INGRESS.set(0), JUDGE, ifUnknown, asGuess, VERDICT),
+            1, out.with(Fragment.YES), INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT),
         Table.ROLE.rule(
             out,
             INGRESS.set(1),

@@ -47,6 +47,9 @@ final class SharedAddresses {
     return List.of(
         Table.FORWARD.rule(2, isShared(ETH_DST), Table.FILTER.call()),
         new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
+        Table.HOLDER.rule(
+            Register.LOOKING.is(0),
+            Action.set(Register.IDENTITY.bits(ETH_DST.bits(), Short.SIZE), 0)),
         Table.SHARER.rule(1, Packets.ARP, Asking.ask(Question.ANNOUNCED)),
         Table.SHARER.rule(1, VRRP, pass),
         // A port's own packet would make its switch take it for the connection's other end.
@@ -72,14 +75,21 @@ final class SharedAddresses {
         .toList();
   }
 
-  /** The slot is the priority of the address's rule, since all its ports have the same one. */
+  /**
+   * The slot gives the priority of the address's rule, since all its ports have one. To a gateway
+   * the address is that of the port in the first slot, so its connections end when it changes
+   * hands.
+   */
   static List<UniversalRule> span(Port port, Port.Binding binding, int network, AddressPair pair) {
     int ip = pair.range().base();
     return List.of(
         UniversalRule.shared(
             port.tenant(),
             Table.ADDRESSES.rule(
-                pair.slot(), AddressBook.address(network, ip), Register.IDENTITY.set(mac(pair)))),
+                AddressPair.SLOTS - 1 - pair.slot(),
+                AddressBook.address(network, ip),
+                AddressBook.identify(port, mac(pair)),
+                Table.HOLDER.call())),
         Switching.located(port.tenant(), 0, toSlot(network, pair), binding, offer(port, binding)));
   }
 

@@ -90,7 +90,7 @@ final class Journeys {
             .findAny();
     String outer = floating.map(each -> text(each, "ip")).orElse(text(router, "external_ip"));
     Datagram left = packet.between(outer, packet.to().ip());
-    var stations = with(start, gateway(router, outer, port, floating.isEmpty()));
+    var stations = with(start, gateway(router, outer, source, floating.isEmpty()));
     return Reachability.within(packet.to().ip(), EXTERNAL)
         ? entering(sender, packet, left, stations, asked)
         : List.of(new Journey(sender, packet, Optional.empty(), left, stations, true));
@@ -115,7 +115,7 @@ final class Journeys {
                   .flatMap(ip -> holders(tenant, ip).findFirst());
       if (port.isPresent() && router(tenant).hasNonNull("external_network")) {
         String inner = floats ? port.get().ip() : asked.orElseThrow();
-        Station entrance = gateway(router(tenant), target, port.get(), !floats);
+        Station entrance = gateway(router(tenant), target, inner, !floats);
         return delivered(
             tenant, sender, sent, outer.between(outer.from().ip(), inner), with(before, entrance));
       }
@@ -201,8 +201,10 @@ final class Journeys {
     return new Station(port.label(), switchOf(port), false);
   }
 
-  private static Station gateway(JsonNode router, String ip, Machine port, boolean masquerades) {
-    String name = masquerades ? ip : ip + " of " + port.label();
+  /** To an inside address whose ports have changed, it is another station. */
+  private Station gateway(JsonNode router, String outer, String inner, boolean masquerades) {
+    String name =
+        outer + " for " + holders(text(router, "tenant"), inner).map(Machine::label).toList();
     return new Station(name, text(router, "gateway_switch"), masquerades);
   }
 

@@ -55,7 +55,7 @@ class UpheavalsTest {
   private Wires wires;
   private Upheavals upheavals;
   private Random random;
-  private int sourcePort = 10_000;
+  private int sourcePort = 40_000;
   private int step;
 
   @BeforeAll

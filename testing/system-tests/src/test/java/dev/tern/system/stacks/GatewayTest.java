@@ -111,6 +111,25 @@ class GatewayTest {
   }
 
   @Test
+  void aNewPortGetsNoRepliesThatWereForItsAddressPairsLastHolder() {
+    String pair = "'allowed_address_pairs':[{'ip':'10.0.1.100'}]";
+    Vm old = reachingOut("hv-0", ALL_OUT);
+    old.port().patch(pair);
+    End silent = new End(GATEWAY_MAC, "198.51.100.8", 53);
+    old.inject(packet(Kind.UDP, new End(old.port().mac(), "10.0.1.100", 5353), silent).bytes());
+    byte[] reply = packet(Kind.UDP, Outside.as(silent.ip(), 53), Outside.router(5353)).bytes();
+    old.overheard();
+    outside.inject(reply);
+    assertThat(old.overheard()).anyMatch(Frames::isIp);
+
+    old.port().delete();
+    Vm heir = site.vm("red", "heir", "10.0.1.3", "hv-2", ALL_OUT);
+    heir.port().patch(pair);
+    outside.inject(reply);
+    assertThat(heir.overheard()).isEmpty();
+  }
+
+  @Test
   void nothingComesInFromOneOfTheRoutersOwnAddresses() {
     Vm web = site.vm("red", "web", "10.0.1.2", "hv-0", Rules.allInFrom("10.0.2.0/24"));
     outside.floatTo("web");

@@ -80,6 +80,51 @@ class SwitchCachesTest {
     assertThat(victim.overheard()).as("the true reply alone").hasSize(2);
   }
 
+  @Test
+  void fragmentsOpenNoFlowBetweenTwoPortsThatLetNothingIn() {
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", ALL_OUT);
+    for (int round = 0; round < 2; round++) {
+      client.inject(large(client, peer));
+      peer.inject(large(peer, client));
+    }
+    assertThat(List.of(client, peer)).allMatch(each -> each.overheard().isEmpty());
+  }
+
+  @Test
+  void aReplyInFragmentsNeedsTheOpenersRuleThoughItsSwitchHasForgotten() {
+    client.port().allow(ALL_IN, ALL_OUT);
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", ALL_IN);
+    client.connect("udp", 4500, peer, 4500);
+    site.rack().appctl("hv-0", "dpctl/flush-conntrack");
+    client.overheard();
+    peer.inject(large(peer, client));
+    assertThat(client.overheard()).anyMatch(Frames::isIp);
+
+    client.port().allow(ALL_IN);
+    site.rack().appctl("hv-0", "dpctl/flush-conntrack");
+    peer.inject(large(peer, client));
+    assertThat(client.overheard()).noneMatch(Frames::isIp);
+  }
+
+  private static byte[][] large(Vm from, Vm to) {
+    var whole = new Datagram(Kind.UDP, from.port().end(4500), to.port().end(4500), Datagram.TTL);
+    return Frames.fragments(whole, 2, 1_200);
+  }
+
+  @Test
+  void aServerThatSpeaksFirstAfterBothSwitchesHaveForgottenStaysTheServer() {
+    client.port().allow(ALL_IN, ALL_OUT);
+    Vm far = site.vm("blue", "far", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    Connection open = client.connect("tcp", 45_000, far, 5432);
+    Rack.SWITCHES.forEach(name -> site.rack().appctl(name, "dpctl/flush-conntrack"));
+    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
+    client.port().allow(ALL_OUT);
+    assertThat(open.ways()).allMatch(way -> way.carries(100));
+    client.port().allow(ALL_IN, ALL_OUT);
+    far.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(open.ways())).isEmpty();
+  }
+
   /** One of the two fragments of a datagram from UDP port 53. */
   private static byte[] half(boolean first, Vm from, Vm to, int port) {
     var whole = new Datagram(Kind.UDP, from.port().end(53), to.port().end(port), Datagram.TTL);

@@ -1,0 +1,16 @@
+# Fragmented UDP passed between two ports that let nothing in
+
+Status: fixed
+
+**Found by** the tester of clients and connectors.
+
+**How it showed.** Two guests with only an egress rule sent each other large datagrams, on one pair of ports. All but the first arrived.
+
+**Cause.** A switch that did not know the flow tried a fragment only as an opener's, but claimed that it was allowed either way. The other switch had noted
+its own guest's datagram, and so took this one for the reply.
+
+**Fix.** Such a fragment claims what was checked: that its sender may open the flow.
+
+**Test.** `SwitchCachesTest.fragmentsOpenNoFlowBetweenTwoPortsThatLetNothingIn`. It fails without the fix.
+
+**Cost.** A server whose switch has forgotten a flow cannot answer in fragments until its client sends again, as the manual said. With an egress rule it could before.
