@@ -50,6 +50,19 @@ cannot tell an opener's packet from a reply, and is sure only once it has receiv
 MAC has changed, the model now permits what today's rules allow, promises nothing, and ends that conversation. Seeds 0, 3, 4 and 5
 each showed one such case. Every other verdict on an ordinary packet is exact.
 
+## Features in pairs
+
+`UpheavalsTest` puts two tenants with the same addresses through seeded migrations, failovers, restarts, address changes and revocations, with a hundred
+connections open. Its model knows source NAT, floating IPs, live migration and shared addresses from the manual alone. The test plays the external network
+as a hub, so a former gateway gets every packet too, and it leaves old taps plugged in. A reply is promised while one end of each leg of its way
+remembers the opener. Where none does, it is only permitted.
+
+It found [a revoked connection that resumed](bugs/revoked-outbound-connection-resumes.md), [a server that never learnt its
+connections](bugs/arriving-server-never-learns-its-connections.md) and [a sharer's own copy](bugs/sharers-own-packet-spoils-its-connection.md). It also
+caught two mistakes in new fixes. One was a seventh trip through the user-space datapath, which allows six.
+
+Its frames carry no data, so TCP's windows are left to `SequencesTest`. It has no appliances, fragments or lagging switches, and its failovers are the operator's.
+
 ## Cost
 
 On a shared machine, the five classes with real stacks took about 3.5 minutes in user space. On the kernel a guest takes about 40 s

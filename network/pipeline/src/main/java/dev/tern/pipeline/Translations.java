@@ -106,7 +106,8 @@ final class Translations {
                 Table.SENDER.rule(Register.DIFFERENT.is(0), Table.ROUTE.call())));
     for (int type : ICMP_ERRORS) {
       Match error = OUT.with(MatchField.IP_PROTO, Packets.ICMP).with(MatchField.ICMP_TYPE, type);
-      rules.add(Table.TRANSLATE.rule(3, error, known));
+      // The kernel translates one that goes the opener's way only if it is committed.
+      rules.add(Table.TRANSLATE.rule(4, error, commit(Action.Nat.KNOWN)));
     }
     rules.addAll(reopening());
     rules.addAll(renumbering());
@@ -187,7 +188,7 @@ final class Translations {
     return List.of(
         Table.TRANSLATE.rule(
             2,
-            OUT.and(zone).and(VouchedRole.REPLY.made()).with(Fragment.NO),
+            OUT.and(zone).and(VouchedRole.REPLY.made()),
             commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER)),
         Table.TRANSLATE.rule(1, IN.and(zone), commit(new Action.Nat(/* source= */ false, inside))),
         Table.INWARD.rule(

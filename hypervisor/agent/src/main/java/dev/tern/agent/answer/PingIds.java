@@ -16,6 +16,9 @@ final class PingIds {
   private static final int ID = 4;
   private static final int ICMP_BYTES = 8;
 
+  /** Spreads neighbouring addresses, whose guests may well use neighbouring ids. */
+  private static final int GOLDEN = 0x9e37_79b1;
+
   private PingIds() {}
 
   static void answer(PacketIn packet, Outbox out) {
@@ -28,7 +31,7 @@ final class PingIds {
         // An error quotes the ping. That keeps its sum, and so the error's checksum stays right.
         icmp += ICMP_BYTES + 4 * (frame.getByte(icmp + ICMP_BYTES) & 15);
       }
-      flip(frame, icmp, (guest & 0x7fff) | 0x8000);
+      flip(frame, icmp, ((guest * GOLDEN) >>> Short.SIZE) | 1);
     }
     out.resume(packet, Question.PING_ID, frame.array());
   }

@@ -19,10 +19,9 @@ final class Uplinks implements Upkeep.Chore {
     return complaints.isEmpty() ? null : complaints;
   }
 
-  /** The row of a device that has vanished may still be there, beside its successor's. */
+  /** A former uplink may still be there beside its successor, or a spare beside the one in use. */
   private static boolean replaced(Interface dead, Bridge bridge) {
-    return dead.ofport() < 0
-        && bridge.interfaces().stream()
-            .anyMatch(each -> each.mark() == dead.mark() && each.deadUplink().isEmpty());
+    return bridge.interfaces().stream()
+        .anyMatch(each -> each.mark() == dead.mark() && each.deadUplink().isEmpty());
   }
 }

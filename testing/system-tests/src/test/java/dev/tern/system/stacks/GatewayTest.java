@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +97,25 @@ class GatewayTest {
     assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
     vm.migrate("hv-1");
     assertThat(open.ways()).allMatch(way -> way.carries(100));
+  }
+
+  @Test
+  void repliesInFragmentsTellANewGatewayWhoOpenedTheFlow() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("udp", 53), ALL_OUT);
+    outside.floatTo("vm");
+    End client = Outside.as("198.51.100.8", 9);
+    byte[] ask = packet(Kind.UDP, client, Outside.floating(53)).bytes();
+    outside.inject(ask);
+    outside.open("['hv-2']");
+    Site.await("the address has moved", () -> vm.pings(FAR, 56));
+    vm.inject(
+        Frames.fragments(
+            packet(Kind.UDP, vm.port().end(53), client.withMac(GATEWAY_MAC)), 2, 1_200));
+    vm.port().allow(ALL_OUT);
+    vm.migrate("hv-1");
+    vm.overheard();
+    outside.inject(ask);
+    assertThat(vm.overheard()).noneMatch(Frames::isIp);
   }
 
   @Test
@@ -238,6 +258,10 @@ class GatewayTest {
   }
 
   @Test
+  @DisabledIfSystemProperty(
+      named = "tern.datapath",
+      matches = "kernel",
+      disabledReason = "the kernel joins fragments, and does not ask the agent")
   void fragmentsFromOutsideCountAgainstTheOutsideAddress() {
     site.vm("red", "vm", "10.0.1.2", "hv-1");
     outside.floatTo("vm");
@@ -310,6 +334,19 @@ class GatewayTest {
       vm.inject(ping.bytes());
       assertThat(icmpOf(awaitIp(vm::overheard))).isEqualTo(icmpOf(hex(ping.reply().bytes())));
       assertThat(guests).allMatch(each -> each.overheard().stream().noneMatch(Frames::isIp));
+    }
+  }
+
+  @Test
+  void neighboursWithNeighbouringPingIdsAreAllAnswered() {
+    Vm first = reachingOut("hv-0", ALL_OUT);
+    for (int host : List.of(4, 5)) {
+      Vm vm = site.vm("red", "vm" + host, "10.0.1." + host, "hv-2", ALL_OUT);
+      for (Vm each : List.of(first, vm)) {
+        each.overheard();
+        each.inject(packet(Kind.PING, each.port().end(8 + host), far(8 + host)).bytes());
+        assertThat(icmpOf(awaitIp(each::overheard))).endsWith("%04x0000".formatted(8 + host));
+      }
     }
   }
 

@@ -243,12 +243,18 @@ class GuestsTest {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
     assertThat(vm.pings(FAR, 56)).isTrue();
     String dead = outside.gateway();
+    // A spare with no link is no reason to doubt a gateway.
+    String spare = dead.equals("hv-1") ? "hv-2" : "hv-1";
+    site.shell(
+        spare,
+        "ip link add spare type veth peer spare-end; ovs-vsctl add-port br-int spare -- set interface spare external_ids:iface-id=uplink/public");
     site.shell(dead, "ip link set out down");
     try {
       Site.await("another takes over", () -> !outside.gateway().equals(dead) && pings(vm, FAR));
       assertThat(site.troubles()).contains("its uplink/public has no link");
     } finally {
       site.shell(dead, "ip link set out up");
+      site.shell(spare, "ovs-vsctl del-port spare; ip link delete spare");
     }
     Site.await("the link is back", () -> !site.troubles().contains("has no link"));
   }
