@@ -1,5 +1,6 @@
 package dev.tern.agent.answer;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;
 import dev.tern.agent.ovs.TableWatch;
@@ -28,17 +29,20 @@ public final class Responder implements Runnable {
   private static final long IDLE_MILLIS = 60_000;
 
   private final LocalSwitch ovs;
+  private final Bequest claims;
   private final Sharers sharers = new Sharers(System::currentTimeMillis);
 
   public Responder(LocalSwitch ovs) {
     this.ovs = ovs;
+    this.claims = new Bequest(ovs.ownFile("claims"));
+    sharers.inherit(claims.lines(), Session.now());
   }
 
   @Override
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out(), sharers).serve(link, ovs);
+        new Session(link.out(), sharers).serve(link, ovs, claims);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
@@ -79,7 +83,7 @@ public final class Responder implements Runnable {
           || tables.stream().anyMatch(TableWatch::busy);
     }
 
-    void serve(SwitchLink link, LocalSwitch ovs) throws IOException {
+    void serve(SwitchLink link, LocalSwitch ovs, Bequest claims) throws IOException {
       PacketIn.subscribe(link.out(), Outbox.XID, Question.AGENT);
       link.flush(); // From here on, what the tallies would count is heard.
       Tallies tallies = Tallies.read(ovs);
@@ -101,6 +105,7 @@ public final class Responder implements Runnable {
           addresses.tick(now);
           neighbours.tick(now);
           sharers.tick(now, out);
+          claims.keep(sharers.claims());
         }
       }
     }

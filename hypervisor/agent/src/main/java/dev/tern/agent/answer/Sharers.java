@@ -4,6 +4,7 @@ import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
+import dev.tern.openflow.OpenFlowException;
 import dev.tern.openflow.PacketIn;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
@@ -13,11 +14,13 @@ import io.netty.buffer.Unpooled;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,6 +152,27 @@ final class Sharers {
     return !standings.isEmpty();
   }
 
+  /** The owners' rules, for an agent that finds the switch empty. */
+  Set<String> claims() {
+    return standings.entrySet().stream()
+        .filter(each -> each.getValue().owns())
+        .map(each -> HexFormat.of().formatHex(each.getKey().rule(each.getValue()).bytes()))
+        .collect(Collectors.toSet());
+  }
+
+  /** Takes an earlier agent's {@link #claims}. A damaged one counts for nothing. */
+  void inherit(Set<String> claims, long now) {
+    for (String line : claims) {
+      try {
+        EncodedRule.wrap(HexFormat.of().parseHex(line))
+            .decode()
+            .ifPresent(rule -> adopt(rule, now));
+      } catch (IllegalArgumentException | OpenFlowException _) {
+        // Its port stands by, if another claims the address.
+      }
+    }
+  }
+
   /** Nothing could be heard without the switch. */
   void connected(long now, Tallies found) {
     tallies = found;
@@ -191,6 +215,9 @@ final class Sharers {
       var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
       var found = new Standing(claim, role, now);
       boolean silent = !found.owns() && tallies.sawNothing(tally(sharer));
+      if (tallies.sawAnnouncement(tally(sharer))) {
+        found = new Standing(nextClaim(sharer, claim), Role.OWNER, now);
+      }
       standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now));
     }
   }
@@ -260,12 +287,16 @@ final class Sharers {
       Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
     Claim latest = before == null ? Claim.NONE : before.claim;
     if (own) {
-      var claim = new Claim(Math.max(wallClock.getAsLong(), latest.stamp + 1), 0, sharer.mac);
+      Claim claim = nextClaim(sharer, latest);
       put(sharer, new Standing(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
       send(CLAIM, sharer, claim, out);
     } else if (before == null || now - before.crossingUntil >= 0) {
       put(sharer, new Standing(latest, Role.STANDBY, now), out);
     }
+  }
+
+  private Claim nextClaim(Sharer sharer, Claim latest) {
+    return new Claim(Math.max(wallClock.getAsLong(), latest.stamp + 1), 0, sharer.mac);
   }
 
   private void put(Sharer sharer, Standing standing, Outbox out) {

@@ -1,5 +1,6 @@
 package dev.tern.agent.map;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;

@@ -2,6 +2,7 @@ package dev.tern.agent.map;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.ovs.SwitchLink;

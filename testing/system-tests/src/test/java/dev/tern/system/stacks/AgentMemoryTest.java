@@ -121,6 +121,45 @@ class AgentMemoryTest {
     KnownBugs.demand(() -> assertThat(gets).isTrue());
   }
 
+  @Test
+  void aPortThatTookAnAddressWhileNoAgentListenedKeepsItWhereItMigratesTo() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    announce(former);
+    awaitOnly(former, next);
+    site.withoutAgent("hv-1", () -> announce(next));
+    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
+    next.migrate("hv-2");
+    assertKeepsThePackets(next, "hv-2");
+  }
+
+  /** The backup then steps back in silence, as keepalived does. */
+  @Test
+  void anOwnerKeepsItsPacketsThroughARestartOfSwitchAndAgentInWhichItsBackupTookOver() {
+    Vm master = sharer("master", "10.0.1.3", "hv-1");
+    Vm backup = sharer("backup", "10.0.1.4", "hv-2");
+    announce(master);
+    awaitOnly(master, backup);
+    site.shell("hv-1", "sleep 1"); // The agent notes claims a few times a second.
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          site.rack().restart("hv-1");
+          announce(backup);
+        });
+    awaitAnswer(master, client.port().ip());
+    assertKeepsThePackets(master, "hv-1");
+  }
+
+  /** It may stand by for a moment, if the other port's claim comes before its own. */
+  private void assertKeepsThePackets(Vm vm, String switchName) {
+    Site.await(
+        "its agent has heard a claim",
+        () -> claimAt(switchName).contains(vm.port().mac().replace(":", "")));
+    Pause.sleep(Duration.ofSeconds(2));
+    Site.await("it gets the packets", () -> !receivers(vm).isEmpty());
+  }
+
   /** Saved rules come back with their counts at 0. */
   @Test
   void aTakeoverThatNoAgentHeardOutlastsARestartWithSavedRules() {

@@ -1,4 +1,4 @@
-package dev.tern.agent.map;
+package dev.tern.agent.ovs;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
@@ -10,13 +10,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Lines that an agent leaves for the next one. */
-final class Bequest {
+public final class Bequest {
   private static final Logger LOG = LoggerFactory.getLogger(Bequest.class);
 
   private final Path file;
   private Set<String> lines = Set.of();
 
-  Bequest(Path file) {
+  public Bequest(Path file) {
     this.file = file;
     try {
       lines = Set.copyOf(Files.readAllLines(file));
@@ -25,11 +25,11 @@ final class Bequest {
     }
   }
 
-  Set<String> lines() {
+  public Set<String> lines() {
     return lines;
   }
 
-  void keep(Set<String> next) {
+  public void keep(Set<String> next) {
     if (!next.equals(lines)) {
       lines = next;
       try {
