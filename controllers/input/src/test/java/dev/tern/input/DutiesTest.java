@@ -18,6 +18,8 @@ import dev.tern.confirm.SwitchRules;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -199,6 +201,26 @@ class DutiesTest {
             .formatted(was.get("address"), was.get("datapath_id"), was.get("tunnel_ip"));
     api.change("", put("switch", "hv-1", fields)).ok();
     assertThat(api.get("/v1/groups/" + group).ok().get("installed").asBoolean()).isFalse();
+  }
+
+  @Test
+  @KnownBug("repeat-skips-former-datapath-with-no-port")
+  void aRepeatedWriteOfADatapathIdWaitsForAFormerMachineWithNoPort() {
+    long next = inputs.controller(0).configuration().group() + 1;
+    int key = key(ResourceName.ofSwitch("hv-1"));
+    chassis.lost(key, "hv-1", true, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, next, next));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change(
+            "",
+            "{'op': 'patch', 'kind': 'switch', 'name': 'hv-1', 'datapath_id': '00000000000000aa'}")
+        .ok();
+    JsonNode again =
+        api.change(
+                "?wait=installed&timeout=20s",
+                "{'op': 'patch', 'kind': 'switch', 'name': 'hv-1', 'datapath_id': '00000000000000aa'}")
+            .ok();
+    assertThat(api.get("/v1/groups/" + next).ok().get("installed").asBoolean()).isFalse();
+    KnownBugs.demand(() -> assertThat(again.get("installed").asBoolean()).isFalse());
   }
 
   @Test
