@@ -134,7 +134,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
 
   /** What goes ahead of each message, as a link's hello and pings do. */
   Map<String, Long> told() {
-    return lives == null ? Map.of() : lives.known();
+    return lives == null ? Map.of() : new TreeMap<>(lives.known());
   }
 
   /** Whether it takes the message that follows. */
