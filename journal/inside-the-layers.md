@@ -310,7 +310,7 @@ table=250,priority=1,metadata=GROUP,xreg0=DIGEST,xreg1=CLUSTER,xreg2=CREATED act
 
 `DIGEST` is the sum of the hashes of all other rules, `CLUSTER` the cluster's id, and `CREATED` the
 group that registered the switch. The [rules version](../docs/operations.md#a-release-that-changes-the-rules), less one,
-is added to `CLUSTER` and stands in the top 16 bits of `CREATED`. Every bundle is a compare-and-swap on this
+is added to `CLUSTER` and stands in the top 16 bits of `CREATED`. The cookie [marks the history](bugs/switch-follows-forked-history.md). Every bundle is a compare-and-swap on this
 rule, so the switch itself refuses a writer that is out of date:
 
 ```

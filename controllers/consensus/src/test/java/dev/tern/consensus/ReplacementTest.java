@@ -103,6 +103,23 @@ class ReplacementTest {
     assertThat(members.read("b")).containsExactly("before", "after");
   }
 
+  @Test
+  @KnownBug(value = "second-process-gets-in-by-a-restarted-peer", sometimes = true)
+  void aSecondProcessDoesNotGetInByAPeerThatRestarts() {
+    members.stop("c");
+    Members.Running serving = members.disown("b");
+    try {
+      members.start("b", "c");
+      members.save("a", "after");
+      assertThat(members.read("c")).startsWith("before");
+      String waitingFor = String.valueOf(serving.log().status().waitingFor());
+      KnownBugs.demand(() -> assertThat(waitingFor).doesNotContain("another process"));
+    } finally {
+      serving.log().close();
+      serving.host().close();
+    }
+  }
+
   /** As when an older release has filled an empty folder, and is then upgraded again. */
   @Test
   @KnownBug("upgrade-is-taken-for-a-second-process")
