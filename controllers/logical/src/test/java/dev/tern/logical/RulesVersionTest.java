@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "df6a7d3df95c68f3");
+          "e20bcd1eda600421");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

@@ -72,18 +72,20 @@ final class Roles {
     Match sure = ours.and(SURE.is(1));
     Action accept = VouchedRole.EITHER.make();
     return List.of(
+        // A switch that has forgotten the flow can claim nothing else for a fragment.
+        bothWays(7, sure.and(VouchedRole.OPENER.made()).and(Register.FRAGMENTED.is(1)), 0),
         Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, OR_SWAPPED, VERDICT),
         Table.ROLE.rule(
             6, sure.and(VouchedRole.OPENER.made()), ALLOWED.set(0), OR_SWAPPED, VERDICT),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
             5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
-        bothWays(unknown.and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)), 0),
-        bothWays(unknown.and(VouchedRole.EITHER.made()).and(LIKE_A_SERVERS), 1),
+        bothWays(5, unknown.and(VouchedRole.REPLY.made()).and(Register.FRAGMENTED.is(1)), 0),
+        bothWays(5, unknown.and(VouchedRole.EITHER.made()).and(LIKE_A_SERVERS), 1),
         Table.DOUBT.rule(
-            4, in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)), INGRESS.set(0), JUDGE, VERDICT),
-        Table.DOUBT.rule(3, in.and(VouchedRole.EITHER.made()), VERDICT),
-        Table.DOUBT.rule(3, in.and(VouchedRole.REPLY.made())),
+            5, in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)), INGRESS.set(0), JUDGE, VERDICT),
+        Table.DOUBT.rule(4, in.and(VouchedRole.EITHER.made()), VERDICT),
+        Table.DOUBT.rule(3, in),
         learn(4, in.and(VouchedRole.OPENER.made()), 1),
         learn(4, in.and(VouchedRole.REPLY.made()), 0),
         Table.ROLE.rule(3, ours, accept, JUDGE, VERDICT),
@@ -133,9 +135,9 @@ final class Roles {
   }
 
   /** A packet that may be a reply counts as one only if it could also open a connection. */
-  private static Rule bothWays(Match match, int store) {
+  private static Rule bothWays(int priority, Match match, int store) {
     return Table.ROLE.rule(
-        5,
+        priority,
         match,
         INGRESS.set(0),
         JUDGE,

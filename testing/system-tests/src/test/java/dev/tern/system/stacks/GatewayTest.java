@@ -100,12 +100,26 @@ class GatewayTest {
   }
 
   @Test
+  void aServerThatHasMigratedGoesOnInFragments() {
+    Vm vm = reachingOut("hv-0", ALL_IN, ALL_OUT);
+    outside.floatTo("vm");
+    End client = Outside.as("198.51.100.8", 9);
+    reach(vm, packet(Kind.UDP, client, Outside.floating(53)).bytes());
+    Datagram answer = packet(Kind.UDP, vm.port().end(53), client.withMac(GATEWAY_MAC));
+    vm.inject(answer.bytes());
+    vm.migrate("hv-2");
+    outside.overheard();
+    vm.inject(Frames.fragments(answer, 2, 1_200));
+    assertThat(outside.overheard()).anyMatch(Frames::hasUdpHeader);
+  }
+
+  @Test
   void repliesInFragmentsTellANewGatewayWhoOpenedTheFlow() {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("udp", 53), ALL_OUT);
     outside.floatTo("vm");
     End client = Outside.as("198.51.100.8", 9);
     byte[] ask = packet(Kind.UDP, client, Outside.floating(53)).bytes();
-    outside.inject(ask);
+    reach(vm, ask);
     outside.open("['hv-2']");
     Site.await("the address has moved", () -> vm.pings(FAR, 56));
     vm.inject(
@@ -365,6 +379,17 @@ class GatewayTest {
         packet(Kind.PING, Outside.router(id), silent).refusalBy(Outside.as(Outside.UPSTREAM, 0)));
     assertThat(awaitIp(twin::overheard)).endsWith(icmpOf(hex(ping.bytes())));
     assertThat(first.overheard()).noneMatch(Frames::isIp);
+  }
+
+  /** The outside may not have heard yet where a new address is. */
+  private static void reach(Vm vm, byte[] frame) {
+    vm.overheard();
+    Site.await(
+        "it arrives",
+        () -> {
+          outside.inject(frame);
+          return vm.overheard().stream().anyMatch(Frames::isIp);
+        });
   }
 
   private static String awaitIp(Supplier<List<String>> overheard) {

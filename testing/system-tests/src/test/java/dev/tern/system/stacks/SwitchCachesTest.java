@@ -106,6 +106,22 @@ class SwitchCachesTest {
     assertThat(client.overheard()).noneMatch(Frames::isIp);
   }
 
+  @Test
+  void aServerThatHasForgottenGoesOnInFragmentsIfItsClientLetsThemIn() {
+    client.port().allow(ALL_IN, ALL_OUT);
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    assertThat(client.connect("udp", 4500, peer, 4500).backwards().carries(100)).isTrue();
+    site.rack().appctl("hv-1", "dpctl/flush-conntrack");
+    client.overheard();
+    peer.inject(large(peer, client));
+    assertThat(client.overheard()).anyMatch(Frames::isIp);
+
+    client.port().allow(ALL_OUT);
+    peer.port().allow(ALL_OUT);
+    peer.inject(large(peer, client));
+    assertThat(client.overheard()).noneMatch(Frames::isIp);
+  }
+
   private static byte[][] large(Vm from, Vm to) {
     var whole = new Datagram(Kind.UDP, from.port().end(4500), to.port().end(4500), Datagram.TTL);
     return Frames.fragments(whole, 2, 1_200);
