@@ -424,7 +424,15 @@ class AdmissionTest {
 
   @Test
   void oneQuickSecondInAFloodLetsInNoMoreThanCanBeWritten() {
-    assertThat(worstOfAFlood(ms -> ms >= 10_000 && ms < 11_000 ? 3000 : 500)).isLessThan(7000);
+    var backlog = new Unwritten(128, 0);
+    for (int tenth = 1; tenth <= 90; tenth++) {
+      long drained = tenth <= 80 ? 50 : 500;
+      backlog.add(tenth, drained, drained, 0, tenth * SECOND / 10);
+      backlog.heard(tenth);
+      backlog.update(true, false, tenth * SECOND / 10);
+    }
+    backlog.add(91, 4000, 4000, 0, 9 * SECOND);
+    assertThat(backlog.room(0, 1, false)).as("behind 8 s of work at the usual speed").isNegative();
   }
 
   @ParameterizedTest
