@@ -87,7 +87,7 @@ class FailedSyncTest {
     }
   }
 
-  /** The page cache would show a whole copy, so only a sync can tell. */
+  /** Every sync fails here, so this does not show which of them refused the copy. */
   @Test
   void aFetchedSnapshotThatDidNotReachTheDeviceIsNotTaken() throws Exception {
     NodeOptions node =
