@@ -2,7 +2,9 @@ package dev.tern.cli;
 
 import dev.tern.client.Answer;
 import dev.tern.client.TernClient;
+import dev.tern.config.ResourceName;
 import dev.tern.daemon.ExitCode;
+import dev.tern.model.Kind;
 import dev.tern.node.Json;
 import java.io.PrintWriter;
 import java.text.Normalizer;
@@ -119,7 +121,8 @@ final class ChangeOptions {
   }
 
   /** Stands for the answer to a change that is known only by its group. */
-  JsonNode savedEarlier(TernClient api, long group) {
+  JsonNode savedEarlier(TernClient api, long group, List<ObjectNode> ops) {
+    long deadline = System.nanoTime() + timeout.toNanos();
     ObjectNode answer = Json.MAPPER.createObjectNode().put("group", group);
     if (waits()) {
       String path =
@@ -129,7 +132,22 @@ final class ChangeOptions {
         answer.setAll(((ObjectNode) now.json()).retain("installed", "pending_switches"));
       }
     }
-    return awaitUp ? answer.put("up", false) : answer;
+    return awaitUp
+        ? answer.put("up", ops.stream().allMatch(op -> leavesUp(api, op, deadline)))
+        : answer;
+  }
+
+  /** False if the operation wrote a port that is not up by the deadline. */
+  private static boolean leavesUp(TernClient api, ObjectNode op, long deadline) {
+    ResourceName name = ResourceFinder.nameOf(op);
+    if (name.kind() != Kind.PORT || ResourceFinder.is("delete", op)) {
+      return true;
+    }
+    long left = Math.max(1, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
+    return ResourceFinder.ifThere(
+            () -> List.of(new ResourceFinder(api).get(name, "?wait=up&timeout=" + left + "ms")))
+        .stream()
+        .anyMatch(port -> port.path("up").asBoolean(false));
   }
 
   /**

@@ -103,7 +103,7 @@ final class FileChange {
         throw refused;
       }
       output.warn("this key's change was saved before, so nothing more is applied or pruned");
-      return change.savedEarlier(client, refused.problem().path("group").asLong());
+      return change.savedEarlier(client, refused.problem().path("group").asLong(), ops);
     }
   }
 

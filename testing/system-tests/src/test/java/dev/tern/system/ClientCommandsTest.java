@@ -136,6 +136,25 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aRepeatedPruningApplyLooksWhetherItsPortsAreUp() throws IOException {
+    String old = file("{kind: network, tenant: shop, name: old, labels: {by: up}}");
+    for (String kind : List.of("router", "port, subnet: web")) {
+      cluster.cli("apply", "-f", old).ok();
+      String kept = file("{tenant: shop, name: kept, kind: " + kind + "}");
+      String timeout = kind.equals("router") ? PATIENCE : "--timeout=500ms";
+      String[] command = {
+        "apply", "-f", kept, "--prune=by=up", "--idempotency-key=up", "--wait-up", timeout
+      };
+      for (int run = 0; run < 2; run++) {
+        assertThat(cluster.cli(command).exitCode())
+            .as(kind)
+            .isEqualTo(kind.equals("router") ? 0 : 5);
+      }
+      cluster.cli("delete", "-f", kept).ok();
+    }
+  }
+
+  @Test
   void aPruningApplyUnderAUsedKeyReportsOnlyWhatItDeletes() throws IOException {
     String network = "- {kind: network, tenant: shop, name: %s, labels: {by: %s}}\n";
     cluster.cli("apply", "-f", file(network.formatted(1, "a") + network.formatted(2, "b"))).ok();
