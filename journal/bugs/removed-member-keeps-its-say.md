@@ -15,4 +15,8 @@ The first attempt failed, because an old list of voters on a peer's idle second 
 At first such a name had no say at a member without a majority either. The tester of this fix added it again while that member hung, and killed
 the third. The two that ran were a majority, and elected nobody. So [that exception](removed-member-is-heard-without-a-majority.md) stays.
 
+The test at first also had the removed member raise a doubt, and on a busy machine that once got through. Two ways were open, and the log does not
+say which it took. An idle second link kept its say if the election timeout had grown meanwhile; now all of a peer's links lose it together. And
+members that starve have no majority, and then listen by design. So the test no longer raises the doubt.
+
 **Test.** `ReplacementTest.aRemovedMemberLosesItsSayUntilItIsAddedAgain` (`tools/mutants 1 remembering-a-removal ending-a-say`).

@@ -8,6 +8,10 @@ Status: open
 restarted, and the working replacement then said that another process had been started. The old machine took its place. Nothing was lost, and the
 cluster served afterwards.
 
+A pause of 5 s at another member does the same, since it closes the links, and only open ones keep a name in use. If the third member is down then,
+changes are refused until it is back or `trust-disk` is run. No test shows this form. Remembering a closed link would delay every quick reboot,
+and was not tried.
+
 **Cause.** The restarted member met the old machine first, saved its higher life, and passed that on.
 
 **Fix.** None. A life that is passed on must be believed, since its process may have its proof by then: spin loses an entry otherwise. A member that

@@ -295,8 +295,8 @@ public final class PeerLink implements LinkHandler {
     if (peers.vouchedFor(name)) {
       hasSay = true;
       vouchedAtTick = peers.ticks;
-    } else {
-      hasSay &= peers.sayLasts(vouchedAtTick);
+    } else if (hasSay && !peers.sayLasts(vouchedAtTick)) {
+      peers.linksOf(name).forEach(each -> each.hasSay = false);
     }
   }
 

@@ -242,6 +242,10 @@ public final class Peers {
     return ticks - vouchedAtTick <= TIMEOUTS_OF_A_LAST_SAY * silentTicks;
   }
 
+  Stream<PeerLink> linksOf(String peer) {
+    return open.stream().filter(link -> link.name().equals(peer));
+  }
+
   /** A peer's second link is mostly idle, and its roster may be old. */
   private Stream<Roster> rosters() {
     return open.stream()
