@@ -13,11 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,7 +36,7 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   public static final List<String> ATTACH =
       List.of(
           "env",
-          "TERN_CLASSPATH=" + agentsClassPath(),
+          "TERN_CLASSPATH=" + System.getProperty("java.class.path"),
           "JAVA_HOME=" + System.getProperty("java.home"),
           Cli.ROOT.resolve("packaging/release/bin/tern-attach").toString());
 
@@ -50,13 +48,6 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
   private final Process process;
   private final BufferedWriter requests;
   private final BufferedReader answers;
-
-  /** Jars come first, since each look into a folder is slow under emulation. */
-  private static String agentsClassPath() {
-    return Stream.of(System.getProperty("java.class.path").split(":"))
-        .sorted(Comparator.comparing(entry -> !entry.endsWith(".jar")))
-        .collect(Collectors.joining(":"));
-  }
 
   private static boolean onKernel(String datapath) {
     return switch (datapath) {
