@@ -47,3 +47,8 @@ The load generator, patched to hang up after 0.3 s, saved every change in two su
 
 - `BusyTwinsTest`'s busy survivor has a second more to say that it has handed back. 0.4.0 fails the earlier form in 4 seeds of 20, and this release in 8. The twin must still serve all at once, and the bounds on delay and on reads now cover that second.
 - The audit took any deletion of a base rule for a flush. A repair may now delete a table and write it again in one bundle, so it asks whether the rule is there after the bundle.
+
+## The audit on starved cores
+
+Four short audits ran from a 16-digit group, on five cores that other work shared. One held the bound, with 7.6 s. Three broke it, with up to 20.8 s, and nothing else.
+In the one that was traced, the two input controllers that were left answered 503 for 17 s after the leader's death. Elections that run out of time are a guess. None ran on free cores.
