@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.KnownBug;
@@ -225,6 +226,8 @@ class ReplacementTest {
   void aRemovedMemberLosesItsSayUntilItIsAddedAgain() throws IOException {
     members.log("a").changeMembers(Set.of("a", "b")).join();
     members.await("c to lose its say", () -> !hasSay("a", "c") && !hasSay("b", "c"));
+    Peers removed = members.part("c", "peers", Peers.class);
+    members.part("c", "loop", Loop.class).execute(() -> removed.raise(new Doubt(0, "c's word")));
     members.save("a", "without c");
     assertThat(members.read("b")).containsExactly("before", "without c");
 
