@@ -22,6 +22,17 @@ This page adds what has no such test: limits that follow from the design, misses
 | A switch that restarts while no controller reaches it stays empty | A copy kept on the hypervisor could be older than a revocation |
 | All guests of a hypervisor share the room for fragments, a cached verdict can outlast `installed` by milliseconds, and a stopped `ovsdb-server` stops the switch | These are [limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
 
+## Seen or suspected, and not mended
+
+These have no test yet.
+
+- On badly starved cores, three of four short audits broke the 10 s, with up to 20.8 s. In one, both survivors answered 503 for 17 s. In another, the judge missed two of its planted corruptions.
+- When only large frames are dropped at the leader, 0.3.0 took 8.8 s for a change, and a client that stayed with one follower got 503 for good. It has not been reproduced.
+- On a slow line between input controllers, all changes wait behind a long one. Full-size upgrades took 15 and 30 s for some changes on a crowded machine, and were not repeated on a quiet one.
+- On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
+- An internal device that is set down reads as up.
+- A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
+
 ## Speed
 
 None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and above the brief's load.

@@ -16,12 +16,15 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that fails just as the cluster grows to four does not know the new one
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
+- [overload-refusals-come-late](overload-refusals-come-late.md): When an overload sets in, over one refusal in a hundred takes 4.5 s
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard is heard, a dead guest's port reads as up
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
+- [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` says installed before a former machine with no port has been emptied
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed tells some changes as installed twice
+- [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process takes a working member's name by way of a peer that restarts
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes can outrun one switch, with no 429
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
@@ -59,7 +62,9 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [deleted-switch-blocks-adopt](deleted-switch-blocks-adopt.md): A deleted switch in a backup made `tern adopt --all` adopt nothing, and was never emptied
 - [diff-hides-icmp-type](diff-hides-icmp-type.md): `--diff` hid that an ICMP rule was widened
 - [diff-hides-replaced-tenant](diff-hides-replaced-tenant.md): `--diff` hid that a tenant would be deleted and made again
+- [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
+- [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
 - [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
@@ -76,9 +81,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
 - [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
+- [forgotten-claim-darkens-shared-address](forgotten-claim-darkens-shared-address.md): A port that held a shared address with no claim on record went dark
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
 - [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
+- [fragmented-replies-turn-floating-flow](fragmented-replies-turn-floating-flow.md): Replies in fragments turned a floating IP's flow round at a failover
 - [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
+- [fragments-open-closed-ports](fragments-open-closed-ports.md): Fragmented UDP passed between two ports that let nothing in
 - [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
 - [full-connection-table-stays-full](full-connection-table-stays-full.md): A guest that filled the connection table shut other tenants out for days
 - [full-disk-export-succeeds](full-disk-export-succeeds.md): Half an export, or a rotation that lost its new token, exited with 0
@@ -92,9 +100,11 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
+- [idle-connection-turns-round](idle-connection-turns-round.md): An idle TCP connection was turned round when both switches had forgotten it
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
+- [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
@@ -113,11 +123,13 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
+- [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
+- [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair
 - [new-switch-after-restore-is-foreign](new-switch-after-restore-is-foreign.md): After a restore or a recovery, a switch that was registered later got no changes
 - [newer-disks-are-doubted](newer-disks-are-doubted.md): Putting the newer disks back stopped the cluster again, which the manual did not say
 - [next-hop-frozen-after-ovs-restart](next-hop-frozen-after-ovs-restart.md): After `ovs-ctl restart`, a gateway never followed its next hop's MAC
@@ -140,6 +152,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
+- [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
@@ -171,6 +184,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
 - [revoked-outbound-connection-resumes](revoked-outbound-connection-resumes.md): A revoked connection to the outside resumed after a failover and a migration
+- [revoked-replies-resume-in-fragments](revoked-replies-resume-in-fragments.md): Revoked replies started again in fragments, once the opener had migrated
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
 - [rotate-leaves-old-tokens](rotate-leaves-old-tokens.md): One lost answer stopped `tern token rotate` with old tokens alive
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
@@ -179,7 +193,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port
 - [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
-- [second-offer-of-snapshot-sticks](second-offer-of-snapshot-sticks.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
