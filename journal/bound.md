@@ -46,7 +46,7 @@ The load generator, patched to hang up after 0.3 s, saved every change in two su
 ## Tests that were changed
 
 - `BusyTwinsTest`'s busy survivor has a second more to say that it has handed back. 0.4.0 fails the earlier form in 4 seeds of 20, and this release in 8. The twin must still serve all at once, and the bounds on delay and on reads now cover that second.
-- The audit took any deletion of a base rule for a flush. A repair may now delete a table and write it again in one bundle, so it asks whether the rule is there after the bundle.
+- The audit took any deletion of a base rule for a flush. A repair may now delete a table and write it again in one bundle, so on a switch that has been edited it asks whether the rule is there after the bundle.
 
 ## The audit on starved cores
 

@@ -121,8 +121,9 @@ class Replay:
             self.base_rules = dict(self.table)  # The first fill precedes every tenant.
         if self.switch != self.history.setup.spare:
             base = self.base_rules.keys()
-            # A repair may delete a table and write it again, in one bundle.
-            kept = (base if fills else base & bundle["del"]) <= self.table.keys()
+            # Only the repair of an edit may delete a table and write it again, in one bundle.
+            deleted = base & bundle["del"]
+            kept = base <= self.table.keys() if fills else not deleted or self.wrongs and deleted <= self.table.keys()
             check("never-flushed", "bundles", kept, *where, "lost base rules")
         while self.position < len(self.timeline) and self.timeline[self.position].group <= group:
             change = self.timeline[self.position]
