@@ -30,6 +30,7 @@ These have no test yet.
 - When only large frames are dropped at the leader, 0.3.0 took 8.8 s for a change, and a client that stayed with one follower got 503 for good. It has not been reproduced.
 - On a slow line between input controllers, all changes wait behind a long one. Full-size upgrades took 15 and 30 s for some changes on a crowded machine, and were not repeated on a quiet one.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
+- `UpheavalsTest` has failed twice for no known cause: once on a busy machine, and once on the kernel datapath, where it has never passed whole.
 - An internal device that is set down reads as up.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
