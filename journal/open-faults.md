@@ -31,6 +31,7 @@ These have no test yet.
 - On a slow line between input controllers, all changes wait behind a long one. Full-size upgrades took 15 and 30 s for some changes on a crowded machine, and were not repeated on a quiet one.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
 - `UpheavalsTest` has failed twice for no known cause: once on a busy machine, and once on the kernel datapath, where it has never passed whole.
+- On the kernel datapath, under emulation on a busy machine, `LabellingTest` and four of `ForwardingTest`'s cases lost allowed packets or timed out. That was not diagnosed.
 - An internal device that is set down reads as up.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
@@ -51,6 +52,6 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 
 - Guests were namespaces and taps, never libvirt or QEMU. Nor were vhost-user, or Open vSwitch before 3.0, tried.
 - The controllers' units have never run under systemd.
-- Gateway failover and keepalived were not judged on the kernel datapath.
+- `tools/kernel-test` has not run whole on 0.5.0, and its last rules for fragments not at all. Nor was keepalived judged on the kernel datapath.
 - 0.5.0 has run on one machine only.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.

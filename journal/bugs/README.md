@@ -6,6 +6,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
+- [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lose packets for a moment when a busy switch is taken over from 0.3.0
 - [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reports broken promises after two recoveries with nothing recorded between them
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes

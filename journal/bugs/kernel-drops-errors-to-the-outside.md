@@ -12,4 +12,4 @@ Status: fixed
 **Fix.** They are committed again, and still write nothing in the entry.
 
 **Test.** `GatewayTest.anAppliancesErrorsReachBothEndsAndCutNoConnection`, with `tools/kernel-test`. It fails there without the fix.
-It has not yet been run there with the fix, and the cause comes from knowledge of the kernel's code, not from a trace.
+It passed there once with the fix. The cause comes from knowledge of the kernel's code, not from a trace.
