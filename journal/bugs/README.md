@@ -16,6 +16,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that fails just as the cluster grows to four does not know the new one
+- [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address can miss packets just after it has moved
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [overload-refusals-come-late](overload-refusals-come-late.md): When an overload sets in, over one refusal in a hundred takes 4.5 s

@@ -12,10 +12,10 @@ its own guest's datagram, and so took this one for the reply.
 **Fix.** Such a fragment claims what was checked: that its sender may open the flow.
 
 **A mistake on the way.** A switch that was sure of the opposite dropped these, so a migration cut a stream of large datagrams even with open groups. The
-tester of the packet fixes found it. They now pass there if the groups allow both directions, and always at a gateway, as they did before.
+tester of the packet fixes found it. They now pass there if the groups allow both directions. [At a gateway](migrated-server-stalls-in-fragments.md) they do not.
 
 **Test.** `SwitchCachesTest.fragmentsOpenNoFlowBetweenTwoPortsThatLetNothingIn`. It fails without the fix. `aServerThatHasForgottenGoesOnInFragmentsIfItsClientLetsThemIn`
-and `GatewayTest.aServerThatHasMigratedGoesOnInFragments` show the mistake.
+shows the mistake.
 
 **Cost.** A server whose switch has forgotten a flow cannot answer in fragments until its client sends again, unless the client lets them in as a
 new flow. Before, the server's egress rule was enough.

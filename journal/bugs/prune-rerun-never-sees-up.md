@@ -8,6 +8,7 @@ Status: fixed
 
 **Cause.** [Such a repeat](prune-cannot-repeat-its-key.md) knows only the first change's group, and took its ports for not up without looking.
 
-**Fix.** It asks for each port that its files write, and waits as long as is left.
+**Fix.** It asks for each port that its files write, and waits as long as is left. The first fix missed a port that died while it waited for the next, and waited for
+one that the file also deleted. It now looks at all once more, and leaves those out.
 
 **Test.** `ClientCommandsTest.aRepeatedPruningApplyLooksWhetherItsPortsAreUp` failed without that.

@@ -132,17 +132,25 @@ final class ChangeOptions {
         answer.setAll(((ObjectNode) now.json()).retain("installed", "pending_switches"));
       }
     }
-    return awaitUp
-        ? answer.put("up", ops.stream().allMatch(op -> leavesUp(api, op, deadline)))
-        : answer;
+    return awaitUp ? answer.put("up", areUp(api, ops, deadline)) : answer;
   }
 
-  /** False if the operation wrote a port that is not up by the deadline. */
-  private static boolean leavesUp(TernClient api, ObjectNode op, long deadline) {
-    ResourceName name = ResourceFinder.nameOf(op);
-    if (name.kind() != Kind.PORT || ResourceFinder.is("delete", op)) {
-      return true;
+  /** Whether the ports that the operations leave come up by the deadline, and then still are. */
+  private static boolean areUp(TernClient api, List<ObjectNode> ops, long deadline) {
+    Set<ResourceName> ports = new HashSet<>();
+    for (ObjectNode op : ops) {
+      ResourceName name = ResourceFinder.nameOf(op);
+      if (ResourceFinder.is("delete", op)) {
+        ports.remove(name);
+      } else if (name.kind() == Kind.PORT) {
+        ports.add(name);
+      }
     }
+    return ports.stream().allMatch(name -> isUp(api, name, deadline))
+        && ports.stream().allMatch(name -> isUp(api, name, System.nanoTime()));
+  }
+
+  private static boolean isUp(TernClient api, ResourceName name, long deadline) {
     long left = Math.max(1, Duration.ofNanos(deadline - System.nanoTime()).toMillis());
     return ResourceFinder.ifThere(
             () -> List.of(new ResourceFinder(api).get(name, "?wait=up&timeout=" + left + "ms")))

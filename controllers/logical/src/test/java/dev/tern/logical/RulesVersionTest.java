@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "e20bcd1eda600421");
+          "2ca351f183b79815");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

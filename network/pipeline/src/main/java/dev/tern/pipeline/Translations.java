@@ -74,9 +74,7 @@ final class Translations {
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY, unproven.with(OPENED_INSIDE, 1).with(OPENED_OUTSIDE, 0)),
-                // A fragment has this claim even if it would be allowed as a reply too.
-                Table.TRANSLATED.rule(
-                    REFUSAL_PRIORITY, opener.with(OPENED_OUTSIDE, 1).with(Fragment.NO)),
+                Table.TRANSLATED.rule(REFUSAL_PRIORITY, opener.with(OPENED_OUTSIDE, 1)),
                 // The tracker has this one back to front. The packet does not wait for it, since
                 // the user-space datapath allows six visits, and one between two guests has used
                 // them.

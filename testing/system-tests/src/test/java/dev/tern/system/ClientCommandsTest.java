@@ -155,6 +155,20 @@ class ClientCommandsTest {
   }
 
   @Test
+  void aRepeatedPruningApplyWaitsForNoPortThatItDeleted() throws IOException {
+    cluster
+        .cli("apply", "-f", file("{kind: network, tenant: shop, name: o, labels: {by: x}}"))
+        .ok();
+    String port = "- {op: %s, kind: port, tenant: shop, name: brief%s}\n";
+    String both = file(port.formatted("put", ", subnet: web") + port.formatted("delete", ""));
+    String[] command = {
+      "apply", "-f", both, "--prune=by=x", "--idempotency-key=brief", "--wait-up", PATIENCE
+    };
+    cluster.cli(command).ok();
+    cluster.cli(command).ok();
+  }
+
+  @Test
   void aPruningApplyUnderAUsedKeyReportsOnlyWhatItDeletes() throws IOException {
     String network = "- {kind: network, tenant: shop, name: %s, labels: {by: %s}}\n";
     cluster.cli("apply", "-f", file(network.formatted(1, "a") + network.formatted(2, "b"))).ok();

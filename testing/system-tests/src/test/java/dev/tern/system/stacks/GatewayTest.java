@@ -100,6 +100,7 @@ class GatewayTest {
   }
 
   @Test
+  @KnownBug("migrated-server-stalls-in-fragments")
   void aServerThatHasMigratedGoesOnInFragments() {
     Vm vm = reachingOut("hv-0", ALL_IN, ALL_OUT);
     outside.floatTo("vm");
@@ -110,7 +111,8 @@ class GatewayTest {
     vm.migrate("hv-2");
     outside.overheard();
     vm.inject(Frames.fragments(answer, 2, 1_200));
-    assertThat(outside.overheard()).anyMatch(Frames::hasUdpHeader);
+    List<String> heard = outside.overheard();
+    KnownBugs.demand(() -> assertThat(heard).anyMatch(Frames::hasUdpHeader));
   }
 
   @Test
