@@ -162,6 +162,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
+- [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted

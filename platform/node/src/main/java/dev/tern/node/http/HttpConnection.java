@@ -278,6 +278,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void take(HttpObject message) {
     midBody = message.decoderResult().isSuccess() && !(message instanceof LastHttpContent);
     if (lastAnswer != null) {
+      if (!midBody) {
+        // More requests may lie unread behind the body. The stream must end before their reset.
+        lastAnswer.addListener(_ -> channel.shutdownOutput());
+      }
       closeAfterBody(lastAnswer);
       return;
     }
