@@ -160,9 +160,17 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     if (!Rack.KERNEL) {
       for (String name : Rack.SWITCHES) {
         rack.call("fix_routes", name);
+        await(name + " has its first rules", () -> hasSettled(name));
         restart(name);
       }
     }
+  }
+
+  /** An agent writes its tables only after the first fill, which may have been a moment ago. */
+  private boolean hasSettled(String switchName) {
+    List<String> seen = rules(switchName);
+    return rack.appctl(switchName, "bridge/dump-flows", "br-int").contains("table_id=242,")
+        && !Waiting.until(Duration.ofSeconds(1), () -> !rules(switchName).equals(seen));
   }
 
   private List<String> rules(String switchName) {
