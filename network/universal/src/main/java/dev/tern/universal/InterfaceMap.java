@@ -82,6 +82,11 @@ public final class InterfaceMap {
 
   private InterfaceMap() {}
 
+  /** Whether this rule of table 0 uses the map. None did up to release 0.3.0. */
+  public static boolean calledBy(Rule rule) {
+    return rule.actions().contains(Action.resubmit(FROM));
+  }
+
   public static boolean hasTable(int table) {
     return table >= FROM && table <= LAST;
   }

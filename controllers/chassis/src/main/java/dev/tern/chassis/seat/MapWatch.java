@@ -36,8 +36,6 @@ public final class MapWatch {
   /** An agent shows itself only once the switch has rules, so it is not missed at once. */
   private static final int MISSED_AT_TICK = 4;
 
-  private static final int FIRST_RULES_WITH_MAP = 4;
-
   private final Link link;
   private final Consumer<Sighting> listener;
   private final Map<Integer, SwitchPort> ports = new HashMap<>();
@@ -172,26 +170,43 @@ public final class MapWatch {
 
   /**
    * What the bundle that takes a switch over must add, so that no guest loses a packet. Release
-   * 0.3.0 moved each interface to its seat's number, and named its mark in a cookie of table 0.
+   * 0.3.0 moved each interface to its seat's number, and named its mark in a cookie of table 0. So
+   * an interface gets only the port that those rules give it already.
    *
-   * @param rulesVersion that of the table which the bundle replaces
+   * <p>The version cannot tell whose rules they are, since a claim raises it and changes no rule.
+   *
+   * @param table as the switch lists it, before the bundle
    */
-  public List<EncodedRule> seed(int rulesVersion, List<EncodedRule> table) {
-    List<EncodedRule> seeds = new ArrayList<>();
-    if (rulesVersion >= FIRST_RULES_WITH_MAP) {
-      return seeds;
+  public List<EncodedRule> seed(List<EncodedRule> table) {
+    List<Rule> entrance =
+        table.stream()
+            .filter(each -> each.table() == 0)
+            .flatMap(each -> each.respelled().decode().stream())
+            .toList();
+    if (entrance.stream().anyMatch(InterfaceMap::calledBy)) {
+      return List.of();
     }
-    for (EncodedRule each : table) {
-      Rule rule = each.table() == 0 ? each.decode().orElse(null) : null;
-      SwitchPort port = rule == null ? null : at((int) rule.match().value(MatchField.IN_PORT));
-      if (port != null && !port.muted() && each.cookie() != Seat.UNMARKED) {
-        Entry device = Entry.ofDevice(port, each.cookie());
+    List<EncodedRule> seeds = new ArrayList<>();
+    for (Rule rule : entrance) {
+      SwitchPort port = at((int) rule.match().value(MatchField.IN_PORT));
+      if (port != null && givesSeat(rule) && !port.muted()) {
+        Entry device = Entry.ofDevice(port, rule.cookie());
         seeds.addAll(
-            (device.fits(port) ? device : Entry.madeBySwitch(port, each.cookie())).rules());
+            (device.fits(port) ? device : Entry.madeBySwitch(port, rule.cookie())).rules());
       }
     }
-    seeding = true;
-    look();
+    if (!entrance.isEmpty()) {
+      seeding = true;
+      look();
+    }
     return seeds;
+  }
+
+  /** It was the rule for a port's ARP requests. A rule that was added by hand may have a cookie. */
+  private static boolean givesSeat(Rule rule) {
+    long mac = rule.match().value(MatchField.ETH_SRC);
+    return rule.cookie() != Seat.UNMARKED
+        && mac != 0
+        && rule.match().value(MatchField.ARP_SHA) == mac;
   }
 }

@@ -2,15 +2,18 @@ package dev.tern.chassis.seat;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
+import dev.tern.chassis.session.Version;
 import dev.tern.node.Link;
+import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Reply;
 import dev.tern.openflow.Rule;
 import dev.tern.openflow.SwitchPort;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.InterfaceMap.Entry;
+import dev.tern.universal.Seat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -37,17 +40,49 @@ class MapWatchTest {
     public void close(String reason) {}
   }
 
+  private static final SwitchPort TAP = new SwitchPort(32_769, "tap0", 0x52, false, false);
+  private static final long MARK = Seat.mark("port");
+
+  /** As release 0.3.0 wrote it. */
+  private static final EncodedRule SEAT =
+      Rule.of(
+              0,
+              100,
+              from(TAP)
+                  .with(MatchField.ETH_TYPE, 0x0806)
+                  .with(MatchField.ETH_SRC, 0x99)
+                  .with(MatchField.ARP_SHA, 0x99))
+          .withCookie(MARK)
+          .encode();
+
+  private static Match from(SwitchPort port) {
+    return Match.ANY.with(MatchField.IN_PORT, port.number());
+  }
+
+  private static List<EncodedRule> seeds(SwitchPort port, EncodedRule... table) {
+    var watch = new MapWatch(new Unanswered(), _ -> {});
+    watch.handle(new Reply.PortStatus(0, port, false));
+    return watch.seed(List.of(table));
+  }
+
   /** A claim raises a busy switch's rules version to 5, and leaves 0.3.0's table as it is. */
   @Test
-  @KnownBug("busy-takeover-darkens-guests")
   void aClaimedSwitchIsGivenItsMapLikeOneThatWasNotClaimed() {
-    var watch = new MapWatch(new Unanswered(), _ -> {});
-    watch.handle(new Reply.PortStatus(0, new SwitchPort(7, "tap0", 0x52, false, false), false));
-    List<EncodedRule> table =
-        List.of(Rule.of(0, 100, Match.ANY.with(MatchField.IN_PORT, 7)).withCookie(42).encode());
-    List<EncodedRule> unclaimed = watch.seed(3, table);
-    assertThat(unclaimed).isNotEmpty();
-    List<EncodedRule> claimed = watch.seed(5, table);
-    KnownBugs.demand(() -> assertThat(claimed).isEqualTo(unclaimed));
+    for (int rules : List.of(3, 5)) {
+      assertThat(seeds(TAP, SEAT, new Version(1, rules, 1, 1, 1).rule()))
+          .isEqualTo(Entry.ofDevice(TAP, MARK).rules());
+    }
+  }
+
+  @Test
+  void aTableThatUsesTheMapLeavesItToTheAgent() {
+    EncodedRule call = Rule.of(0, 0, Match.ANY, Action.resubmit(InterfaceMap.FROM)).encode();
+    assertThat(seeds(TAP, SEAT, call)).isEmpty();
+  }
+
+  @Test
+  void neitherAStrayRuleNorAMutedInterfaceGivesAnEntry() {
+    assertThat(seeds(TAP, Rule.of(0, 100, from(TAP)).withCookie(MARK).encode())).isEmpty();
+    assertThat(seeds(new SwitchPort(TAP.number(), "tap0", 0x52, true, false), SEAT)).isEmpty();
   }
 }

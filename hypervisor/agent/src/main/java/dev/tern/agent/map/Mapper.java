@@ -69,7 +69,7 @@ final class Mapper {
         continue; // Another guest's, set up before it is labelled.
       }
       Entry entry =
-          row.isDevice() ? Entry.ofDevice(port, row.mark()) : Entry.madeBySwitch(port, row.mark());
+          row.inSight() ? Entry.ofDevice(port, row.mark()) : Entry.madeBySwitch(port, row.mark());
       boolean mapped = isAmong(held, entry);
       if (!entry.fits(port)) {
         continue;

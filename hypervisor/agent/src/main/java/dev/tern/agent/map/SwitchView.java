@@ -140,8 +140,7 @@ final class SwitchView {
     } else if (rule.table() == InterfaceMap.VERSION) {
       version.add(rule);
     } else {
-      Action call = Action.resubmit(InterfaceMap.FROM);
-      called |= rule.decode().filter(known -> known.actions().contains(call)).isPresent();
+      called |= rule.decode().filter(InterfaceMap::calledBy).isPresent();
     }
   }
 

@@ -53,4 +53,12 @@ public record Interface(
   public boolean isDevice() {
     return type.isEmpty() || type.equals("system");
   }
+
+  /**
+   * Whether the switch can tell if it is up. It calls a device of its own making down once that is
+   * in another namespace, at the latest when it is renamed there.
+   */
+  public boolean inSight() {
+    return isDevice() || (ifindex > 0 && (type.equals("internal") || type.equals("tap")));
+  }
 }

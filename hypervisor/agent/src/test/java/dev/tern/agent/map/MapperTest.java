@@ -23,6 +23,12 @@ class MapperTest {
         "row", "vnet0", type, Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 7, "", "");
   }
 
+  /** The switch finds no index for a device in another namespace. */
+  private static Interface internalElsewhere() {
+    return new Interface(
+        "row", "vnet0", "internal", Map.of(), MARK, "52:54:00:00:00:0A", 1, 0, 0, "", "");
+  }
+
   private static SwitchPort port(long mac, boolean down) {
     return new SwitchPort(1, "vnet0", mac, false, down);
   }
@@ -42,11 +48,12 @@ class MapperTest {
   }
 
   @Test
-  void aDeviceThatIsDownOrHasVanishedDoesNotCountUnlessTheSwitchMadeIt() {
+  void aDeviceThatIsDownOrHasVanishedDoesNotCountUnlessTheSwitchMadeItAndHasLostSightOfIt() {
     assertThat(entries(row(""), port(OWN_TAP, true))).isEmpty();
     assertThat(entries(row(""), port(0, false))).isEmpty();
+    assertThat(entries(row("internal"), port(OWN_TAP, true))).isEmpty();
 
-    Entry internal = entries(row("internal"), port(0, true)).iterator().next();
+    Entry internal = entries(internalElsewhere(), port(0, true)).iterator().next();
     assertThat(internal.fits(port(0, true))).isTrue();
     assertThat(internal.fits(new SwitchPort(1, "stranger", 0, false, true))).isFalse();
   }
@@ -73,7 +80,8 @@ class MapperTest {
   @Test
   void anInternalInterfaceWithSuchAMacStaysMappedInAnotherNamespace() {
     entries(row("internal"), port(OWN_TAP, false));
-    assertThat(entries(row("internal"), port(0, true))).hasSize(1);
+    assertThat(entries(internalElsewhere(), port(0, true))).hasSize(1);
+    assertThat(entries(internalElsewhere(), port(OWN_TAP, true))).as("on the kernel").hasSize(1);
   }
 
   @Test

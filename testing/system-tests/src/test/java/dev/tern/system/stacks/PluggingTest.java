@@ -429,6 +429,31 @@ class PluggingTest {
     assertTogether(vm, app);
   }
 
+  @Test
+  void aPortIsDownWhileItsInternalDeviceIs() {
+    database.bind("hv-1");
+    site.shell(
+        "hv-1",
+        "ovs-vsctl add-port br-int inner -- set interface inner type=internal %s"
+            .formatted(labelled(database.label())));
+    try {
+      site.shell("hv-1", "ip link set inner up");
+      database.awaitUp();
+      site.shell("hv-1", "ip link set inner down");
+      database.awaitDown();
+      site.shell("hv-1", "ip link set inner up");
+      database.awaitUp();
+      site.withoutAgent(
+          "hv-1",
+          () -> {
+            site.shell("hv-1", "ip link set inner down");
+            database.awaitDown();
+          });
+    } finally {
+      site.shell("hv-1", "ovs-vsctl del-port inner");
+    }
+  }
+
   private Vm running() {
     Vm vm = site.boot(database.bind("hv-1"));
     assertThat(vm.mappedAs(database.label())).isTrue();
