@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import itertools
 import json
 import os
 import shutil
@@ -13,6 +14,7 @@ import time
 import urllib.request
 
 PORTS = 120
+DATAPATH_ID = "00000000000000ff"
 _TUNSETIFF, _GET_FLAGS, _SET_FLAGS, _SET_MAC, _SET_QUEUE = 0x400454CA, 0x8913, 0x8914, 0x8924, 0x8943
 
 
@@ -87,7 +89,7 @@ class Guest:
 class Host:
     """It must have network and process namespaces of its own. With saved rules, it runs no cluster."""
 
-    def __init__(self, folder, release, rules):
+    def __init__(self, folder, release, rules, cluster="--switches 0 --inputs 1"):
         self.folder, self.release, self.rules = folder, release, rules
         self.slowness = 4 if rules else 1
         self.bank, self.other = ([Guest(tenant, number) for number in range(PORTS)] for tenant in ("bank", "other"))
@@ -100,7 +102,7 @@ class Host:
         if rules:
             self.load(rules)
         else:
-            self._start_cluster()
+            self._start_cluster(cluster)
         self.app.start("app")
         self.running(30)[0].remove()
 
@@ -124,7 +126,7 @@ class Host:
         self.until(lambda: "dpid" in sh("ovs-ofctl show br-int", check=False), 20)
 
     def attach(self):
-        return sh(f"{self.release}/bin/tern-attach --no-tls --listen 127.0.0.1 --datapath-id {1:016x}"
+        return sh(f"{self.release}/bin/tern-attach --no-tls --listen 127.0.0.1 --datapath-id {DATAPATH_ID}"
                   f" --datapath-type {'system' if self.rules else 'netdev'}")
 
     def agent(self):
@@ -141,28 +143,50 @@ class Host:
     def tern(self, words, check=True):
         return sh(f"{self.release}/bin/tern {words}", check)
 
-    def api(self, path, body=None):
+    def api(self, path, body=None, member=0):
         with open(self.folder + "/cluster/cluster.json") as file:
             cluster = json.load(file)
-        request = urllib.request.Request(cluster["api"][0] + path, body and json.dumps(body).encode(),
+        request = urllib.request.Request(cluster["api"][member % len(cluster["api"])] + path, body and json.dumps(body).encode(),
                                          {"Authorization": "Bearer " + cluster["token"]})
         return json.load(urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60))
 
-    def _change(self, *ops):
+    def change(self, *ops):
         assert self.api("/v1/changes?wait=installed&timeout=40s", {"ops": [{"op": "put", **op} for op in ops]})["installed"]
 
-    def _start_cluster(self):
-        self.tern("up --small --switches 0 --inputs 1 --logical 2 --chassis 2")
-        self._change({"kind": "switch", "name": "hv", "datapath_id": f"{1:016x}", "tunnel_ip": "198.51.100.1",
+    def _start_cluster(self, options):
+        self.tern(f"up --small --logical 2 --chassis 2 {options}")
+        self.change({"kind": "switch", "name": "hv", "datapath_id": DATAPATH_ID, "tunnel_ip": "198.51.100.1",
                       "address": "tcp:127.0.0.1:6653", "ovsdb": "tcp:127.0.0.1:6640"})
         for guests in self.bank, self.other:
             own = {"tenant": guests[0].tenant}
-            self._change(
+            self.change(
                 {"kind": "tenant", "name": own["tenant"]}, {"kind": "network", "name": "n", **own},
                 {"kind": "subnet", "name": "s", "network": "n", "cidr": "10.0.0.0/16", **own},
                 {"kind": "security_group", "name": "g", "rules": [{"direction": "ingress"}, {"direction": "egress"}], **own},
                 *({"kind": "port", "name": each.name, "subnet": "s", "switch": "hv", "ip": each.ip, "mac": each.mac,
                    "iface_id": each.label, "security_groups": ["g"], **own} for each in guests))
+
+    @contextlib.contextmanager
+    def busy(self, *tenants):
+        """Edits each tenant's group "egress" without pause, so that its switches keep getting bundles. Yields the answers."""
+        stop, saved = threading.Event(), []
+
+        def run(tenant):
+            for turn in itertools.takewhile(lambda _: not stop.wait(0.005), itertools.count()):
+                rule = {"direction": "egress", "protocol": "tcp", "port_min": 1 + turn % 1000, "remote_cidr": "192.0.2.0/24"}
+                with contextlib.suppress(OSError):  # Input controllers restart in turn.
+                    saved.append(self.api("/v1/changes", {"ops": [{"op": "put", "kind": "security_group", "tenant": tenant,
+                                          "name": "egress", "rules": [{"direction": "egress"}, rule]}]}, turn))
+
+        threads = [threading.Thread(target=run, args=(tenant,)) for tenant in tenants]
+        for each in threads:
+            each.start()
+        try:
+            yield saved
+        finally:
+            stop.set()
+            for each in threads:
+                each.join()
 
     def up(self, guest):
         return self.api(f"/v1/tenants/{guest.tenant}/ports/{guest.name}")["up"]

@@ -7,6 +7,7 @@ Run it as root, after a build. The stories share one hypervisor, in namespaces t
 import argparse
 import contextlib
 import os
+import re
 import signal
 import statistics
 import subprocess
@@ -16,6 +17,7 @@ import time
 
 sys.dont_write_bytecode = True
 from host import Host, sh  # noqa: E402
+from tenant import SWITCHES, Tenant  # noqa: E402
 
 ROOT = os.path.dirname(os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
 STORIES = {}
@@ -207,21 +209,71 @@ def controllers_dead(host):
     return reuse(host)
 
 
+def interrupt_upgrade(host):
+    """Once the new tier has claimed this switch, kills the command, a new controller of each layer, and the agent."""
+    def rules_version():
+        return re.findall(r"reg4=0x(\w+)", sh("ovs-ofctl -O OpenFlow15 dump-flows br-int table=250"))
+
+    before = rules_version()
+    command = subprocess.Popen([host.release + "/bin/tern", "upgrade"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    assert host.until(lambda: rules_version() != before, 120, 0.005), "the new tier must take the switch over"
+    command.kill()
+    command.wait()
+    os.kill(host.agent(), signal.SIGKILL)
+    for layer in "chassis", "logical":
+        os.kill(int(sh(["pgrep", "--newest", "-f", f"{host.release}.*--name.{layer}-"])), signal.SIGKILL)
+    time.sleep(3)
+    host.attach()
+
+
+def works_afterwards(host, shop):
+    """A revocation holds, a new guest comes up, and connections open after everything has restarted."""
+    revoked = shop.revocation_holds()
+    shop.pairs.append((shop.boot("late", "hv-0", 2, "egress"), *shop.pairs[0][1:]))
+    host.tern("chaos restart controllers")
+    os.kill(host.agent(), signal.SIGKILL)
+    host.kill("switch")
+    host.start_switch()
+    host.await_switch()
+    host.attach()
+    host.running(60)
+    shop.connect()
+    return revoked and host.until(lambda: not host.troubles(), 20) is not None
+
+
 @story
-def upgrade(host):
-    """From the release in --start to this one, by the changelog's steps."""
+def upgrade(host, interrupted=False):
+    """From the release in --start to this one, by the changelog's steps, on four busy switches with connections open."""
+    has_agent = os.path.exists(host.release + "/bin/tern-agent")
+    shop = Tenant(host, way_out=has_agent)
+    host.change({"kind": "security_group", "tenant": "bank", "name": "egress", "rules": []},
+                {"op": "patch", "kind": "port", "tenant": "bank", "name": host.app.name, "security_groups": ["g", "egress"]})
+
     def act(guest):
-        host.release = args.release
-        first = host.attach()
-        host.running()
-        host.tern("upgrade")
-        host.running()
-        host.attach()
-        host.running()
+        with shop.talking() as losses, host.busy("bank", "shop") as saved:
+            host.release = args.release
+            first = host.attach()
+            host.running()
+            if interrupted:
+                interrupt_upgrade(host)
+            host.tern("upgrade")
+            host.running()
+            host.attach()
+            host.running()
         left = sh("ovs-vsctl get-manager; pgrep -fa 'tern-(guard|upkeep) '", check=False)
-        right = "Run this again" in first and not left and host.up(guest) and not host.troubles()
-        return right, f"left of the old release: {left!r}; troubles: {host.troubles()}"
-    return losing_nothing(host, act)
+        calm = host.until(lambda: not host.troubles(), 10) is not None
+        right = ("Run this again" in first) != has_agent and not left and host.up(guest) and calm and not losses
+        return right, f"{len(saved)} changes; between switches: {losses}; left of the old release: {left!r}; troubles: {host.troubles()}"
+
+    right, seen = losing_nothing(host, act)
+    works = works_afterwards(host, shop)
+    return right and works, f"{seen}; works afterwards: {works}"
+
+
+@story
+def upgrade_killed(host):
+    """The same, with kills as the new tier takes over. The upgrade is then run again."""
+    return upgrade(host, interrupted=True)
 
 
 def cpu_seconds(pid):
@@ -269,7 +321,8 @@ def on_kernel():
 
 def play(folder):
     rules = args.rules and sh(["cat", args.rules])
-    host, failed = Host(folder, args.start or args.release, rules), False
+    host = Host(folder, args.start, rules, f"--ovs {SWITCHES}") if args.start else Host(folder, args.release, rules)
+    failed = False
     if args.dump:
         with open(args.dump, "w") as dump:
             dump.write(host.dump())

@@ -1,0 +1,148 @@
+"""A tenant on the local cluster's own hypervisors, whose guests have Linux's stack and keep connections open."""
+
+import contextlib
+import ctypes
+import datetime
+import os
+import socket
+import threading
+import time
+
+from host import sh
+
+SWITCHES = 3
+_NETWORK_NAMESPACE = 0x40000000
+
+
+class Stack:
+    """A network namespace with one interface on a switch."""
+
+    def __init__(self, host, switch, name, label):
+        self.name = name
+        sh(f"OVS_RUNDIR={host.folder}/cluster/ovs/{switch} ovs-vsctl add-port br-int {name}"
+           f" -- set interface {name} type=tap external_ids:iface-id={label}")
+
+    def configure(self, ip, gateway, mac=None):
+        self.ip = ip
+        sh(f"set -e; ip netns add {self.name}; ip link set {self.name} netns {self.name}; ip -n {self.name} -batch -",
+           stdin=f"link set {self.name} mtu 1400 {'address ' + mac if mac else ''} up\n"
+                 f"address add {ip}/24 dev {self.name}\nroute add default via {gateway}\n")
+        return self
+
+    def socket(self, kind):
+        enter = ctypes.CDLL(None).setns
+        with open("/proc/thread-self/ns/net") as home, open("/run/netns/" + self.name) as inside:
+            assert enter(inside.fileno(), _NETWORK_NAMESPACE) == 0
+            made = socket.socket(type=kind)
+            assert enter(home.fileno(), _NETWORK_NAMESPACE) == 0
+        made.settimeout(10)
+        return made
+
+
+class Connection:
+    """After the client's first word only the server speaks, so it passes only while switches remember the connection."""
+
+    def __init__(self, kind, client, server, address):
+        self.name = f"{'TCP' if kind == socket.SOCK_STREAM else 'UDP'} from {client.name} to {server.name}"
+        self.sent, self.heard = [], bytearray()
+        self.client, listener = client.socket(kind), server.socket(kind)
+        listener.bind(("", 0))
+        target = address, listener.getsockname()[1]
+        if kind == socket.SOCK_STREAM:
+            listener.listen()
+            self.client.connect(target)
+            self.server = listener.accept()[0]
+            self.server.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        else:
+            self.client.sendto(b".", target)
+            listener.connect(listener.recvfrom(1)[1])
+            self.server = listener
+        self.client.setblocking(False)
+        self.server.setblocking(False)
+
+    def speak(self):
+        self.sent.append(datetime.datetime.now().time().isoformat("microseconds"))
+        with contextlib.suppress(OSError):
+            self.server.send(self.sent[-1].encode() + b" ")
+        self.listen()
+
+    def listen(self):
+        with contextlib.suppress(OSError):
+            while data := self.client.recv(65536):
+                self.heard += data
+
+    def missing(self):
+        """When those were sent that have not come."""
+        self.listen()
+        return sorted(set(self.sent) - set(self.heard.decode().split()))
+
+
+class Tenant:
+    """Clients allow only egress, and the server only ingress. The last switch is the gateway, if the release has any."""
+
+    def __init__(self, host, way_out):
+        self.host, self.own = host, {"tenant": "shop"}
+        os.makedirs("/run/netns", exist_ok=True)
+        sh("mount -t tmpfs tmpfs /run/netns")
+        host.change(
+            {"kind": "tenant", "name": "shop"}, {"kind": "router", "name": "r", **self.own},
+            *({"kind": "network", "name": f"n{n}", **self.own} for n in (1, 2)),
+            *({"kind": "subnet", "name": f"s{n}", "network": f"n{n}", "router": "r", "cidr": f"10.0.{n}.0/24", **self.own}
+              for n in (1, 2)),
+            *({"kind": "security_group", "name": way, "rules": [{"direction": way}], **self.own} for way in ("ingress", "egress")))
+        server = self.boot("server", "hv-1", 1, "ingress")
+        self.pairs = [(self.boot(name, switch, subnet, "egress"), server, server.ip)
+                      for name, switch, subnet in (("near", "hv-0", 1), ("routed", "hv-2", 2))]
+        if way_out:
+            outside = Stack(host, "hv-2", "outside", "uplink/public").configure("203.0.113.1", "203.0.113.2")
+            host.change(
+                {"kind": "external_network", "name": "public", "cidr": "203.0.113.0/24", "switches": ["hv-2"]},
+                {"kind": "router", "name": "r", "external_network": "public", **self.own},
+                {"kind": "floating_ip", "name": "f", "external_network": "public", "ip": "203.0.113.80", "port": "server", **self.own})
+            self.pairs += [(self.pairs[0][0], outside, outside.ip), (outside, server, "203.0.113.80")]
+
+    def boot(self, name, switch, subnet, group):
+        self.host.change({"kind": "port", "name": name, "subnet": f"s{subnet}", "switch": switch, "iface_id": name,
+                          "security_groups": [group], **self.own})
+        stack, path = Stack(self.host, switch, name, name), "/v1/tenants/shop/ports/" + name
+        # Release 0.3.0 makes the device anew when it gives it its number.
+        up = self.host.until(lambda: sh(f"ip link set {name} up", check=False) or self.host.api(path)["up"], 30)
+        assert up is not None, name + " must come up"
+        port = self.host.api(path)
+        return stack.configure(port["ip"], f"10.0.{subnet}.1", port["mac"])
+
+    def connect(self):
+        return [Connection(kind, *pair) for pair in self.pairs for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM)]
+
+    @contextlib.contextmanager
+    def talking(self):
+        """Servers send every 5 ms. Yields a list, which afterwards names the connections that lost any."""
+        connections, stop, losses = self.connect(), threading.Event(), []
+
+        def run():
+            while not stop.wait(0.005):
+                for each in connections:
+                    each.speak()
+
+        thread = threading.Thread(target=run)
+        thread.start()
+        try:
+            yield losses
+        finally:
+            stop.set()
+            thread.join()
+        self.host.until(lambda: not any(each.missing() for each in connections), 3)
+        losses += [f"{each.name} lost {len(lost)} of {len(each.sent)}, from {lost[0]} to {lost[-1]}"
+                   for each in connections if (lost := each.missing())]
+
+    def revocation_holds(self):
+        """Takes the server's group away, with a connection open."""
+        connection = Connection(socket.SOCK_DGRAM, *self.pairs[0])
+        connection.speak()
+        before = self.host.until(lambda: not connection.missing(), 5)
+        self.host.change({"kind": "security_group", "name": "ingress", "rules": [], **self.own})
+        time.sleep(0.2)
+        connection.speak()
+        after = self.host.until(lambda: not connection.missing(), 1)
+        self.host.change({"kind": "security_group", "name": "ingress", "rules": [{"direction": "ingress"}], **self.own})
+        return before is not None and after is None
