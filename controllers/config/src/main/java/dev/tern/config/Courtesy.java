@@ -9,10 +9,20 @@ import dev.tern.node.FeatureLevel;
 final class Courtesy {
   private static final int NUMBERS = 16;
 
+  private final boolean renews;
   private int left;
 
   Courtesy(Levels levels) {
+    renews = levels.current() >= FeatureLevel.MENDED;
     left = levels.current() < FeatureLevel.HISTORY ? Integer.MAX_VALUE : NUMBERS;
+  }
+
+  /**
+   * From feature level 6 each choice of an ofport has the whole allowance. A change that moved many
+   * ports used it up, and was then refused for as long as others kept releasing numbers.
+   */
+  void renew() {
+    left = renews ? NUMBERS : left;
   }
 
   boolean passesOver(ReleasedOfports released, long slot, int taker) {

@@ -158,6 +158,7 @@ final class PortAllocator {
         draft,
         PortSchema.MAC,
         mac -> take(PortSchema.MACS.claim(port.tenant, port.subnet.network(), mac)));
+    courtesy.renew();
     keepIf(draft, PortSchema.OFPORT, ofport -> takeOfport(port, ofport));
   }
 
@@ -196,6 +197,7 @@ final class PortAllocator {
       draft.set(draft.fields().with(PortSchema.MAC, mac(low)));
     }
     if (draft.fields().get(PortSchema.OFPORT) == null && port.switchKey != Resource.NO_KEY) {
+      courtesy.renew();
       int ofport =
           next(
               lastOfports,

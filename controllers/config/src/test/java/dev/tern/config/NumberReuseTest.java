@@ -38,6 +38,22 @@ class NumberReuseTest {
     assertThat(refusal()).isEqualTo(Problem.Code.EXHAUSTED);
   }
 
+  /** Each of acme's ports would take along a number that bolt has only just released there. */
+  @Test
+  void aChangeThatMovesManyPortsWaitsForNoSwitch() {
+    driver.accept(forty("put port acme/p%d {subnet: 'web', switch: 'hv-1'}"));
+    driver.accept(forty("put port bolt/p%d {subnet: 'web', switch: 'hv-2'}"));
+    driver.accept(forty("delete port bolt/p%d"));
+    Driver.accepted(
+        driver.send(Caller.OPERATOR, null, forty("patch port acme/p%d {switch: 'hv-2'}")));
+  }
+
+  private static String[] forty(String line) {
+    return IntStream.range(0, 40)
+        .mapToObj(i -> line.replace("%d", Integer.toString(i)))
+        .toArray(String[]::new);
+  }
+
   private void useUpTheSeats() {
     for (int made = PORTS; made < Seats.COUNT; made += PORTS) {
       Driver.accepted(comeAndGo());
