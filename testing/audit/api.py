@@ -23,7 +23,7 @@ class Reply(namedtuple("Reply", "node start end status body tag retry_after")):
         return self.body["detail"]
 
     def fields(self):
-        refusal = {"retry_after": self.retry_after, "detail": self.detail} if self.status == 429 else {}
+        refusal = {"retry_after": self.retry_after, "detail": self.detail} if self.status in (429, 503) else {}
         return {"node": self.node, "start": self.start, "end": self.end, "status": self.status, **refusal}
 
 

@@ -9,6 +9,7 @@ import dev.tern.check.CheckOptions;
 import dev.tern.daemon.Converters;
 import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
+import dev.tern.launcher.Fault;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Json;
 import java.io.IOException;
@@ -74,6 +75,12 @@ final class BenchCommand implements Callable<Integer> {
       splitSynopsisLabel = ",",
       description = "Other nodes for the scenario's fault, as in 'tern chaos'.")
   List<String> targets = new ArrayList<>();
+
+  @Option(
+      names = "--fault",
+      paramLabel = "FAULT",
+      description = "What hits --targets in tight, bully, crowd and overload (default: kill).")
+  Fault fault = Fault.KILL;
 
   @Option(
       names = "--hold",
@@ -146,11 +153,13 @@ final class BenchCommand implements Callable<Integer> {
 
   private BenchReport run() throws IOException {
     load.validate();
-    ClusterSpec spec = shape.over(ShapeOptions.defaults(load.switches(), 0, scenario.partitions()));
+    ClusterSpec spec =
+        shape.over(
+            ShapeOptions.defaults(load.switches(), 0, scenario.partitions() || fault.onLink()));
     Duration fifth = load.duration.dividedBy(5);
     Duration brief = fifth.compareTo(LONGEST_DEFAULT_HOLD) < 0 ? fifth : LONGEST_DEFAULT_HOLD;
     Duration held = Objects.requireNonNullElse(hold, scenario.lasts() ? load.duration : brief);
-    var disturbance = new Disturbance(scenario, targets, held, load.seed, severity.get());
+    var disturbance = new Disturbance(scenario, targets, fault, held, load.seed, severity.get());
     Path logs = shape.switchLogs == null ? Scratch.MEMORY : shape.switchLogs.toAbsolutePath();
     try (var scratch = new Scratch(dir.path(), logs)) {
       output.err().println(scratch.describe());

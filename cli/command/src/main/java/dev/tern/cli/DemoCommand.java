@@ -9,6 +9,7 @@ import dev.tern.check.CheckOptions;
 import dev.tern.check.CheckReport;
 import dev.tern.daemon.ExitCode;
 import dev.tern.launcher.ClusterSpec;
+import dev.tern.launcher.Fault;
 import dev.tern.launcher.Severity;
 import dev.tern.load.LoadOptions;
 import dev.tern.node.Tuning;
@@ -39,7 +40,8 @@ final class DemoCommand implements Callable<Integer> {
         new ClusterSpec(
             load.switches(), 0, 3, 2, 2, 0, false, false, null, true, Map.of(), Tuning.DEFAULTS);
     var kill =
-        new Disturbance(Scenario.KILL, List.of(), Duration.ofSeconds(3), load.seed, Severity.USUAL);
+        new Disturbance(
+            Scenario.KILL, List.of(), Fault.KILL, Duration.ofSeconds(3), load.seed, Severity.USUAL);
     output.err().println(introduction(spec.switches()));
     long start = System.nanoTime();
     Path temporary = Path.of(System.getProperty("java.io.tmpdir"));

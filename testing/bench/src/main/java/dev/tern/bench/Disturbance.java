@@ -1,5 +1,7 @@
 package dev.tern.bench;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.tern.launcher.Chaos;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.LocalCluster;
@@ -20,30 +22,28 @@ import java.util.concurrent.CompletableFuture;
  * run also covers its nodes' return, unless it is a mild one that lasts the whole run.
  *
  * @param targets as {@link Targets} reads them, or none for the scenario's own
+ * @param besides what hits the targets halfway through a scenario that has no fault of its own
  * @param hold how long a fault lasts
  */
 public record Disturbance(
-    Scenario scenario, List<String> targets, Duration hold, long seed, Severity severity) {
+    Scenario scenario,
+    List<String> targets,
+    Fault besides,
+    Duration hold,
+    long seed,
+    Severity severity) {
   void play(LocalCluster cluster, Chaos chaos, Duration measured) {
     switch (scenario) {
       case CALM, WIDE, HEAVY, RATE, RESTART_ALL, REFILL -> {}
       case RANDOM ->
           new RandomFaults(seed, RandomFaults.allowedIn(cluster.spec()), hold.dividedBy(3))
               .run(cluster, chaos, measured.minus(hold));
-      case BULLY, CROWD -> killAnyTargetsHalfway(cluster, chaos, measured);
+      case BULLY, CROWD -> hitAnyTargetsHalfway(cluster, chaos, measured);
       case TIGHT -> {
         chaos.squeeze(cluster.nodes(Role.CHASSIS));
-        killAnyTargetsHalfway(cluster, chaos, measured);
+        hitAnyTargetsHalfway(cluster, chaos, measured);
       }
-      case OVERLOAD -> {
-        List<Node> logical = cluster.nodes(Role.LOGICAL);
-        var slowed =
-            CompletableFuture.runAsync(
-                () -> chaos.inflict(Fault.SLOW, logical, measured),
-                Thread.ofPlatform().daemon()::start);
-        killAnyTargetsHalfway(cluster, chaos, measured);
-        Bench.await(slowed);
-      }
+      case OVERLOAD -> overload(cluster, chaos, measured);
       case ROLL -> chaos.roll(choose(cluster));
       case RESIZE -> {
         Pause.sleep(measured.dividedBy(10));
@@ -65,10 +65,28 @@ public record Disturbance(
     }
   }
 
-  private void killAnyTargetsHalfway(LocalCluster cluster, Chaos chaos, Duration measured) {
+  /** A target is slowed only until it is hit, since slowing would end its pause. */
+  private void overload(LocalCluster cluster, Chaos chaos, Duration measured) {
+    List<Node> hit = targets.isEmpty() ? List.of() : choose(cluster);
+    var logical = cluster.nodes(Role.LOGICAL).stream().collect(partitioningBy(hit::contains));
+    var slowed = slow(chaos, logical.getOrDefault(false, List.of()), measured);
+    if (!hit.isEmpty()) {
+      Bench.await(slow(chaos, logical.getOrDefault(true, List.of()), measured.dividedBy(2)));
+      chaos.inflict(besides, choose(cluster), hold);
+    }
+    Bench.await(slowed);
+  }
+
+  private static CompletableFuture<Void> slow(Chaos chaos, List<Node> nodes, Duration time) {
+    return CompletableFuture.runAsync(
+        nodes.isEmpty() ? () -> Pause.sleep(time) : () -> chaos.inflict(Fault.SLOW, nodes, time),
+        Thread.ofPlatform().daemon()::start);
+  }
+
+  private void hitAnyTargetsHalfway(LocalCluster cluster, Chaos chaos, Duration measured) {
     if (!targets.isEmpty()) {
       Pause.sleep(measured.dividedBy(2));
-      chaos.inflict(Fault.KILL, choose(cluster), hold);
+      chaos.inflict(besides, choose(cluster), hold);
     }
   }
 
