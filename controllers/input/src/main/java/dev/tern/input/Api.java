@@ -31,6 +31,7 @@ final class Api implements RequestHandler {
   private final Configuration configuration;
   private final Routes routes;
   private final OpenRequests open;
+  private final Standstills standstills;
   private final AdminRoutes admin;
   private final Assets assets = new Assets();
 
@@ -39,6 +40,7 @@ final class Api implements RequestHandler {
       Configuration configuration,
       Routes routes,
       OpenRequests open,
+      Standstills standstills,
       AdminRoutes admin) {
     if (!operatorTokenSha256.matches("\\p{XDigit}{64}")) {
       throw new IllegalArgumentException("operator_token_sha256 must be 64 hex digits");
@@ -50,6 +52,7 @@ final class Api implements RequestHandler {
     this.configuration = configuration;
     this.routes = routes;
     this.open = open;
+    this.standstills = standstills;
     this.admin = admin;
   }
 
@@ -69,7 +72,10 @@ final class Api implements RequestHandler {
       identify(request)
           .thenCompose(identity -> dispatch(request, identity))
           .exceptionally(Responses::failure)
-          .thenAccept(respond);
+          .thenAccept(
+              answer ->
+                  respond.accept(
+                      standstills.excuse(answer, request.reachedNanos(), System.nanoTime())));
     } else {
       admin.handle(request, respond);
     }

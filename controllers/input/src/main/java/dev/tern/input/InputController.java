@@ -167,9 +167,11 @@ public final class InputController implements AutoCloseable {
               deputy,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
+      var standstills = new Standstills(System.nanoTime());
       loop.execute(
           () -> {
             monitor.start(loop, installs, workers.housekeeping());
+            loop.every(Deadlines.TICK, () -> standstills.tick(System.nanoTime()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> mark.raise(state.cluster(), installs.installedOnAll()));
@@ -241,6 +243,7 @@ public final class InputController implements AutoCloseable {
                   configuration,
                   routes,
                   new OpenRequests(tuning),
+                  standstills,
                   admin));
       closers.push(server::close);
     } catch (RuntimeException e) {

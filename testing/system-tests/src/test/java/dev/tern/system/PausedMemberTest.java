@@ -108,6 +108,29 @@ class PausedMemberTest {
   }
 
   @Test
+  void aChangeThatLayThereIsSentElsewhereAndNotToldOfAnOverload() throws Exception {
+    String token = cluster.local().access().token();
+    Node leader = cluster.select("leader").getFirst();
+    List<Socket> late = new ArrayList<>();
+    while (late.size() < 50) {
+      late.add(new Socket(leader.host(), leader.port()));
+    }
+    assertThat(tokenAt(leader, token)).isEqualTo(200);
+
+    cluster.chaos().inflict(Fault.PAUSE, List.of(leader));
+    for (Socket socket : late) {
+      send(socket, token, "PUT /v1/tenants/late", "{}");
+    }
+    Thread.sleep(2500);
+    cluster.chaos().mend(List.of(leader));
+    for (Socket socket : late) {
+      assertThat(status(socket)).isEqualTo(503);
+    }
+    cluster.local().awaitReady(List.of(leader));
+    assertThat(cluster.client().get("/v1/tenants").toString()).doesNotContain("late");
+  }
+
+  @Test
   void aWriteWhoseSenderHasLeftIsNotCarriedOut() throws Exception {
     JsonNode issued = issue("bob");
     String token = issued.get("token").asString();
