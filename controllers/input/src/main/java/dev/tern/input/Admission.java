@@ -405,8 +405,7 @@ final class Admission {
     readMessages();
     // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
     backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
-    backlog.update(
-        now - lastShedNanos < Deadlines.AVERAGE, deaf || debts.total() >= Debts.FULL, now);
+    backlog.update(overloaded(), deaf || debts.total() >= Debts.FULL, now);
     written = backlog.written();
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
@@ -425,7 +424,12 @@ final class Admission {
     debts.time(now);
     Budget budget =
         turns.next(
-            deaf, hearsNobody && backlog.units() > 0, hearsNobody ? 0 : written, this::fade, now);
+            deaf,
+            hearsNobody && backlog.units() > 0,
+            overloaded(),
+            hearsNobody ? 0 : written,
+            this::fade,
+            now);
     if (budget != null) {
       log.accept(budget);
     }
@@ -484,7 +488,6 @@ final class Admission {
     boolean stalled = backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING;
     timedFromNanos = !crowded || stalled ? now : timedFromNanos;
     boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
-    boolean shedding = shedding();
     floodNanos = lastShedNanos - firstShedNanos >= Deadlines.LASTING ? lastShedNanos : floodNanos;
     boolean flood = now - floodNanos < Deadlines.AVERAGE;
     long excess =
@@ -493,30 +496,41 @@ final class Admission {
             flood
                 ? backlog.own().growthIn(Deadlines.FLOOD)
                 : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
-    boolean keeps = !crowded || !(flood || (shedding && !timed));
+    // Whatever holds a change up in an overload may last, even if there is room at this moment.
+    boolean keeps = !overloaded();
     long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     for (Payer payer : order) {
       payer.line.removeIf(waiter -> !keeps(waiter, keeps, verdictNanos));
       excess += queued(payer, flood);
     }
     if (crowded && excess > 0) {
-      firstShedNanos = shedding ? firstShedNanos : now;
-      lastShedNanos = now;
+      noteShedding();
       for (int i = order.size() - 1; i >= 0 && excess > 0; i--) {
         excess -= shed(order.get(i), excess);
       }
     }
   }
 
+  private void noteShedding() {
+    firstShedNanos = shedding() ? firstShedNanos : now;
+    lastShedNanos = now;
+  }
+
   private boolean shedding() {
     return now - lastShedNanos < Deadlines.LASTING;
+  }
+
+  private boolean overloaded() {
+    return now - lastShedNanos < Deadlines.AVERAGE;
   }
 
   /** Refuses a change that is too old to stay. */
   private boolean keeps(Waiter waiter, boolean may, long verdictNanos) {
     if (!waiter.kept && now - waiter.ask.sinceNanos > verdictNanos) {
       if (!may) {
-        lastShedNanos = now;
+        if (crowded) {
+          noteShedding();
+        }
         refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
         return false;
       }

@@ -57,7 +57,10 @@ final class Deadlines {
   /** Refusals that go on for this long show a flood, unless they have a gap this long. */
   static final long LASTING = millis(1000);
 
-  /** By this age a queued change is refused, or else keeps its place until {@link #WAIT}. */
+  /**
+   * By this age a queued change is refused, or else, in no overload, keeps its place until {@link
+   * #WAIT}.
+   */
   static final long VERDICT = millis(700);
 
   /** In a flood, a change that others have passed for this long is refused. */

@@ -103,10 +103,16 @@ final class Turns {
    *
    * @param blocked whether it waits for word that only a budget can bring. It then says that it is
    *     deaf, and any controller that is not answers
+   * @param overloaded whether changes have lately been refused. None then waits long for its turn
    * @param fade brings a payer's counts up to date
    */
   @Nullable Budget next(
-      boolean deaf, boolean blocked, long written, Consumer<Payer> fade, long now) {
+      boolean deaf,
+      boolean blocked,
+      boolean overloaded,
+      long written,
+      Consumer<Payer> fade,
+      long now) {
     waiting.values().removeIf(change -> now - change.sinceNanos > Deadlines.WAIT);
     called.values().removeIf(change -> now - change.sinceNanos > Deadlines.TURN);
     boolean news =
@@ -134,7 +140,7 @@ final class Turns {
       return null;
     }
     waiting.values().forEach(change -> fade.accept(change.payer));
-    Budget budget = new Plan(now).budget(deaf, written);
+    Budget budget = new Plan(overloaded, now).budget(deaf, written);
     if (!due && budget.notice().verdicts().isEmpty()) {
       return null;
     }
@@ -145,6 +151,7 @@ final class Turns {
 
   /** Goes through the waiting changes in their order. */
   private final class Plan {
+    private final boolean overloaded;
     private final long now;
     private final List<Verdict> verdicts = new ArrayList<>();
 
@@ -157,7 +164,8 @@ final class Turns {
     private long resources;
     private boolean queueing;
 
-    Plan(long now) {
+    Plan(boolean overloaded, long now) {
+      this.overloaded = overloaded;
       this.now = now;
       queueing = now - restUntilNanos < 0;
       called.values().forEach(this::grant);
@@ -178,12 +186,15 @@ final class Turns {
         start = Math.max(start, debts.nanosFor(key, before, now));
         end = Math.max(end, debts.nanosFor(key, before + at.getLongValue(), now));
       }
+      boolean goes = room && (change.needs.resources() == 0 || mayReach(change.payer));
       boolean late =
-          (!room && waited + start > Deadlines.WAIT) || waited + end > Deadlines.DEADLINE;
+          (!room && waited + start > Deadlines.WAIT)
+              || waited + end > Deadlines.DEADLINE
+              || (!goes && overloaded && waited > Deadlines.FLOOD);
       // A change that is too large for any deadline goes if it can go soon.
       if (late && (!first || waited > Deadlines.VERDICT)) {
         verdicts.add(new Verdict(change.needs.number(), Math.max(1, start / 1_000_000)));
-      } else if (room && (change.needs.resources() == 0 || mayReach(change.payer))) {
+      } else if (goes) {
         verdicts.add(new Verdict(change.needs.number(), 0));
         grant(change);
       } else {

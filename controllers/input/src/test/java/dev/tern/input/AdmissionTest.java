@@ -178,6 +178,28 @@ class AdmissionTest {
     assertThat(modest).noneMatch(Sent::refused);
   }
 
+  /** Just after a flood there is room, but large changes wait for the bulk lane or a switch. */
+  @ParameterizedTest
+  @CsvSource({"50, 100", "50000, 1"})
+  void inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp(int rules, int switches) {
+    cluster.changesWrittenASecond = 1000;
+    cluster.bulkMs = switches > 1 ? 300 : 0;
+    int[] reached = IntStream.range(100, 100 + switches).toArray();
+    List<Sent> large = new ArrayList<>();
+    for (int ms = 0; ms < 8000; ms++) {
+      for (int node = 0; node < 3 && ms < 4000; node++) {
+        cluster.send(node, Job.small("/t" + ms % 500, ms % 50));
+      }
+      if (ms >= 4000 && ms % 20 == 0) {
+        large.add(cluster.send(ms % 3, new Job("/wide" + ms % 7, false, rules, reached, 0, true)));
+      }
+      cluster.run(1);
+    }
+    cluster.run(10_000);
+    assertThat(large).allMatch(it -> it.refused() || it.installed()).anyMatch(Sent::installed);
+    assertThat(worst(large.stream().filter(Sent::refused).toList())).isLessThan(SECOND);
+  }
+
   /** A layer that takes all that waits for it at once reports nothing until it is done. */
   @Test
   void progressInLongStepsIsNotMistakenForSpeed() {
