@@ -13,10 +13,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state cannot make its tenant again
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
-- [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that fails just as the cluster grows to four does not know the new one
-- [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
 - [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address can miss packets just after it has moved
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [overload-refusals-come-late](overload-refusals-come-late.md): When an overload sets in, over one refusal in a hundred takes 4.5 s
@@ -28,7 +26,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [scattered-late-changes-told-twice](scattered-late-changes-told-twice.md): With very many second events owed, the feed tells some changes as installed twice
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process takes a working member's name by way of a peer that restarts
-- [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes can outrun one switch, with no 429
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A shared address does not follow an announcement that an agent missed
@@ -82,12 +79,14 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [floating-ip-dark-after-address-change](floating-ip-dark-after-address-change.md): A floating IP's flows died for good when its port's address changed
 - [floating-ip-without-a-way-out](floating-ip-without-a-way-out.md): A floating IP let packets in after its router had lost its way out
 - [floating-ips-not-counted](floating-ips-not-counted.md): Floating IPs' rules were never counted against their gateway
+- [flow-outlives-its-floating-ip](flow-outlives-its-floating-ip.md): A guest with no egress rule went on through its router's address when its floating IP was deleted
 - [forced-drain-leaves-arriving-port](forced-drain-leaves-arriving-port.md): `drain --force` left a port that was migrating to the switch, and exited with 0
 - [forged-source-passes-closed-group](forged-source-passes-closed-group.md): A forged source from outside took datagrams through a closed group
 - [forgotten-claim-darkens-shared-address](forgotten-claim-darkens-shared-address.md): A port that held a shared address with no claim on record went dark
 - [forwarding-test-loses-count](forwarding-test-loses-count.md): The forwarding test lost count of its frames, and failed with more seeds
 - [fragment-bursts-pass-closed-groups](fragment-bursts-pass-closed-groups.md): Bursts of fragments passed any security group
 - [fragmented-replies-turn-floating-flow](fragmented-replies-turn-floating-flow.md): Replies in fragments turned a floating IP's flow round at a failover
+- [fragments-lost-between-floating-ips](fragments-lost-between-floating-ips.md): Large datagrams between two addresses of one gateway were lost if the external network had the smaller MTU
 - [fragments-lost-for-guest-on-gateway](fragments-lost-for-guest-on-gateway.md): A guest on its gateway got no fragmented datagram from outside
 - [fragments-open-closed-ports](fragments-open-closed-ports.md): Fragmented UDP passed between two ports that let nothing in
 - [full-answers-say-retry-in-a-second](full-answers-say-retry-in-a-second.md): The 429 for a full room of kept answers said to retry in a second, for ten minutes
@@ -111,6 +110,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
+- [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
 - [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
@@ -122,6 +122,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
 - [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
+- [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
 - [migrating-port-is-called-up](migrating-port-is-called-up.md): A refusal said that a port "is up", though it read as down
 - [migrating-port-sends-without-any-group](migrating-port-sends-without-any-group.md): A migrating port with no group got data out
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
@@ -187,6 +188,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [reused-floating-ip-reaches-former-tenant](reused-floating-ip-reaches-former-tenant.md): Connections to a floating IP reached the tenant that had it before
 - [revocation-installed-beside-lost-rules](revocation-installed-beside-lost-rules.md): After a restore, a port's deletion was called installed while a switch still held its rules
 - [revoked-floating-connection-survives-migration](revoked-floating-connection-survives-migration.md): A revoked connection from outside went on after a migration
+- [revoked-flow-between-floating-ips-resumes](revoked-flow-between-floating-ips-resumes.md): A revoked flow between two floating IPs resumed, with no egress rule at either guest
 - [revoked-outbound-connection-resumes](revoked-outbound-connection-resumes.md): A revoked connection to the outside resumed after a failover and a migration
 - [revoked-replies-resume-in-fragments](revoked-replies-resume-in-fragments.md): Revoked replies started again in fragments, once the opener had migrated
 - [revoked-token-issues-another](revoked-token-issues-another.md): A revoked operator token issued a new one, and took a backup, at a follower that had been paused
@@ -194,10 +196,12 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [running-port-deleted-without-force](running-port-deleted-without-force.md): Deleting or patching a running port by name cut its guest off, with only a warning
 - [same-ping-id-shut-out-by-source-nat](same-ping-id-shut-out-by-source-nat.md): Of two guests that pinged one host with one id, the second got no answer
 - [saved-rules-pass-packets](saved-rules-pass-packets.md): Rules that `ovs-ctl restart` put back passed revoked packets, and gave a guest another's
+- [saved-rules-serve-ports-by-number](saved-rules-serve-ports-by-number.md): Older rules that `ovs-ctl restart` put back served ports that are plugged in by number
 - [seat-release-hides-departure](seat-release-hides-departure.md): One tenant's release on a switch hid another's, and a deletion was called installed
 - [second-interface-takes-label-after-restart](second-interface-takes-label-after-restart.md): After a restart of Open vSwitch, a second interface took a running guest's port
 - [second-migration-loses-lagging-sender](second-migration-loses-lagging-sender.md): A second migration lost all of a lagging sender's packets
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
+- [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
@@ -226,6 +230,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
 - [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
+- [trace-misaddresses-frames](trace-misaddresses-frames.md): `trace` said `dropped` of VRRP, and of packets along a subnet's host routes
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings
 - [trace-to-port-follows-another](trace-to-port-follows-another.md): A trace to a port said `delivered`, for another port with the same address
 - [trust-disk-succeeds-in-vain](trust-disk-succeeds-in-vain.md): `trust-disk` answered 200 where it had done nothing

@@ -12,7 +12,7 @@ its own guest's datagram, and so took this one for the reply.
 **Fix.** Such a fragment claims what was checked: that its sender may open the flow.
 
 **A mistake on the way.** A switch that was sure of the opposite dropped these, so a migration cut a stream of large datagrams even with open groups. The
-tester of the packet fixes found it. They now pass there if the groups allow both directions. [At a gateway](migrated-server-stalls-in-fragments.md) they do not.
+tester of the packet fixes found it. They now pass there if the groups allow both directions. So they do [at a gateway](migrated-server-stalls-in-fragments.md).
 
 **Test.** `SwitchCachesTest.fragmentsOpenNoFlowBetweenTwoPortsThatLetNothingIn`. It fails without the fix. `aServerThatHasForgottenGoesOnInFragmentsIfItsClientLetsThemIn`
 shows the mistake.

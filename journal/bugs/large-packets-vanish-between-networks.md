@@ -1,6 +1,6 @@
 # Large packets vanish between a tenant's networks whose MTUs differ
 
-Status: open
+Status: fixed
 
 **Found by** the audit of 0.4.0.
 
@@ -8,7 +8,14 @@ Status: open
 
 **Cause.** Only a gateway measures packets.
 
-**Fix.** No attempt yet. The sender's switch would have to measure every routed packet to such a network, and its agent's error would have to pass the
-sender's own filter. TCP is spared, as each end announces its own segment size. Giving a router's networks one MTU avoids it.
+**Fix.** The sender's switch compares the two MTUs as it routes. Towards a smaller one it measures what the egress rules have allowed, as a gateway does.
+The agent cuts the packet up, or makes an error. That is routed as if from the receiver, and passes the sender's filter like any error of an open connection.
 
-**Test.** `SwitchCachesTest.whoeverSendsTooMuchForAnotherNetworkIsToldOrHasItCutUp`, which is expected to fail.
+**Rejected.** Measuring every routed packet would have cut off guests that use more than their network's `mtu` on a roomy underlay. Measuring wherever the MTUs
+differ would have sent fragments for a wider network through the agent.
+
+**Test.** `SwitchCachesTest.whoeverSendsTooMuchForAnotherNetworkIsToldOrHasItCutUp` and `whatIsCutUpForAnotherNetworkMeetsBothPortsGroups` fail without the fix.
+`fragmentsForAWiderNetworkNeedNoAgent` shows what it must leave alone.
+
+**Cost.** Seven base rules, and three look-ups when a routed flow misses the cache. A port has at most 1,000 packets cut or refused a second. On the user-space
+datapath that counts all its fragments for a filtered port of a narrower network on the same switch.

@@ -15,8 +15,9 @@ that quotes the ping, through the agent too. The bits follow from the guest's ad
 **A mistake on the way.** At first a ping that passed its sender's groups only as a possible reply went to the agent as well. Nothing leaked, but `trace`
 called it answered. The packet model showed that. And the bits were at first the address's own, so neighbours with neighbouring ids collided again, as the
 tester of the packet fixes found. They are now a hash of it; two pings still collide about once in 30,000 pairs.
+The tester of clients and connectors found that a ping in fragments was still shut out. All of its fragments now go to the agent.
 
-**Test.** `GatewayTest.twoGuestsPingOneHostWithOneId`, `neighboursWithNeighbouringPingIdsAreAllAnswered` and
+**Test.** `GatewayTest.twoGuestsPingOneHostWithOneId`, `twoGuestsSendOneHostLargePingsWithOneId`, `neighboursWithNeighbouringPingIdsAreAllAnswered` and
  `anErrorAboutAPingWhoseIdWasTakenQuotesTheGuestsOwn`. They fail without the fix.
 
-**Cost.** Such pings need the agent, and count towards the outside address's 1,000 a second. One that comes in fragments is still shut out.
+**Cost.** Such pings need the agent, and count towards the outside address's 1,000 a second.

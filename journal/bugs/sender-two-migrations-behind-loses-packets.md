@@ -1,6 +1,6 @@
 # A sender that lags past the end of a second migration loses packets
 
-Status: open
+Status: fixed
 
 **Found by** the developer of the rules, by reading.
 
@@ -8,9 +8,12 @@ Status: open
 
 **Cause.** A port has one `migrated_from`, and the second migration's end replaces it.
 
-**Fix.** None. It cannot happen in the manual's order: step 1 of the second migration is not installed until the sender has caught up, which the
-test checks. For an operator who goes on without that wait, it needs a list of former switches in the port, and so a new stored field. Refusing the second
-end instead would turn away programs that migrate twice within a second.
+**Fix.** From feature level 6, a port keeps its `earlier_sources` too, and all relay until every switch knows where it is. The lagging switch may itself be
+an earlier source, so a later one passes on what is relayed to its old seat. A source that is out of reach for a minute is dropped alone.
 
-**Test.** `GuestsTest.aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing`, which is expected to fail. It looks at the first source's rules, and
-counts no packets.
+It could not happen in the manual's order, where step 1 of the second migration waits for the sender. Refusing the second end was rejected: one dead switch
+would then stop all of a tenant's second migrations.
+
+**Test.** `GuestsTest.aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing` and `theFirstSourceStillRelaysAfterASecondMigration`, which fail without the fix.
+
+**Cost.** A new field, of at most 15 switches; the oldest gives way. While it is set, a guest may get a packet twice just as a migration ends.

@@ -166,8 +166,8 @@ class Rack:
     def remove_machine(self, name):
         self._machines.pop(name).close()
 
-    def ping(self, name, address, size, seconds):
-        return self._machines[name].ping(address, size, seconds)
+    def ping(self, name, address, size, seconds, ident=0):
+        return self._machines[name].ping(address, size, seconds, ident)
 
     def inject(self, name, frames):
         for frame in frames:

@@ -69,11 +69,13 @@ class Machine(Host):
         end.bind(("", port))
         return end
 
-    def ping(self, address, size, seconds):
+    def ping(self, address, size, seconds, ident):
+        """With an id of 0, Linux chooses one."""
         self.sysctl("ipv4/ping_group_range", "0 0")
         data = os.urandom(size)
         with self.socket(socket.AF_INET, socket.SOCK_DGRAM, socket.IPPROTO_ICMP) as end:
             end.settimeout(seconds)
+            end.bind(("", ident))
             with contextlib.suppress(OSError):
                 end.sendto(b"\x08".ljust(8, b"\0") + data, (address, 0))
                 return end.recv(1 << 16)[8:] == data

@@ -343,12 +343,14 @@ final class Drafts {
     for (Field<String> field : List.of(PortSchema.MIGRATING_TO, PortSchema.MIGRATED_FROM)) {
       left = switchName.equals(left.get(field)) ? left.with(field, null) : left;
     }
-    List<String> uplinks = left.get(ExternalNetworkSchema.SWITCHES);
-    return uplinks == null
-        ? left
-        : left.with(
-            ExternalNetworkSchema.SWITCHES,
-            uplinks.stream().filter(name -> !name.equals(switchName)).toList());
+    for (Field<List<String>> field :
+        List.of(PortSchema.EARLIER_SOURCES, ExternalNetworkSchema.SWITCHES)) {
+      List<String> names = left.get(field);
+      if (names != null) {
+        left = left.with(field, names.stream().filter(name -> !name.equals(switchName)).toList());
+      }
+    }
+    return left;
   }
 
   private void write(Draft draft, Operation op) {
@@ -388,6 +390,9 @@ final class Drafts {
     if (!old.sameIn(port.fields(), PortSchema.SWITCH)) {
       endMigration(port, old, given);
     }
+    if (given.clears(PortSchema.MIGRATED_FROM)) {
+      port.set(port.fields().with(PortSchema.EARLIER_SOURCES, null));
+    }
     String destination = port.fields().get(PortSchema.MIGRATING_TO);
     if (destination != null) {
       mention(ResourceName.ofSwitch(destination), port);
@@ -403,7 +408,7 @@ final class Drafts {
   /**
    * The port has gone to another switch. If that is not where it was migrating, it gives that up.
    */
-  private static void endMigration(Draft port, Fields old, Fields given) {
+  private void endMigration(Draft port, Fields old, Fields given) {
     String destination = old.get(PortSchema.MIGRATING_TO);
     if (destination != null) {
       if (given.get(PortSchema.MIGRATING_TO) == null
@@ -413,6 +418,12 @@ final class Drafts {
       if (destination.equals(port.fields().get(PortSchema.SWITCH))
           && !given.clears(PortSchema.MIGRATED_FROM)) {
         port.set(port.fields().with(PortSchema.MIGRATED_FROM, old.get(PortSchema.SWITCH)));
+        String last = old.get(PortSchema.MIGRATED_FROM);
+        if (last != null && level >= FeatureLevel.MENDED) {
+          var earlier = new ArrayList<>(old.getOr(PortSchema.EARLIER_SOURCES, List.of()));
+          earlier.addFirst(last);
+          port.set(port.fields().with(PortSchema.EARLIER_SOURCES, List.copyOf(earlier)));
+        }
       }
     }
   }

@@ -102,6 +102,20 @@ final class PortSchema extends Schema<Port> {
           .noColumn()
           .about(
               "The switch that a migration has just left, which passes traffic on until all others know. Tern sets and clears it; null clears it at once.");
+  static final Field<List<String>> EARLIER_SOURCES =
+      FIELDS
+          .references(
+              11,
+              "earlier_sources",
+              Kind.SWITCH,
+              Limits.EARLIER_SOURCES,
+              PortSchema::earlierSources)
+          .since(FeatureLevel.MENDED)
+          .operatorsOnly()
+          .sparse()
+          .noColumn()
+          .about(
+              "The switches that migrations before that one have left, and that still pass traffic on. Tern sets it, and it is cleared with migrated_from.");
   static final Field<Boolean> UP =
       FIELDS
           .readOnly(34, "up", ValueType.FLAG)
@@ -162,7 +176,7 @@ final class PortSchema extends Schema<Port> {
         null,
         AddressPairs.of(it),
         null,
-        null);
+        List.of());
   }
 
   @Override
@@ -213,6 +227,11 @@ final class PortSchema extends Schema<Port> {
 
   private static int switchKey(@Nullable Binding at) {
     return at == null ? Resource.NO_KEY : at.switchKey();
+  }
+
+  private static List<Integer> earlierSources(Port port) {
+    List<Binding> earlier = port.earlierSources();
+    return earlier.isEmpty() ? List.of() : earlier.stream().map(Binding::switchKey).toList();
   }
 
   private static @Nullable Integer ofport(Port port) {

@@ -7,8 +7,10 @@ import dev.tern.model.Port.Binding;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,19 +112,34 @@ final class Seating {
       }
       second = besides(to, port.tenant(), old == null ? null : old.migratingTo());
     }
-    Binding left = null;
-    if (old != null && at != null && draft.fields().get(PortSchema.MIGRATED_FROM) != null) {
-      left =
-          isOn(old.migratingTo(), at.switchKey())
-              ? old.binding()
-              : isOn(old.binding(), at.switchKey()) ? old.migratedFrom() : null;
-      boolean stays =
-          left != null
-              && left.switchKey() != to
-              && left.switchKey() == resolver.key(draft, PortSchema.MIGRATED_FROM);
-      left = left != null && stays ? besides(left.switchKey(), port.tenant(), left) : null;
+    List<Binding> left = new ArrayList<>(0);
+    if (old != null && at != null) {
+      for (Binding source : sources(old, at.switchKey())) {
+        if (source.switchKey() != to && namesAsSource(draft, source.switchKey(), resolver)) {
+          left.add(besides(source.switchKey(), port.tenant(), source));
+        }
+      }
     }
-    return second == null && left == null ? port : port.with(port.pairs(), second, left);
+    return second == null && left.isEmpty()
+        ? port
+        : port.with(port.pairs(), second, List.copyOf(left));
+  }
+
+  /** The bindings that may relay for a port that is on this switch now. */
+  private List<Binding> sources(Port old, int home) {
+    if (!isOn(old.migratingTo(), home)) {
+      return isOn(old.binding(), home) ? old.sources() : List.of();
+    }
+    return Stream.concat(Stream.ofNullable(old.binding()), old.sources().stream())
+        .limit(level < FeatureLevel.MENDED ? 1 : 1 + Limits.EARLIER_SOURCES)
+        .toList();
+  }
+
+  private static boolean namesAsSource(Draft draft, int switchKey, Resolver resolver) {
+    Field<List<String>> earlier = PortSchema.EARLIER_SOURCES;
+    return switchKey == resolver.key(draft, PortSchema.MIGRATED_FROM)
+        || draft.fields().getOr(earlier, List.of()).stream()
+            .anyMatch(name -> switchKey == resolver.key(draft, earlier.name(), earlier, name));
   }
 
   /** A binding with no ofport. It keeps the numbers of an earlier one on the same switch. */

@@ -108,6 +108,32 @@ class GuestsTest {
   }
 
   @Test
+  void everySourceStaysUntilItIsClearedOrDeletedOrReturnedTo() {
+    driver.accept(
+        "put switch hv-8 {address: 'tcp:192.0.2.8:6653', datapath_id: '00000000000000f8', tunnel_ip: '192.0.2.8'}",
+        "put switch hv-9 {address: 'tcp:192.0.2.9:6653', datapath_id: '00000000000000f9', tunnel_ip: '192.0.2.9'}");
+    for (String next : List.of("hv-2", "hv-8", "hv-9")) {
+      driver.accept("patch port acme/vm {migrating_to: '" + next + "'}");
+      driver.accept("patch port acme/vm {switch: '" + next + "'}");
+    }
+    List<Port.Binding> sources = port().sources();
+    assertThat(sources).hasSize(3);
+    assertThat(driver.field("port acme/vm", "migrated_from")).isEqualTo("hv-8");
+    assertThat(driver.refuse("patch port acme/vm {earlier_sources: ['nowhere']}"))
+        .contains("nowhere");
+
+    driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    assertThat(port().sources()).containsExactly(sources.getFirst(), sources.getLast());
+    assertThat(driver.refuse("delete switch hv-8")).contains("still refers to it");
+    driver.accept("delete switch hv-8 {cascade: true}");
+    assertThat(port().sources()).containsExactly(sources.getLast());
+    driver.accept("patch port acme/vm {switch: 'hv-2'}");
+    assertThat(port().sources()).hasSize(2);
+    driver.accept("patch port acme/vm {migrated_from: null}");
+    assertThat(port().bindings()).hasSize(1);
+  }
+
+  @Test
   void anAbandonedMigrationLeavesThePortAsItWas() {
     Port.Binding before = port().binding();
     driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");

@@ -18,9 +18,9 @@ import dev.tern.model.Resource;
 import dev.tern.model.Tenant;
 import dev.tern.node.Json;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -55,8 +55,11 @@ final class FinishedMigrations implements Consumer<Group> {
 
   private final NavigableMap<Integer, Moved> byKey = new ConcurrentSkipListMap<>();
 
-  /** Those that the last review found installed. Packets were then still on their way. */
-  private final Set<Moved> installed = ConcurrentHashMap.newKeySet();
+  /**
+   * Those that the last review found due, with the sources that go on relaying. Packets were then
+   * still on their way.
+   */
+  private final Map<Moved, List<Port.Binding>> due = new ConcurrentHashMap<>();
 
   private volatile boolean complete;
   private long lastGroup = -1;
@@ -97,7 +100,7 @@ final class FinishedMigrations implements Consumer<Group> {
       underWay = CompletableFuture.runAsync(() -> findAll(configuration.current()), worker);
       return;
     }
-    installed.removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
+    due.keySet().removeIf(moved -> !moved.equals(byKey.get(moved.port.key())));
     List<Moved> some = nextInTurn();
     if (!some.isEmpty()) {
       underWay =
@@ -142,12 +145,19 @@ final class FinishedMigrations implements Consumer<Group> {
       Configuration configuration,
       InstallWaits waits,
       OwnChanges changes) {
-    if (!installed.contains(moved)) {
-      boolean hopeless =
-          moved.overdue() && lost.test(requireNonNull(moved.port.migratedFrom()).switchKey());
+    List<Port.Binding> staying = due.get(moved);
+    if (staying == null) {
+      List<Port.Binding> sources = moved.port.sources();
+      List<Port.Binding> running =
+          sources.stream().filter(at -> !(moved.overdue() && lost.test(at.switchKey()))).toList();
       return waits
           .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
-          .thenApply(everywhere -> (everywhere || hopeless) && installed.add(moved));
+          .thenAccept(
+              everywhere -> {
+                if (everywhere || !running.equals(sources)) {
+                  due.put(moved, everywhere ? List.of() : running);
+                }
+              });
     }
     String task =
         "the end of the migration of port " + moved.port.name() + " (" + moved.port.key() + ")";
@@ -155,7 +165,7 @@ final class FinishedMigrations implements Consumer<Group> {
       return CompletableFuture.completedFuture(false);
     }
     return configuration
-        .peek(machine -> clearing(machine, moved))
+        .peek(machine -> clearing(machine, moved, staying))
         .thenCompose(
             command ->
                 command
@@ -163,7 +173,8 @@ final class FinishedMigrations implements Consumer<Group> {
                     .orElse(CompletableFuture.completedFuture(null)));
   }
 
-  private Optional<Command> clearing(ConfigMachine machine, Moved moved) {
+  private Optional<Command> clearing(
+      ConfigMachine machine, Moved moved, List<Port.Binding> staying) {
     Port port = moved.port;
     if (!(machine.find(Kind.PORT, port.key()) instanceof Port now
         && now.migratedFrom() != null
@@ -177,6 +188,14 @@ final class FinishedMigrations implements Consumer<Group> {
     }
     ObjectNode body =
         Json.MAPPER.createObjectNode().put("if_revision", port.revision()).putNull("migrated_from");
+    if (!staying.isEmpty()) {
+      List<String> names =
+          staying.stream()
+              .map(at -> requireNonNull(machine.find(Kind.SWITCH, at.switchKey())).name())
+              .toList();
+      body.put("migrated_from", names.getFirst());
+      names.stream().skip(1).forEach(body.putArray("earlier_sources")::add);
+    }
     Operation op =
         OperationParser.single(Operation.Verb.PATCH, Kind.PORT, tenant.name(), port.name(), body);
     return Optional.of(

@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "2ca351f183b79815");
+          "94570c7a35b8df14");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

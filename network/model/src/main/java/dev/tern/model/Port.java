@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param ifaceId what the hypervisor writes in the interface's {@code external_ids:iface-id}. Null
  *     only until the feature level of an upgraded cluster has risen
  * @param migratingTo a second binding, on the switch that the VM is moving to
- * @param migratedFrom the binding that a migration has left. Its switch passes on what lagging
- *     switches still send there
+ * @param sources the bindings that migrations have left, the latest first. Their switches pass on
+ *     what lagging switches still send there
  */
 public record Port(
     int tenant,
@@ -33,13 +33,14 @@ public record Port(
     @Nullable String ifaceId,
     List<AddressPair> pairs,
     @Nullable Binding migratingTo,
-    @Nullable Binding migratedFrom)
+    List<Binding> sources)
     implements Resource {
   private static final int IFACE_ID_TAG = 2;
   private static final int SEAT_TAG = 3;
   private static final int PAIRS_TAG = 4;
   private static final int MIGRATING_TAG = 5;
   private static final int MIGRATED_TAG = 6;
+  private static final int EARLIER_TAG = 7;
 
   public Port(
       int tenant,
@@ -69,7 +70,7 @@ public record Port(
         ifaceId,
         List.of(),
         null,
-        null);
+        List.of());
   }
 
   /**
@@ -141,10 +142,10 @@ public record Port(
         id,
         pairs,
         migratingTo,
-        migratedFrom);
+        sources);
   }
 
-  public Port with(List<AddressPair> allowed, @Nullable Binding to, @Nullable Binding from) {
+  public Port with(List<AddressPair> allowed, @Nullable Binding to, List<Binding> from) {
     return new Port(
         tenant,
         key,
@@ -163,12 +164,23 @@ public record Port(
         from);
   }
 
+  public @Nullable Binding migratedFrom() {
+    return sources.isEmpty() ? null : sources.getFirst();
+  }
+
+  /** The sources before {@link #migratedFrom}. */
+  public List<Binding> earlierSources() {
+    return sources.size() < 2 ? List.of() : sources.subList(1, sources.size());
+  }
+
   @Override
   public List<Binding> bindings() {
-    if (migratingTo == null && migratedFrom == null) {
+    if (migratingTo == null && sources.isEmpty()) {
       return binding == null ? List.of() : List.of(binding);
     }
-    return Stream.of(binding, migratingTo, migratedFrom).flatMap(Stream::ofNullable).toList();
+    return Stream.concat(
+            Stream.of(binding, migratingTo).flatMap(Stream::ofNullable), sources.stream())
+        .toList();
   }
 
   /** The port after a change that gave it this address. */
@@ -188,7 +200,7 @@ public record Port(
         ifaceId,
         pairs,
         migratingTo,
-        migratedFrom);
+        sources);
   }
 
   @Override
@@ -218,8 +230,11 @@ public record Port(
     if (migratingTo != null) {
       migratingTo.writeTo(out.writeByte(MIGRATING_TAG));
     }
-    if (migratedFrom != null) {
-      migratedFrom.writeTo(out.writeByte(MIGRATED_TAG));
+    if (!sources.isEmpty()) {
+      sources.getFirst().writeTo(out.writeByte(MIGRATED_TAG));
+    }
+    if (sources.size() > 1) {
+      Wire.writeList(out.writeByte(EARLIER_TAG), earlierSources(), (to, at) -> at.writeTo(to));
     }
   }
 
@@ -250,9 +265,14 @@ public record Port(
               ? null
               : with(binding.at(in.readUnsignedShort(), in.readUnsignedShort()), ifaceId);
       case PAIRS_TAG ->
-          with(List.copyOf(Wire.readList(in, AddressPair::read)), migratingTo, migratedFrom);
-      case MIGRATING_TAG -> with(pairs, Binding.read(in), migratedFrom);
-      case MIGRATED_TAG -> with(pairs, migratingTo, Binding.read(in));
+          with(List.copyOf(Wire.readList(in, AddressPair::read)), migratingTo, sources);
+      case MIGRATING_TAG -> with(pairs, Binding.read(in), sources);
+      case MIGRATED_TAG -> with(pairs, migratingTo, List.of(Binding.read(in)));
+      case EARLIER_TAG ->
+          with(
+              pairs,
+              migratingTo,
+              Stream.concat(sources.stream(), Wire.readList(in, Binding::read).stream()).toList());
       default -> null;
     };
   }

@@ -27,6 +27,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a port remembers of its connections, in a tracking zone of its own. {@link Roles} decides
@@ -99,9 +100,7 @@ final class Connections {
                 Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
-                // Only a first fragment has ports. The tracker holds the others until it comes.
-                Table.VERDICT.rule(
-                    1, allowed.with(Fragment.YES), JUDGED.set(1), Action.set(STAMP, 1), TRACK),
+                Table.VERDICT.rule(1, allowed.with(Fragment.YES), rejoin()),
                 Table.VERDICT.rule(allowed, Table.PASSED.call())));
     for (int inbound = 0; inbound <= 1; inbound++) {
       for (int reply = 0; reply <= 1; reply++) {
@@ -137,6 +136,12 @@ final class Connections {
             Table.FORGET.call()),
         // Open vSwitch refuses this action in a rule that matches an invalid packet.
         Table.FORGET.rule(IP, forget(Table.TRACKED.id())));
+  }
+
+  /** Only a first fragment has ports. So the tracker holds the others until that has passed too. */
+  static Action[] rejoin(Action... first) {
+    return Stream.concat(Stream.of(first), Stream.of(JUDGED.set(1), Action.set(STAMP, 1), TRACK))
+        .toArray(Action[]::new);
   }
 
   /** Drops the entry to which the packet is a reply, and goes on in that table. */

@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * also relays it to the second. It relays for a while after the end too, so no sender has to be up
  * to date at any moment. A sender that is ahead, or a whole migration behind, may pick another of
  * the port's switches, so each relays to wherever else the VM may be. A relayed frame is addressed
- * to the seat, and is never relayed again.
+ * to the seat. It is relayed again only if the port has left that seat while an earlier source
+ * still relays, which may be the one that lags. Each such step leads to a later seat, so none goes
+ * round.
  *
  * <p>Until the VM has moved, the second switch sees only one half of each connection, and its
  * tracker would take the rest for invalid. So there, only the VM's own packets make it remember a
@@ -93,11 +95,11 @@ final class Migration {
                 SharedAddresses.offer(port, here)));
       }
     }
-    if (!here.equals(port.migratedFrom())) {
-      rules.add(
-          rule(
-              Switching.to(network, RELAY_MACS | here.seat()),
-              after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
+    Match relayed = Switching.to(network, RELAY_MACS | here.seat());
+    if (!port.sources().contains(here)) {
+      rules.add(rule(relayed, after(Action.set(MatchField.ETH_DST, port.mac()), arrival)));
+    } else if (!here.equals(port.sources().getLast())) {
+      rules.add(rule(relayed, relayingTo(second, relay(home))));
     }
     return rules;
   }

@@ -11,7 +11,7 @@ record NetworkRecipe(Network network) implements Recipe {
   public List<UniversalRule> spanRules(List<Fact> facts) {
     return mostShared() == 0
         ? List.of()
-        : Pipeline.shared(network.tenant(), Stream.of(Dhcp.mtu(network), WayOut.size(network)));
+        : Pipeline.shared(network.tenant(), Stream.of(Dhcp.mtu(network), Sizes.limit(network)));
   }
 
   @Override

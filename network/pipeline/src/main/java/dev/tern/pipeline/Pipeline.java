@@ -42,6 +42,7 @@ public final class Pipeline {
                   Dhcp.base(),
                   SharedAddresses.base(),
                   Migration.base(),
+                  Sizes.base(),
                   WayOut.base(),
                   Translations.base())
               .flatMap(List::stream));

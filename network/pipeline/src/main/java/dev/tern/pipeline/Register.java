@@ -29,7 +29,8 @@ public enum Register {
   ALLOWED(MatchField.REG4.slice(4, 1), "A security group rule matched"),
   SURE(MatchField.REG4.slice(5, 1), "The port remembers who is at the other end"),
   DIFFERENT(MatchField.REG4.slice(6, 1), "A comparison found a difference"),
-  SUPPOSING(MatchField.REG4.slice(7, 1), "The packet is being tried as a reply, in case it is one"),
+  SUPPOSING(
+      MatchField.REG4.slice(7, 1), "The packet is being tried in a part that it may not have"),
   ALLOWED_AS_REPLY(MatchField.REG4.slice(8, 1), "That trial succeeded"),
   STORE(MatchField.REG4.slice(9, 1), "The connection is to be remembered, if it is allowed"),
   JUDGED(MatchField.REG4.slice(10, 1), "The packet is allowed, and back from the tracker"),
@@ -42,9 +43,12 @@ public enum Register {
   FORWARDED(MatchField.REG4.slice(17, 1), "The port sends it from a range among its pairs"),
   OPENING(MatchField.REG4.slice(18, 1), "It is a SYN on its way out"),
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
+  NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
-  OUTSIDE_ZONE(MatchField.REG6.slice(0, 16), "The zone of the outside address that let it in"),
+  MEASURED_IN(
+      MatchField.REG6.slice(0, 16),
+      "The zone of the outside address or port whose packet was measured"),
   SERVICE_PORT(
       MatchField.REG7.slice(0, 16),
       "The port number that the opener called, or its ICMP type and code"),
@@ -58,7 +62,9 @@ public enum Register {
   HUSHED(Question.HUSHED, "One of the agent's tables has flagged it"),
   QUESTION(Question.CODE, "Why it goes to the agent"),
   TOO_LARGE(MatchField.REG9.slice(12, 1), "It exceeds the MTU"),
-  FROM_OUTSIDE(MatchField.REG9.slice(13, 1), "It has come in through this switch's gateway"),
+  MEASURED(MatchField.REG9.slice(13, 1), "This switch has measured it against its network's MTU"),
+  ONLY_REPLY(
+      MatchField.REG9.slice(14, 1), "A guest sent it as a reply, which the gateway has forgotten"),
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
   TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
@@ -142,6 +148,11 @@ public enum Register {
   static Action beginTranslating(boolean leaving) {
     long flags = TRANSLATING.flag(true) | LEAVING.flag(leaving);
     return Action.set(MatchField.XREG2, flags << Integer.SIZE);
+  }
+
+  /** Clears the filter's flags, so that the agent's own packet passes no sender's groups. */
+  static Action skipFiltering() {
+    return Action.set(FILTERED.slice.field(), UNTRACKED.flag(true));
   }
 
   private long flag(boolean on) {

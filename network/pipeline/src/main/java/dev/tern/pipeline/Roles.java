@@ -18,6 +18,7 @@ import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
 import dev.tern.openflow.Rule;
+import dev.tern.openflow.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +36,13 @@ import java.util.stream.Stream;
  * last, and a guest could take those from two datagrams. So no fragment vouches for a reply.
  */
 final class Roles {
+  /**
+   * Tells a gateway that the sender's groups allow a reply or a first fragment in the other part
+   * too. It is in the frame, as the tracker gives all fragments the registers of the last. Routing
+   * clears it.
+   */
+  static final Slice BOTH_PARTS = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT + 2, 1);
+
   private static final Match WE_OPENED = UNKNOWN.is(0).and(INGRESS.is(0));
   private static final Match THEY_OPENED = UNKNOWN.is(0).and(INGRESS.is(1));
 
@@ -77,6 +85,7 @@ final class Roles {
         Table.ROLE.rule(7, in.and(THEY_OPENED), JUDGE, OR_SWAPPED, VERDICT),
         Table.ROLE.rule(
             6, sure.and(VouchedRole.OPENER.made()), ALLOWED.set(0), OR_SWAPPED, VERDICT),
+        bothWays(6, unknown.and(Register.ONLY_REPLY.is(1)), 0),
         Table.ROLE.rule(5, sure, accept, JUDGE, VERDICT),
         Table.ROLE.rule(
             5, ours.and(VouchedRole.REPLY.made()).with(IN_TRANSIT, 1), accept, JUDGE, VERDICT),
@@ -84,7 +93,8 @@ final class Roles {
         bothWays(5, unknown.and(VouchedRole.EITHER.made()).and(LIKE_A_SERVERS), 1),
         Table.DOUBT.rule(
             5, in.and(ALLOWED.is(1)).and(ALLOWED_AS_REPLY.is(1)), INGRESS.set(0), JUDGE, VERDICT),
-        Table.DOUBT.rule(4, in.and(VouchedRole.EITHER.made()), VERDICT),
+        Table.DOUBT.rule(
+            4, in.and(VouchedRole.EITHER.made()).and(Register.ONLY_REPLY.is(0)), VERDICT),
         Table.DOUBT.rule(3, in),
         learn(4, in.and(VouchedRole.OPENER.made()), 1),
         learn(4, in.and(VouchedRole.REPLY.made()), 0),
@@ -162,7 +172,26 @@ final class Roles {
     Action opener = VouchedRole.OPENER.make();
     Action ifUnknown = STORE.copyFrom(UNKNOWN);
     Action asGuess = IDENTITY.set(0);
+    // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
+    // They pass only as an opener's, and must say so.
+    Action[] asOpeners = {INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT};
+    Match leaving = Match.ANY.with(MatchField.ETH_DST, Packets.EXIT_MAC);
+    Action mark = Action.move(ALLOWED.slice(), BOTH_PARTS);
     return List.of(
+        // Reading the client's port would cost a cache miss for each, so only rules for all count.
+        Table.ROLE.rule(
+            6,
+            theirs.and(leaving),
+            INGRESS.set(0),
+            SUPPOSING.set(1),
+            Register.SERVICE_PORT.set(0),
+            Table.GROUPS.call(),
+            mark,
+            SUPPOSING.set(0),
+            INGRESS.set(1),
+            VouchedRole.REPLY.make(),
+            JUDGE,
+            VERDICT),
         Table.ROLE.rule(
             5,
             theirs.and(Register.DIFFERENT.is(0)),
@@ -184,10 +213,12 @@ final class Roles {
             VERDICT),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
-        // All of a datagram's fragments carry one claim, so it cannot depend on the ports.
-        // They are tried only as an opener's, and must say so.
         Table.ROLE.rule(
-            1, out.with(Fragment.YES), INGRESS.set(0), opener, JUDGE, ifUnknown, asGuess, VERDICT),
+            2,
+            out.with(Fragment.FIRST).and(leaving),
+            Stream.concat(Stream.of(INGRESS.set(1), JUDGE, mark), Stream.of(asOpeners))
+                .toArray(Action[]::new)),
+        Table.ROLE.rule(1, out.with(Fragment.YES), asOpeners),
         Table.ROLE.rule(
             out,
             INGRESS.set(1),

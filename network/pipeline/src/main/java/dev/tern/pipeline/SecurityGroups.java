@@ -24,7 +24,7 @@ final class SecurityGroups {
    * cache miss for every flow, so that is left to the groups that have a use for it.
    */
   private static final Match SUPPOSED_DATAGRAM =
-      Register.SUPPOSING.is(1).and(Register.PROTOCOL.is(Packets.UDP));
+      Register.SUPPOSING.is(1).and(Register.INGRESS.is(1)).and(Register.PROTOCOL.is(Packets.UDP));
 
   static final Slice ICMP_TYPE = Register.SERVICE_PORT.bits(Byte.SIZE, Byte.SIZE);
   static final Slice ICMP_CODE = Register.SERVICE_PORT.lowBits(Byte.SIZE);
@@ -100,6 +100,10 @@ final class SecurityGroups {
     }
     if (rule.remoteGroup() != Resource.NO_KEY) {
       match = match.and(Register.REMOTE_GROUP.is(rule.remoteGroup()));
+    }
+    if (!ingress && rule.portMin() == 0 && !rule.allPorts()) {
+      match =
+          match.and(Register.SUPPOSING.is(0)); // A reply is tried as a first packet with no port.
     }
     List<Rule> rules = new ArrayList<>(1);
     for (Match ports : PortRanges.cover(rule.portMin(), rule.portMax())) {

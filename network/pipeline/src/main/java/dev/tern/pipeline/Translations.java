@@ -68,13 +68,15 @@ final class Translations {
                     unproven.and(Packets.TCP_SYN_ACK),
                     commit(Action.Nat.KNOWN, NOTE_OUTSIDE_OPENER)),
                 Table.TRANSLATE.rule(3, unproven, known),
+                // A router's address is never called, so this answers a floating IP that has gone.
+                Table.TRANSLATE.rule(
+                    2, OUT.and(VouchedRole.REPLY.made()).with(Roles.BOTH_PARTS, 0)),
                 Table.TRANSLATE.rule(IP, known),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY,
                     unproven.withCtState(0, CtState.REPLY).with(OPENED_OUTSIDE, 0)),
                 Table.TRANSLATED.rule(
                     REFUSAL_PRIORITY, unproven.with(OPENED_INSIDE, 1).with(OPENED_OUTSIDE, 0)),
-                Table.TRANSLATED.rule(REFUSAL_PRIORITY, opener.with(OPENED_OUTSIDE, 1)),
                 // The tracker has this one back to front. The packet does not wait for it, since
                 // the user-space datapath allows six visits, and one between two guests has used
                 // them.
@@ -109,9 +111,42 @@ final class Translations {
       // The kernel translates one that goes the opener's way only if it is committed.
       rules.add(Table.TRANSLATE.rule(4, error, commit(Action.Nat.KNOWN)));
     }
+    rules.addAll(turnedRound(opener.with(OPENED_OUTSIDE, 1)));
+    rules.addAll(betweenGuests());
     rules.addAll(reopening());
     rules.addAll(renumbering());
     return rules;
+  }
+
+  /**
+   * What claims to open a connection that the outside has opened is refused, unless it is a
+   * datagram that {@link Roles#BOTH_PARTS} marks. Only its first fragment is marked, so all visit
+   * the tracker again, which holds the others until that one comes.
+   */
+  private static List<Rule> turnedRound(Match claimed) {
+    Action[] rejoin = Connections.rejoin(VouchedRole.EITHER.make());
+    return List.of(
+        Table.TRANSLATED.rule(REFUSAL_PRIORITY, claimed.with(Roles.BOTH_PARTS, 0)),
+        Table.TRANSLATED.rule(REFUSAL_PRIORITY + 1, claimed.with(Fragment.LATER), rejoin),
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY + 1, claimed.with(Fragment.FIRST).with(Roles.BOTH_PARTS, 1), rejoin));
+  }
+
+  /**
+   * A packet from another address of this gateway still has its sender's claim. If that is a reply,
+   * no egress rule has allowed it, so it must never pass as a first packet alone. Nor does it prove
+   * anything: the sender may be answering a forged source.
+   */
+  private static List<Rule> betweenGuests() {
+    Match reply = IN.and(VouchedRole.onlyReplies());
+    return List.of(
+        Table.TRANSLATED.rule(4, reply.with(OPENED_OUTSIDE, 1)),
+        Table.TRANSLATED.rule(
+            1,
+            reply.withCtState(0, CtState.REPLY),
+            VouchedRole.EITHER.make(),
+            Register.ONLY_REPLY.set(1),
+            Table.INWARD.call()));
   }
 
   /**
@@ -143,18 +178,26 @@ final class Translations {
    * can change an id. So the agent does, on the way out and back.
    */
   private static List<Rule> renumbering() {
-    Match ping =
+    Match shutOut =
         OUT.with(MatchField.IP_PROTO, Packets.ICMP)
-            .with(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST)
-            .with(Fragment.NO)
-            .and(VouchedRole.mayOpen());
+            .and(VouchedRole.mayOpen())
+            .with(Connections.LABEL, 0)
+            .and(Register.RENUMBERED.is(0));
+    Action[] ask = Asking.ask(Question.PING_ID);
     return List.of(
         Table.TRANSLATED.rule(
             REFUSAL_PRIORITY + 1,
-            ping.with(Connections.LABEL, 0).and(Register.RENUMBERED.is(0)),
-            Asking.ask(Question.PING_ID)),
+            shutOut.with(MatchField.ICMP_TYPE, Packets.ECHO_REQUEST).with(Fragment.NO),
+            ask),
+        // A match cannot see a fragment's type. All go, as the tracker joins only what comes one
+        // way.
+        Table.TRANSLATED.rule(
+            REFUSAL_PRIORITY + 1, shutOut.with(Fragment.YES).withCtState(0, CtState.RELATED), ask),
         Asking.resume(Question.PING_ID, OUT, Register.RENUMBERED.set(1), Table.DEPART.call()),
-        Table.SIZED.rule(2, IN.with(RENUMBERED, 1), Asking.ask(Question.PING_ID)),
+        Table.SIZED.rule(
+            2,
+            IN.and(Register.TRANSLATING.is(1)).with(RENUMBERED, 1),
+            Asking.ask(Question.PING_ID)),
         Asking.resume(Question.PING_ID, IN, Table.SIZED.call()));
   }
 
@@ -187,7 +230,7 @@ final class Translations {
   static List<Rule> floating(Match zone, int outside, int inside) {
     return List.of(
         Table.TRANSLATE.rule(
-            2,
+            3,
             OUT.and(zone).and(VouchedRole.REPLY.made()),
             commit(new Action.Nat(/* source= */ true, outside), NOTE_OUTSIDE_OPENER)),
         Table.TRANSLATE.rule(1, IN.and(zone), commit(new Action.Nat(/* source= */ false, inside))),

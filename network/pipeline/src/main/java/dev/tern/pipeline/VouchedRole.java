@@ -28,6 +28,11 @@ enum VouchedRole {
     return Match.ANY.with(Register.CLAIM.bits(1, 1), 0);
   }
 
+  /** {@link #REPLY} or {@link #UNPROVEN_REPLY}. */
+  static Match onlyReplies() {
+    return Match.ANY.with(Register.CLAIM.bits(1, 1), 1);
+  }
+
   Match made() {
     return Register.CLAIM.is(code);
   }

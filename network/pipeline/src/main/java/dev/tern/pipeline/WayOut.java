@@ -8,7 +8,6 @@ import static dev.tern.pipeline.Register.ROUTER;
 
 import dev.tern.model.Cidr;
 import dev.tern.model.FloatingIp;
-import dev.tern.model.Network;
 import dev.tern.model.Outlet;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
@@ -34,10 +33,6 @@ import java.util.stream.Stream;
  */
 final class WayOut {
   private static final long OUTSIDE_MACS = 0x0a74_0000_0000L;
-  private static final int ETHERNET_HEADER = 14;
-
-  /** OpenFlow's number for no port at all. */
-  private static final long NO_PORT = 0xffff_ffffL;
 
   /** What never leaves: among it, the physical network's own metadata service. */
   private static final List<Cidr> LOCAL =
@@ -73,17 +68,6 @@ final class WayOut {
                     Table.ADDRESSES.call(),
                     Register.MAC.copyTo(MatchField.ETH_DST),
                     Table.SIZE.call()),
-                new Rule(Table.SIZE.id(), 0, Match.ANY, measure(Network.DEFAULT_MTU)),
-                Table.SIZED.rule(1, Register.TOO_LARGE.is(1), Asking.ask(Question.TOO_LARGE)),
-                // It may go back the way that it came: into the tunnel, or to its own sender.
-                Table.SIZED.rule(
-                    LEAVING.is(0),
-                    Action.CT_CLEAR,
-                    Register.LEFT.set(NO_PORT),
-                    Register.LEFT.copyTo(MatchField.IN_PORT),
-                    Register.FROM_OUTSIDE.set(1),
-                    Register.OUTSIDE_ZONE.copyFrom(Register.ZONE),
-                    Table.LOCATE.call()),
                 // The next hop may be another address of this very switch.
                 Table.SIZED.rule(LEAVING.is(1), Action.CT_CLEAR, Table.OUTSIDE.call()),
                 Table.OUTSIDE.rule(
@@ -96,11 +80,6 @@ final class WayOut {
                     Match.ANY, Register.MAC.copyTo(MatchField.ETH_DST), Table.DELIVER.call()),
                 Asking.resume(Question.NEIGHBOUR_WANTED, Match.ANY, Table.OUTSIDE.call()),
                 Asking.resume(
-                    Question.TOO_LARGE,
-                    Register.TRANSLATING.is(1),
-                    Register.TOO_LARGE.set(0),
-                    Table.SIZED.call()),
-                Asking.resume(
                     Question.ERROR,
                     IP.and(Register.TRANSLATING.is(1)).and(LEAVING.is(0)),
                     VouchedRole.EITHER.make(),
@@ -111,7 +90,6 @@ final class WayOut {
     LOCAL.forEach(
         range -> rules.add(Table.NEXT_HOP.rule(2, Packets.within(exit, MatchField.IP_DST, range))));
     rules.addAll(tunnelsBarred());
-    rules.addAll(fragmentsKeptTogether());
     return rules;
   }
 
@@ -127,33 +105,8 @@ final class WayOut {
             udp.with(MatchField.UDP_DST, Packets.GENEVE),
             fragment.withCtState(0, CtState.REPLY).with(MatchField.CT_TP_DST, Packets.GENEVE),
             fragment.withCtState(CtState.REPLY, 0).with(MatchField.CT_TP_SRC, Packets.GENEVE))
-        .map(match -> Table.TRANSLATED.rule(Translations.REFUSAL_PRIORITY + 1, match))
+        .map(match -> Table.TRANSLATED.rule(Translations.REFUSAL_PRIORITY + 2, match))
         .toList();
-  }
-
-  /**
-   * The user-space tracker joins only fragments that have come the same way. The agent may have cut
-   * some of a datagram's, so for a port of this switch the others go through the agent too. They
-   * count against the outside address, or anybody outside could use up the port's allowance.
-   */
-  private static List<Rule> fragmentsKeptTogether() {
-    int zoneBits = Register.ZONE.slice().bits();
-    return List.of(
-        Table.FILTER.rule(
-            5,
-            IP.with(Fragment.YES)
-                .and(Register.FROM_OUTSIDE.is(1))
-                .and(Register.FILTERED.is(1))
-                .and(Register.QUESTION.is(0)),
-            Register.LEFT.copyFrom(Register.ZONE),
-            Register.ZONE.copyFrom(Register.OUTSIDE_ZONE),
-            Register.QUESTION.set(Question.TOO_LARGE.code()),
-            Table.ASK.call()),
-        Asking.resume(
-            Question.TOO_LARGE,
-            Register.TRANSLATING.is(0),
-            Register.ZONE.copyFrom(Register.LEFT.lowBits(zoneBits)),
-            Table.FILTER.call()));
   }
 
   /** A router's last route, which has no next hop, and where that leads. */
@@ -221,7 +174,7 @@ final class WayOut {
     leave.add(Table.ON_LINK.call());
     leave.add(Action.set(MatchField.ETH_SRC, OUTSIDE_MACS | ip));
     leave.add(Register.LABEL_MARK.set(mark));
-    leave.addAll(measure(outlet.mtu()));
+    leave.addAll(Sizes.measure(outlet.mtu()));
     return new ArrayList<>(
         List.of(
             Table.OUTSIDE.rule(
@@ -243,16 +196,5 @@ final class WayOut {
 
   private static Match zone(Port.Binding at) {
     return Register.SEAT.is(at.seat()).and(Register.ZONE.is(at.zone()));
-  }
-
-  static Rule size(Network network) {
-    return new Rule(Table.SIZE.id(), 1, Register.NETWORK.is(network.key()), measure(network.mtu()));
-  }
-
-  private static List<Action> measure(int mtu) {
-    return List.of(
-        Register.MTU.set(mtu),
-        new Action.CheckLength(mtu + ETHERNET_HEADER, Register.TOO_LARGE.slice()),
-        Table.SIZED.call());
   }
 }

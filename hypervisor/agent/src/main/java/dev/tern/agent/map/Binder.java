@@ -174,10 +174,11 @@ public final class Binder implements Runnable {
     if (reading != null) {
       entries = mapper.entries(reading.bridge().interfaces(), view.ports(), readSince, entries);
     }
+    Set<EncodedRule> rules = new HashSet<>(standing);
     if (behind) {
       entries = Set.of();
+      rules.add(Latch.BOLT);
     }
-    Set<EncodedRule> rules = new HashSet<>(standing);
     entries.forEach(entry -> rules.addAll(entry.rules()));
     rules.add(ExpiringNote.rule(InterfaceMap.PULSE, PULSE_SECONDS, complaints.text()));
     if (!latch.tried() && view.hasAny(Latch.RULES)) {

@@ -50,6 +50,10 @@ final class Latch {
                   Action.set(XREG7, 0))
               .encode());
 
+  /** For rules that are known to be older. A port that is plugged in by number needs no map. */
+  static final EncodedRule BOLT =
+      Rule.of(InterfaceMap.FROM, 0xffff, Match.ANY, Action.move(ZERO, IN_PORT.all())).encode();
+
   private static final Logger LOG = LoggerFactory.getLogger(Latch.class);
 
   /** OpenFlow 1.2 is the last that has the setting. */

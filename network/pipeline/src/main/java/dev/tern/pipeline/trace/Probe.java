@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * A packet to trace, as the first of its connection.
  *
  * @param destinationMac if empty, the sender asks for it as a VM would: by ARP for the destination,
- *     or for its gateway when the destination is outside its subnet
+ *     or for the next hop that its lease gives it
  */
 public record Probe(
     Port from,

@@ -1,8 +1,10 @@
 package dev.tern.pipeline.trace;
 
 import dev.tern.model.Addresses;
+import dev.tern.model.Cidr;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
+import dev.tern.model.Router;
 import dev.tern.model.Subnet;
 import dev.tern.openflow.MatchField;
 import dev.tern.pipeline.Packets;
@@ -16,6 +18,7 @@ import dev.tern.universal.InterfaceMap;
 import dev.tern.universal.Question;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,7 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Traces one packet, with the ARP request before it and the reply after it. */
 public final class Tracer {
   private static final int REPLY_TTL = 64;
-  private static final Set<Table> ARITHMETIC = Set.of(Table.COMPARE, Table.UNARY);
+  private static final Set<Table> ARITHMETIC = Set.of(Table.COMPARE, Table.NARROWER, Table.UNARY);
+  private static final Cidr MULTICAST = new Cidr(0xe000_0000, 4);
+  private static final long MULTICAST_MACS = 0x0100_5e00_0000L;
 
   private final Names names;
   private final Interpreter interpreter;
@@ -61,8 +66,11 @@ public final class Tracer {
     if (target == -1) {
       return story.end(from, Packet.ip(probe, Packets.BROADCAST));
     }
+    if (MULTICAST.contains(target)) {
+      return story.end(from, Packet.ip(probe, MULTICAST_MACS | (target & 0x7f_ffff)));
+    }
     Subnet subnet = names.subnetOf(from);
-    int nextHop = subnet.cidr().contains(target) ? target : subnet.gatewayIp();
+    int nextHop = nextHop(subnet, target);
     Exit answer = story.follow(from, Packet.arpRequest(from.mac(), from.ip(), nextHop));
     if (answer != null) {
       return story.end(from, Packet.ip(probe, answer.packet().get(MatchField.ARP_SHA)));
@@ -71,6 +79,18 @@ public final class Tracer {
       story.fail(Names.of(subnet) + " has no router");
     }
     return story.dropped();
+  }
+
+  /** By the routes that a guest gets with its lease. */
+  private static int nextHop(Subnet subnet, int target) {
+    Subnet.Dhcp dhcp = subnet.dhcpOrDefault();
+    boolean near = subnet.cidr().contains(target);
+    return dhcp.hostRoutes().stream()
+        .filter(route -> dhcp.on() && route.destination().contains(target))
+        .filter(route -> !near || route.destination().prefix() > subnet.cidr().prefix())
+        .max(Comparator.comparingInt(route -> route.destination().prefix()))
+        .map(Router.Route::nexthop)
+        .orElse(near ? target : subnet.gatewayIp());
   }
 
   /** A frame for a shared address is offered to every slot, whether or not a port has it. */

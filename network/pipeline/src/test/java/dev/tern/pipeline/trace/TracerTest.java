@@ -92,6 +92,24 @@ class TracerTest {
   }
 
   @Test
+  void addressesAFrameAsAGuestWould() {
+    saved.accept(
+        """
+        [{'op':'patch','kind':'subnet','tenant':'t','name':'one',
+          'host_routes':[{'destination':'192.168.0.0/16','nexthop':'10.0.1.3'},
+                         {'destination':'192.168.7.0/24','nexthop':'10.0.1.99'}]},
+         {'op':'patch','kind':'port','tenant':'t','name':'a','allowed_address_pairs':[{'ip':'10.0.1.200'}]},
+         {'op':'patch','kind':'port','tenant':'t','name':'detour','allowed_address_pairs':[{'ip':'10.0.1.200'}]}]
+        """);
+    assertThat(trace("a", Probe.Protocol.valueOf("vrrp"), "224.0.0.18", 255).port())
+        .isEqualTo("detour");
+    assertThat(trace("a", Probe.Protocol.UDP, "224.0.0.251", 64).verdict())
+        .isEqualTo(Trace.DROPPED);
+    assertThat(trace("a", Probe.Protocol.UDP, "192.168.1.1", 64).port()).isEqualTo("detour");
+    assertThat(trace("a", Probe.Protocol.UDP, "192.168.7.1", 64).reason()).contains("10.0.1.99");
+  }
+
+  @Test
   void knowsDhcpOtherProtocolsSharedAddressesAndMigrations() {
     saved.accept(Saved.putSwitches(2));
     saved.accept(

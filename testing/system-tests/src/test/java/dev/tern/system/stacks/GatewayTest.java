@@ -99,29 +99,113 @@ class GatewayTest {
     assertThat(open.ways()).allMatch(way -> way.carries(100));
   }
 
-  @Test
-  @KnownBug("migrated-server-stalls-in-fragments")
-  void aServerThatHasMigratedGoesOnInFragments() {
-    Vm vm = reachingOut("hv-0", ALL_IN, ALL_OUT);
-    outside.floatTo("vm");
+  @ParameterizedTest(name = "on to {0}")
+  @ValueSource(strings = {"hv-1", "hv-2"})
+  void aServerThatHasMigratedGoesOnInFragmentsUntilItsRuleIsRevoked(String destination) {
+    Vm vm = reachingOut("hv-0", in("udp", 53), ALL_OUT);
     End client = Outside.as("198.51.100.8", 9);
-    reach(vm, packet(Kind.UDP, client, Outside.floating(53)).bytes());
+    floatAndReach(vm, packet(Kind.UDP, client, Outside.floating(53)).bytes());
     Datagram answer = packet(Kind.UDP, vm.port().end(53), client.withMac(GATEWAY_MAC));
+    byte[][] large = Frames.fragments(answer, 3, 1_200);
+    byte[][] backwards = {large[2], large[1], large[0]};
     vm.inject(answer.bytes());
-    vm.migrate("hv-2");
+    vm.migrate(destination);
+    for (byte[][] order : List.of(large, backwards)) {
+      outside.overheard();
+      vm.inject(order);
+      assertThat(outside.overheard()).hasSize(large.length);
+    }
+
+    vm.port().allow(in("udp", 54), ALL_OUT);
+    for (byte[][] order : List.of(large, backwards)) {
+      vm.inject(order);
+      assertThat(outside.overheard()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest(name = "the client is on {0}")
+  @ValueSource(strings = {"hv-0", "hv-1"})
+  void aRevokedFlowBetweenFloatingIpsStaysShutWhenItsClientAndTheGatewayForget(String switchName) {
+    Vm client = site.vm("red", "vm", "10.0.1.2", switchName, ALL_IN, ALL_OUT);
+    Connection flow = betweenFloatingIps(client);
+    client.port().allow(ALL_IN);
+    forget(switchName, "hv-1");
+    for (Connection.Way way : List.of(flow.backwards(), flow.forwards(), flow.backwards())) {
+      assertThat(Connection.leaking(List.of(way))).isEmpty();
+    }
+  }
+
+  @Test
+  void anAllowedFlowBetweenFloatingIpsGoesOnWhenItsClientAndTheGatewayForget() {
+    Vm client = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    Connection flow = betweenFloatingIps(client);
+    forget("hv-1");
+    assertThat(flow.backwards().carries(100)).as("to a client that remembers").isTrue();
+    assertThat(flow.backwards().carries(3_000)).as("in fragments").isTrue();
+    forget("hv-0", "hv-1");
+    assertThat(Connection.leaking(List.of(flow.backwards()))).as("to a closed port").isEmpty();
+
+    client.port().allow(ALL_IN, ALL_OUT);
+    assertThat(flow.ways().reversed()).allMatch(way -> way.carries(100));
+    client.port().allow(ALL_IN);
+    assertThat(Connection.leaking(flow.ways())).isEmpty();
+  }
+
+  @Test
+  void fragmentsBetweenFloatingIpsNeedNotFitTheExternalNetwork() {
+    outside.open("['hv-1'],'mtu':1400");
+    Connection flow = betweenFloatingIps(site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT));
+    assertThat(flow.ways()).allMatch(way -> way.carries(3_000));
+  }
+
+  @Test
+  void anAnswerLeavesThroughTheRouterOnlyIfItCouldOpenTheFlow() {
+    Vm vm = reachingOut("hv-0", in("udp", 53), ALL_OUT);
+    End client = Outside.as("198.51.100.8", 9_000);
+    floatAndReach(vm, packet(Kind.UDP, client, Outside.floating(53)).bytes());
+    byte[] answer = packet(Kind.UDP, vm.port().end(53), client.withMac(GATEWAY_MAC)).bytes();
+    vm.port()
+        .allow(
+            in("udp", 53), "{'direction':'egress','protocol':'udp','port_min':0,'port_max':1023}");
+    site.install("{'op':'delete','kind':'floating_ip','tenant':'red','name':'f'}");
     outside.overheard();
-    vm.inject(Frames.fragments(answer, 2, 1_200));
-    List<String> heard = outside.overheard();
-    KnownBugs.demand(() -> assertThat(heard).anyMatch(Frames::hasUdpHeader));
+    vm.inject(answer);
+    assertThat(outside.overheard()).isEmpty();
+
+    vm.port().allow(in("udp", 53), ALL_OUT);
+    vm.inject(answer);
+    assertThat(outside.overheard()).hasSize(1);
+    vm.port().allow(in("udp", 53));
+    vm.inject(answer);
+    assertThat(outside.overheard()).isEmpty();
+  }
+
+  /** A working flow to a server on hv-2 that may only answer. */
+  private static Connection betweenFloatingIps(Vm client) {
+    Vm server = site.vm("red", "server", "10.0.2.2", "hv-2", in("udp", 53));
+    String ip = "203.0.113.31";
+    outside.floatTo("vm");
+    site.install(
+        "{'op':'put','kind':'floating_ip','tenant':'red','name':'g','external_network':'public','ip':'%s','port':'server'}"
+            .formatted(ip));
+    Connection flow =
+        outside
+            .connection("udp", client.device(), FLOATING, 0, server.device(), ip, 53, 0)
+            .orElseThrow();
+    assertThat(flow.ways()).allMatch(way -> way.carries(100));
+    return flow;
+  }
+
+  private static void forget(String... switchNames) {
+    Stream.of(switchNames).forEach(name -> site.rack().appctl(name, "dpctl/flush-conntrack"));
   }
 
   @Test
   void repliesInFragmentsTellANewGatewayWhoOpenedTheFlow() {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("udp", 53), ALL_OUT);
-    outside.floatTo("vm");
     End client = Outside.as("198.51.100.8", 9);
     byte[] ask = packet(Kind.UDP, client, Outside.floating(53)).bytes();
-    reach(vm, ask);
+    floatAndReach(vm, ask);
     outside.open("['hv-2']");
     Site.await("the address has moved", () -> vm.pings(FAR, 56));
     vm.inject(
@@ -354,6 +438,16 @@ class GatewayTest {
   }
 
   @Test
+  void twoGuestsSendOneHostLargePingsWithOneId() {
+    Vm first = reachingOut("hv-0", ALL_OUT);
+    Vm twin = site.vm("red", "twin", "10.0.1.3", "hv-1", ALL_OUT);
+    for (Vm vm : List.of(first, twin, first, twin)) {
+      assertThat(site.rack().call("ping", vm.device(), FAR, 2_000, PATIENCE_SECONDS, 1).asBoolean())
+          .isTrue();
+    }
+  }
+
+  @Test
   void neighboursWithNeighbouringPingIdsAreAllAnswered() {
     Vm first = reachingOut("hv-0", ALL_OUT);
     for (int host : List.of(4, 5)) {
@@ -383,15 +477,13 @@ class GatewayTest {
     assertThat(first.overheard()).noneMatch(Frames::isIp);
   }
 
-  /** The outside may not have heard yet where a new address is. */
-  private static void reach(Vm vm, byte[] frame) {
+  /** The ping shows the outside's bridge where the address is: another test may have moved it. */
+  private static void floatAndReach(Vm vm, byte[] frame) {
+    outside.floatTo("vm");
+    assertThat(vm.pings(FAR, 56)).isTrue();
     vm.overheard();
-    Site.await(
-        "it arrives",
-        () -> {
-          outside.inject(frame);
-          return vm.overheard().stream().anyMatch(Frames::isIp);
-        });
+    outside.inject(frame);
+    assertThat(vm.overheard()).anyMatch(Frames::isIp);
   }
 
   private static String awaitIp(Supplier<List<String>> overheard) {
@@ -423,6 +515,9 @@ class GatewayTest {
     Vm again = site.boot(vm.port().bind("hv-1"));
     Site.await("it has a way out", () -> again.pings(FAR, 56));
     assertThat(outside.from(again, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
+    assertThat(again.run("nstat -asz TcpExtTCPSynRetrans"))
+        .as("the fifth SYN opens it, which is the last that Linux 6.5 and later send within 4 s")
+        .containsPattern("SynRetrans +[0-4] ");
   }
 
   @Test

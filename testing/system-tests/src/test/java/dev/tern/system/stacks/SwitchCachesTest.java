@@ -256,19 +256,53 @@ class SwitchCachesTest {
     return flow;
   }
 
+  @ParameterizedTest(name = "on {0}")
+  @ValueSource(strings = {"hv-0", "hv-1"})
+  void whoeverSendsTooMuchForAnotherNetworkIsToldOrHasItCutUp(String switchName) {
+    Vm narrow = narrow(switchName, Rules.PINGS_IN);
+    client.run("sysctl -w net.ipv4.ip_no_pmtu_disc=1");
+    assertThat(List.of(1_272, 1_273, 1_400, 3_000))
+        .allMatch(bytes -> client.pings(narrow.port().ip(), bytes));
+    assertThat(client.run("ip route get 10.0.2.2")).doesNotContain("mtu");
+
+    client.run("sysctl -w net.ipv4.ip_no_pmtu_disc=0");
+    site.rack().call("ping", client.device(), "10.0.2.2", 1_400, 0.1);
+    Site.await("it is told", () -> client.run("ip route get 10.0.2.2").contains("mtu 1300"));
+    assertThat(client.pings(narrow.port().ip(), 1_400)).isTrue();
+  }
+
   @Test
-  @KnownBug("large-packets-vanish-between-networks")
-  void whoeverSendsTooMuchForAnotherNetworkIsToldOrHasItCutUp() {
+  void whatIsCutUpForAnotherNetworkMeetsBothPortsGroups() {
+    Vm narrow = narrow("hv-0", Rules.in("udp", 53));
+    client.run("sysctl -w net.ipv4.ip_no_pmtu_disc=1");
+    Connection allowed = client.connect("udp", narrow, 53);
+    assertThat(allowed.ways()).allMatch(way -> way.carries(1_400));
+    narrow.overheard();
+    client.unusedUdp(narrow, 54).forwards().say(1_400);
+    client.port().allow();
+    allowed.forwards().say(1_400);
+    assertThat(narrow.overheard()).noneMatch(Frames::isIp);
+  }
+
+  @Test
+  void fragmentsForAWiderNetworkNeedNoAgent() {
+    Vm narrow = narrow("hv-0", ALL_OUT);
+    Vm wide = site.vm("blue", "wide", "10.0.1.4", "hv-0", Rules.in("udp", 53));
+    Connection flow = narrow.connect("udp", wide, 53);
+    site.signalAgent("hv-0", "STOP");
+    try {
+      assertThat(flow.forwards().carries(3_000)).isTrue();
+    } finally {
+      site.signalAgent("hv-0", "CONT");
+    }
+  }
+
+  /** A guest on a network with an MTU of 1,300. */
+  private Vm narrow(String switchName, String... rules) {
     site.install("{'op':'patch','kind':'network','tenant':'blue','name':'b','mtu':1300}");
-    Vm narrow = site.vm("blue", "narrow", "10.0.2.2", "hv-1", ALL_IN);
+    Vm narrow = site.vm("blue", "narrow", "10.0.2.2", switchName, rules);
     narrow.run("ip link set eth0 mtu 1300");
-    assertThat(client.pings(narrow)).isTrue();
-    KnownBugs.demand(
-        () ->
-            assertThat(
-                    site.rack().call("ping", client.device(), "10.0.2.2", 1400, 1).asBoolean()
-                        || client.run("ip route get 10.0.2.2").contains("mtu 1300"))
-                .isTrue());
+    return narrow;
   }
 
   @Test

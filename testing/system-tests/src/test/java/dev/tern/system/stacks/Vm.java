@@ -79,10 +79,16 @@ final class Vm {
   /** Moves to another hypervisor, with its connections open. */
   void migrate(String destination) {
     port.bind(destination);
+    moveTo(destination);
+    port.awaitUp();
+  }
+
+  /** Goes to another hypervisor, and is plugged in there. Its port is not patched. */
+  void moveTo(String destination) {
     unplug();
     rack.call("move", device, destination);
     switchName = destination;
-    plug();
+    plugWith(labelled(port.label()));
   }
 
   /**
