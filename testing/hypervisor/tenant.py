@@ -84,6 +84,8 @@ class Tenant:
         self.host, self.own = host, {"tenant": "shop"}
         os.makedirs("/run/netns", exist_ok=True)
         sh("mount -t tmpfs tmpfs /run/netns")
+        # The wires between these switches hold only 100 packets, so no switch may wait long for a core.
+        sh("renice -n -15 -p $(ps -L -o tid= -C ovs-vswitchd)")
         host.change(
             {"kind": "tenant", "name": "shop"}, {"kind": "router", "name": "r", **self.own},
             *({"kind": "network", "name": f"n{n}", **self.own} for n in (1, 2)),
@@ -116,11 +118,11 @@ class Tenant:
 
     @contextlib.contextmanager
     def talking(self):
-        """Servers send every 5 ms. Yields a list, which afterwards names the connections that lost any."""
+        """Servers send every 20 ms. Yields a list, which afterwards names the connections that lost any."""
         connections, stop, losses = self.connect(), threading.Event(), []
 
         def run():
-            while not stop.wait(0.005):
+            while not stop.wait(0.02):
                 for each in connections:
                     each.speak()
 

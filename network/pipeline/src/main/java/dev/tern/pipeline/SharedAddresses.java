@@ -31,6 +31,9 @@ final class SharedAddresses {
   private static final Match VRRP =
       Packets.IP.with(MatchField.IP_PROTO, 112).with(MatchField.IP_DST, 0xe000_0012L);
 
+  private static final Match PROBES_ANSWER =
+      Packets.ARP.with(MatchField.ARP_OP, Packets.ARP_REPLY).with(MatchField.ARP_TPA, 0);
+
   private SharedAddresses() {}
 
   static Match isShared(MatchField mac) {
@@ -44,6 +47,7 @@ final class SharedAddresses {
       copies.add(new Action.Clone(List.of(Action.set(SLOT_BYTE, prefix), Table.LOCATE.call())));
     }
     Action[] pass = {Register.MAC.copyTo(ETH_DST), Table.LOCATE.call()};
+    Action[] probe = {Table.ASK.call(), Table.DELIVER.call()};
     return List.of(
         Table.FORWARD.rule(2, isShared(ETH_DST), Table.FILTER.call()),
         new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
@@ -51,6 +55,8 @@ final class SharedAddresses {
             Register.LOOKING.is(0),
             Action.set(Register.IDENTITY.bits(ETH_DST.bits(), Short.SIZE), 0)),
         Table.SHARER.rule(1, Packets.ARP, Asking.ask(Question.ANNOUNCED)),
+        Asking.resume(Question.HOLDS, Packets.ARP, probe),
+        Table.ARP.rule(PROBES_ANSWER, Asking.ask(Question.HOLDS)),
         Table.SHARER.rule(1, VRRP, pass),
         // A port's own packet would make its switch take it for the connection's other end.
         Table.SHARER.rule(

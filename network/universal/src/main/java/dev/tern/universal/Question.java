@@ -24,7 +24,12 @@ public enum Question {
   /** Never asked. The agent resumes with it to send an ICMP error back the way a packet came. */
   ERROR(5),
   /** A ping needs another id to leave, or the answer to it needs the guest's id back. */
-  PING_ID(6);
+  PING_ID(6),
+  /**
+   * The agent resumes with it to ask a guest if it holds a shared address. Copy and answer come
+   * back.
+   */
+  HOLDS(7);
 
   /** The id of the agent's connection. */
   public static final int AGENT = 0x7472;

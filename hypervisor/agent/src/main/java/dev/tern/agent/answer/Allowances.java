@@ -52,7 +52,7 @@ final class Allowances {
   private static int millisOf(Question question) {
     return switch (question) {
       case DHCP -> 50;
-      case ANNOUNCED -> 10;
+      case ANNOUNCED, HOLDS -> 10;
       default -> 1;
     };
   }

@@ -123,6 +123,7 @@ public final class Responder implements Runnable {
         switch (question) {
           case DHCP -> answerDhcp(packet);
           case ANNOUNCED -> sharers.heard(packet, now, out);
+          case HOLDS -> sharers.answered(packet, now);
           case NEIGHBOUR_WANTED -> neighbours.wanted(packet, now);
           case NEIGHBOUR_FOUND -> neighbours.found(packet, now);
           case TOO_LARGE -> PathMtu.answer(packet, out);

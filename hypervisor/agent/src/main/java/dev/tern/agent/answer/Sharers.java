@@ -1,5 +1,8 @@
 package dev.tern.agent.answer;
 
+import dev.tern.agent.answer.Inquiries.Finding;
+import dev.tern.agent.answer.Standing.Claim;
+import dev.tern.agent.answer.Standing.Role;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.EncodedRule;
 import dev.tern.openflow.Match;
@@ -11,7 +14,6 @@ import dev.tern.openflow.Slice;
 import dev.tern.universal.Question;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -32,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * the claim to all slots. So a claim follows a migration, reaches ports that join, and ends with
  * its port. A port stands by only while it hears one.
  *
- * <p>A repeated claim may be stale, so in doubt a port gets the packets. An owner does not yield to
- * a claim whose announcement it did not hear, as after a partition or a restart. Nor does a port
- * stand by if its agent and the owner's may have been away together, unless the {@link Tallies}
- * show that it has announced nothing.
+ * <p>A repeated claim may be stale, and an announcement may have been missed, as in a partition, a
+ * restart or a move. Then {@link Inquiries} ask the guests, and each claim says what its own has
+ * answered. An owner yields only if its guest is silent. A port whose guest may hold the address
+ * sends a <em>doubt</em>, which has the owner's asked, and takes over if only its own answers.
+ * Until then it gets the packets if its agent and the owner's may have been away together, unless
+ * the {@link Tallies} show that it has announced nothing.
  *
- * <p>Both messages are ARP frames with no target address, which no guest can send to a slot. Each
+ * <p>All messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it.
  */
 final class Sharers {
@@ -52,6 +56,10 @@ final class Sharers {
           slot);
     }
 
+    Inquiries.Subject subject() {
+      return new Inquiries.Subject(network, port, zone, (int) slot);
+    }
+
     Match match() {
       return Match.ANY
           .with(Question.NETWORK, network)
@@ -63,71 +71,26 @@ final class Sharers {
 
     EncodedRule rule(Standing standing) {
       List<Action> actions =
-          standing.role == Role.STANDBY ? List.of(Action.set(Question.HUSHED, 1)) : List.of();
+          standing.role() == Role.STANDBY ? List.of(Action.set(Question.HUSHED, 1)) : List.of();
       long cookie =
-          standing.claim.stamp << 16 | standing.claim.absences << 1 | (standing.owns() ? 1 : 0);
+          standing.claim().stamp() << 16
+              | standing.claim().absences() << 1
+              | (standing.owns() ? 1 : 0);
       return new Rule(Question.STANDBY, 0, match(), actions, cookie).encode();
-    }
-  }
-
-  /**
-   * That a port has the address.
-   *
-   * @param absences how often its agent has been away since
-   */
-  private record Claim(long stamp, long absences, long mac) {
-    static final Claim NONE = new Claim(0, 0, 0);
-    static final Comparator<Claim> ORDER =
-        Comparator.comparingLong(Claim::stamp)
-            .thenComparingLong(Claim::absences)
-            .thenComparingLong(Claim::mac);
-
-    boolean beats(Claim other) {
-      return ORDER.compare(this, other) > 0;
-    }
-  }
-
-  private enum Role {
-    OWNER,
-    STANDBY,
-    /** It gets the packets, and claims nothing. */
-    UNSURE
-  }
-
-  /**
-   * What is known for one sharer.
-   *
-   * @param claim the latest that it has believed
-   * @param wasAway whether its agent has been away since
-   * @param crossingUntil until when another guest's announcement may have crossed its own
-   */
-  private record Standing(
-      Claim claim, Role role, boolean wasAway, long heardAt, long crossingUntil) {
-    Standing(Claim claim, Role role, long now) {
-      this(claim, role, false, now, now);
-    }
-
-    boolean owns() {
-      return role == Role.OWNER;
-    }
-
-    /** Whether it is known not to have announced the address since it last stood by. */
-    boolean silent() {
-      return !owns() && !wasAway;
-    }
-
-    Standing as(Role next, long now) {
-      return new Standing(claim, next, wasAway, now, crossingUntil);
-    }
-
-    Standing afterAbsence(long now) {
-      long absences = Math.min(claim.absences + (owns() ? 1 : 0), Short.MAX_VALUE);
-      return new Standing(new Claim(claim.stamp, absences, claim.mac), role, true, now, now);
     }
   }
 
   private static final int CHECK = 1;
   private static final int CLAIM = 2;
+  private static final int DOUBT = 3;
+  private static final int FINDING_AT = Headers.ARP_SENDER_MAC + Short.BYTES;
+
+  /** An owner is asked for as long as others dispute its claim, and then so many times more. */
+  private static final int OWNERS_QUESTIONS = 3;
+
+  /** Enough for a guest to be plugged in, and for one of two that both hold it to step back. */
+  private static final int OTHERS_QUESTIONS = 30;
+
   private static final long CHECK_MILLIS = 1000;
   private static final long CROSSING_MILLIS = 500;
   private static final long STANDBY_MILLIS = 5000;
@@ -139,6 +102,7 @@ final class Sharers {
 
   private final LongSupplier wallClock;
   private final Map<Sharer, Standing> standings = new HashMap<>();
+  private final Inquiries inquiries = new Inquiries();
   private Tallies tallies = Tallies.NONE;
   private boolean adopting;
   private long checkedAt;
@@ -177,6 +141,7 @@ final class Sharers {
   void connected(long now, Tallies found) {
     tallies = found;
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
+    standings.forEach((sharer, standing) -> doubt(sharer, standing, now));
     adopting = true;
   }
 
@@ -218,7 +183,10 @@ final class Sharers {
       if (tallies.sawAnnouncement(tally(sharer))) {
         found = new Standing(nextClaim(sharer, claim), Role.OWNER, now);
       }
-      standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now));
+      if (standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now)) == null
+          && !silent) {
+        doubt(sharer, found, now);
+      }
     }
   }
 
@@ -233,8 +201,8 @@ final class Sharers {
       announced(sharer, before, own, now, out);
       return;
     }
-    boolean check = frame.getShort(Headers.ARP_OPERATION) == CHECK;
-    if (own ? frame.getInt(Headers.ARP_SENDER_IP) != sharer.port : check) {
+    int kind = frame.getShort(Headers.ARP_OPERATION);
+    if (own ? frame.getInt(Headers.ARP_SENDER_IP) != sharer.port : kind == CHECK) {
       return; // The slot has passed to another port.
     }
     var claim =
@@ -242,61 +210,91 @@ final class Sharers {
             Headers.mac(frame, Headers.ARP_TARGET_MAC),
             frame.getUnsignedShort(Headers.ARP_SENDER_MAC),
             sender);
-    Standing after;
-    if (before == null || (own && outlasts(claim, before.claim, check))) {
-      after = new Standing(claim, own ? Role.OWNER : Role.STANDBY, now);
+    if (kind == DOUBT) {
+      if (before != null && before.owns() && !own) {
+        doubt(sharer, before, now);
+      }
     } else if (own) {
-      after = before.owns() ? before.as(Role.OWNER, now) : before;
+      ownClaim(sharer, before, claim, kind == CHECK, now, out);
     } else {
-      after = before.owns() ? contested(before, claim, now) : told(before, claim, now);
+      Finding theirs = Finding.CODED.get(frame.getByte(FINDING_AT));
+      othersClaim(sharer, before, claim, theirs, now, out);
+    }
+    inquiries.ask(sharer.subject(), sharer.slot, packet, now, out);
+  }
+
+  void answered(PacketIn packet, long now) {
+    inquiries.heard(packet, now);
+  }
+
+  private void doubt(Sharer sharer, Standing standing, long now) {
+    inquiries.open(sharer.subject(), standing.owns() ? OWNERS_QUESTIONS : OTHERS_QUESTIONS, now);
+  }
+
+  /** A port that has moved, or was gone for a while, may have missed a later announcement. */
+  private void ownClaim(
+      Sharer sharer, @Nullable Standing before, Claim claim, boolean check, long now, Outbox out) {
+    boolean arrived = before == null || claim.stamp() > before.claim().stamp();
+    if (before != null && !arrived && !before.owns()) {
+      return;
+    }
+    Standing after =
+        before == null || arrived
+            ? new Standing(claim, Role.OWNER, now)
+            : before.as(Role.OWNER, now);
+    if (before == null || arrived || now - before.heardAt() > 2 * CHECK_MILLIS) {
+      doubt(sharer, after, now);
     }
     put(sharer, after, out);
-    if (check && after.owns()) {
-      send(CLAIM, sharer, after.claim, out);
+    if (check) {
+      send(CLAIM, sharer, after.claim(), now, out);
     }
   }
 
-  /** Two owners have one stamp, so a migrated one may first have heard its rival's claim. */
-  private static boolean outlasts(Claim own, Claim believed, boolean check) {
-    return own.stamp > believed.stamp
-        || (check && own.stamp == believed.stamp && own.mac != believed.mac);
-  }
-
-  /** An owner that stays takes the rival's stamp, so that it will not yield to it later either. */
-  private static Standing contested(Standing owner, Claim rival, long now) {
-    boolean later = rival.stamp > owner.claim.stamp;
-    boolean crossed = now - owner.crossingUntil < 0 && rival.beats(owner.claim);
-    if (crossed) {
-      return new Standing(rival, Role.STANDBY, now);
+  private void othersClaim(
+      Sharer sharer, @Nullable Standing before, Claim claim, Finding theirs, long now, Outbox out) {
+    if (before == null && theirs != Finding.NOT_IN_DOUBT) {
+      return; // This port may be the true owner, whose own claim has yet to follow it here.
     }
-    return later
-        ? new Standing(
-            new Claim(rival.stamp, owner.claim.absences, owner.claim.mac), Role.OWNER, now)
-        : owner;
-  }
-
-  /** An owner whose agent listened throughout would have heard this port announce the address. */
-  private static Standing told(Standing before, Claim claim, long now) {
-    boolean same = claim.stamp == before.claim.stamp && claim.absences == before.claim.absences;
-    return before.wasAway && claim.absences > 0 && !same
-        ? before.as(Role.UNSURE, now)
-        : new Standing(claim.beats(before.claim) ? claim : before.claim, Role.STANDBY, now);
+    Finding ours = inquiries.finding(sharer.subject(), now);
+    Standing after;
+    if (before == null) {
+      after = new Standing(claim, Role.STANDBY, now);
+    } else if (before.owns()) {
+      after = before.contested(ours, claim, theirs, now);
+    } else if (ours == Finding.HOLDS && theirs == Finding.SILENT) {
+      Claim latest = claim.beats(before.claim()) ? claim : before.claim();
+      after = new Standing(nextClaim(sharer, latest), Role.OWNER, now);
+      send(CLAIM, sharer, after.claim(), now, out);
+    } else {
+      after = before.told(claim, ours == Finding.SILENT && theirs == Finding.HOLDS, now);
+    }
+    put(sharer, after, out);
+    if (before == null || (before.owns() && now - before.crossingUntil() >= 0)) {
+      doubt(sharer, after, now);
+    }
+    boolean mayHold =
+        ours == Finding.HOLDS || (ours != Finding.NOT_IN_DOUBT && after.role() == Role.UNSURE);
+    if (mayHold && !after.owns()) {
+      send(DOUBT, sharer, after.claim(), now, out);
+    }
   }
 
   private void announced(
       Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
-    Claim latest = before == null ? Claim.NONE : before.claim;
+    Claim latest = before == null ? Claim.NONE : before.claim();
+    inquiries.close(sharer.subject());
     if (own) {
       Claim claim = nextClaim(sharer, latest);
       put(sharer, new Standing(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
-      send(CLAIM, sharer, claim, out);
-    } else if (before == null || now - before.crossingUntil >= 0) {
+      send(CLAIM, sharer, claim, now, out);
+    } else if (before == null || now - before.crossingUntil() >= 0) {
       put(sharer, new Standing(latest, Role.STANDBY, now), out);
     }
   }
 
   private Claim nextClaim(Sharer sharer, Claim latest) {
-    return new Claim(Math.max(wallClock.getAsLong(), latest.stamp + 1), 0, sharer.mac);
+    return new Claim(Math.max(wallClock.getAsLong(), latest.stamp() + 1), 0, sharer.mac);
   }
 
   private void put(Sharer sharer, Standing standing, Outbox out) {
@@ -316,22 +314,25 @@ final class Sharers {
     Map.copyOf(standings)
         .forEach(
             (sharer, standing) -> {
-              long silence = now - standing.heardAt;
+              long silence = now - standing.heardAt();
               if (silence > MEMORY_MILLIS) {
                 standings.remove(sharer);
+                inquiries.close(sharer.subject());
                 rules(sharer, standing).forEach(out::remove);
-              } else if (standing.role == Role.STANDBY && silence > STANDBY_MILLIS) {
+              } else if (standing.role() == Role.STANDBY && silence > STANDBY_MILLIS) {
                 put(sharer, standing.as(Role.UNSURE, now), out);
               } else if (standing.owns()) {
-                send(CHECK, sharer, standing.claim, out);
+                send(CHECK, sharer, standing.claim(), now, out);
               }
             });
   }
 
-  private static void send(int kind, Sharer from, Claim claim, Outbox out) {
+  private void send(int kind, Sharer from, Claim claim, long now, Outbox out) {
     long to = kind == CHECK ? from.slot : Question.SHARED_MACS | (from.slot & 0xffff_ffffL);
-    byte[] frame = Headers.arp(to, kind, from.mac, (int) from.port, claim.stamp, 0);
-    Unpooled.wrappedBuffer(frame).setShort(Headers.ARP_SENDER_MAC, (int) claim.absences);
+    byte[] frame = Headers.arp(to, kind, from.mac, (int) from.port, claim.stamp(), 0);
+    Unpooled.wrappedBuffer(frame)
+        .setShort(Headers.ARP_SENDER_MAC, (int) claim.absences())
+        .setByte(FINDING_AT, Finding.CODED.indexOf(inquiries.finding(from.subject(), now)));
     out.send(
         List.of(Action.set(Question.NETWORK, from.network), Action.resubmit(Question.LOCATE)),
         frame);

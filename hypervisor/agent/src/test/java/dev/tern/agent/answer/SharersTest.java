@@ -35,6 +35,12 @@ class SharersTest {
         List.of(new ArrayDeque<>(), new ArrayDeque<>(), new ArrayDeque<>());
     boolean standsBy;
 
+    /** Whether its guest answers for the address. */
+    boolean holds;
+
+    /** Whether its rules are too old to ask the guest. */
+    boolean cannotAsk;
+
     Host(int number, long skew) {
       this.number = number;
       sharers = new Sharers(() -> now + skew);
@@ -46,6 +52,12 @@ class SharersTest {
 
     void send(byte[] frame) {
       long to = Headers.mac(Unpooled.wrappedBuffer(frame), 0);
+      if (to == Headers.BROADCAST && !cannotAsk) {
+        sharers.answered(question(frame), now);
+        if (holds) {
+          sharers.answered(question(Headers.arp(0, 2, number, IP, 0, 0)), now);
+        }
+      }
       for (Host host : hosts) {
         long slot = SLOTS | (long) host.number << 32 | IP;
         if (to == slot || to == (Question.SHARED_MACS | IP)) {
@@ -56,9 +68,34 @@ class SharersTest {
       }
     }
 
-    void hear(byte[] frame) {
+    PacketIn question(byte[] frame) {
       Match fields = Match.ANY.with(Question.OWNER, number).with(Question.MAC, number);
-      sharers.heard(new PacketIn(0, frame, fields, new byte[1]), now, out);
+      return new PacketIn(0, frame, fields, new byte[1]);
+    }
+
+    /** Its port comes to a switch that knows nothing. Returns the agent that it has left. */
+    Sharers move() {
+      Sharers source = sharers;
+      sharers = new Sharers(() -> now);
+      standsBy = false;
+      return source;
+    }
+
+    void checkFrom(Sharers source) {
+      source.tick(now, out);
+      obey();
+      deliver();
+    }
+
+    /** It announces the address, and only its own agent hears that. */
+    void announceAlone() {
+      announce();
+      hear(bySender.get(number - 1).remove());
+      hosts.forEach(host -> host.bySender.forEach(Queue::clear));
+    }
+
+    void hear(byte[] frame) {
+      sharers.heard(question(frame), now, out);
       obey();
     }
 
@@ -138,6 +175,7 @@ class SharersTest {
   void aClaimThatWasMadeInAPartitionDisplacesNoOwnerEvenAfterItsAgentWasAway() {
     Host master = hosts.getFirst();
     Host backup = hosts.get(1);
+    master.holds = true;
     master.announce();
     pass(2, hosts);
     backup.announce();
@@ -155,6 +193,8 @@ class SharersTest {
   void anOwnerThatHasARivalKeepsTheAddressWhereItMigratesTo() {
     Host master = hosts.getFirst();
     Host backup = hosts.get(1);
+    master.holds = true;
+    backup.holds = true;
     master.announce();
     pass(2, hosts);
     backup.announce();
@@ -170,19 +210,89 @@ class SharersTest {
     assertThat(receivers()).contains(master);
   }
 
-  /** The other guest may have stepped back in silence, as keepalived does. */
-  @Test
-  void anOwnerKeepsItsPacketsAfterAnAnnouncementThatCameWhileItsSwitchWasAway() {
-    Host former = hosts.getFirst();
-    Host next = hosts.get(1);
+  private void takeOverUnheard(Host former, Host next) {
     former.announce();
     pass(2, hosts);
     next.announce();
     next.hear(next.bySender.get(1).remove());
     former.bySender.forEach(Queue::clear);
     former.sharers.connected(now, Tallies.NONE);
+  }
+
+  @Test
+  void anOwnerYieldsToAnAnnouncementThatCameWhileOnlyItsAgentWasAway() {
+    Host next = hosts.get(1);
+    takeOverUnheard(hosts.getFirst(), next);
     pass(7, hosts);
-    assertThat(receivers()).containsExactly(former, next);
+    assertThat(receivers()).containsExactly(next);
+  }
+
+  /** The other guest has stepped back in silence, as keepalived does. */
+  @Test
+  void anOwnerKeepsItsPacketsAfterAnAnnouncementThatCameWhileItsSwitchWasAway() {
+    Host master = hosts.getFirst();
+    master.holds = true;
+    takeOverUnheard(master, hosts.get(1));
+    for (int second = 0; second < 60; second++) {
+      pass(1, hosts);
+      assertThat(receivers()).contains(master);
+    }
+    assertThat(receivers()).containsExactly(master);
+  }
+
+  @Test
+  void aGuestThatOlderRulesCannotAskDoesNotCountAsSilent() {
+    Host master = hosts.getFirst();
+    master.cannotAsk = true;
+    takeOverUnheard(master, hosts.get(1));
+    pass(60, hosts);
+    assertThat(receivers()).contains(master);
+  }
+
+  @Test
+  void aMasterThatAnswersLateGetsItsAddressBack() {
+    Host master = hosts.getFirst();
+    takeOverUnheard(master, hosts.get(1));
+    pass(10, hosts);
+    master.holds = true;
+    pass(10, hosts);
+    assertThat(receivers()).containsExactly(master);
+  }
+
+  @Test
+  void aPortThatHoldsTheAddressUnheardTakesItOnlyOnceTheOwnerHasGivenItUp() {
+    Host owner = hosts.getFirst();
+    Host next = hosts.get(1);
+    owner.holds = true;
+    owner.announce();
+    pass(2, hosts);
+    next.holds = true;
+    next.move();
+    for (int second = 0; second < 10; second++) {
+      pass(1, hosts);
+      assertThat(receivers()).containsExactly(owner);
+    }
+    owner.holds = false;
+    pass(10, hosts);
+    assertThat(receivers()).containsExactly(next);
+  }
+
+  @Test
+  void anOwnerThatMovesNeverStandsByForTheClaimThatAFormerOneLeftBehind() {
+    Host former = hosts.getFirst();
+    Host owner = hosts.get(1);
+    former.announce();
+    pass(2, hosts);
+    owner.announceAlone();
+    Sharers leftByFormer = former.move();
+    Sharers leftByOwner = owner.move();
+    for (int second = 0; second < 10; second++) {
+      pass(1, hosts);
+      former.checkFrom(leftByFormer);
+      assertThat(receivers()).contains(owner);
+      owner.checkFrom(leftByOwner);
+    }
+    assertThat(receivers()).containsExactly(owner);
   }
 
   @Test
@@ -197,5 +307,8 @@ class SharersTest {
     hosts.subList(0, 2).forEach(host -> host.sharers.connected(now, Tallies.NONE));
     pass(7, hosts);
     assertThat(receivers()).isEqualTo(hosts.subList(0, 2));
+    hosts.getFirst().holds = true;
+    pass(3, hosts);
+    assertThat(receivers()).containsExactly(hosts.getFirst());
   }
 }

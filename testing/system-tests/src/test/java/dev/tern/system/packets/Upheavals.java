@@ -9,7 +9,6 @@ import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Intent.Machine;
 import dev.tern.system.packets.Wires.Heard;
 import dev.tern.system.stacks.Site;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +45,6 @@ final class Upheavals {
   private final Map<String, String> running = new HashMap<>();
   private final Map<String, String> announcers = new HashMap<>();
   private final Map<String, List<String>> rules = new HashMap<>();
-  private final Map<String, Instant> boundAt = new HashMap<>();
   private final List<String> story = new ArrayList<>();
   private String gateway = Wires.GATEWAYS.getFirst();
   private Journeys model;
@@ -122,12 +120,6 @@ final class Upheavals {
     patch(guest, "'switch':'%s','migrating_to':null".formatted(destination));
     running.put(guest.label(), destination);
     wires.plug(guest.label(), destination);
-    boundAt.put(guest.label(), Instant.now());
-  }
-
-  /** Whether the port has come to a switch within the time that a claim takes to follow it. */
-  boolean justMoved(Machine port) {
-    return boundAt.getOrDefault(port.label(), Instant.EPOCH).plusSeconds(2).isAfter(Instant.now());
   }
 
   private void migrateLive(Machine guest) {
@@ -136,7 +128,6 @@ final class Upheavals {
       destination = elsewhere(guest);
       patch(guest, "'migrating_to':'%s'".formatted(destination));
       wires.plug(guest.label(), destination);
-      boundAt.put(guest.label(), Instant.now());
     } else if (destination.equals(model.switchOf(guest))) {
       patch(guest, "'switch':'%s'".formatted(destination));
     } else if (random.nextInt(5) == 0) {

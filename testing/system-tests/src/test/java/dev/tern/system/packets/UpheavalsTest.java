@@ -4,8 +4,6 @@ import static dev.tern.system.packets.Intent.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.sim.Seeds;
 import dev.tern.system.Fabric.Plug;
 import dev.tern.system.Rack;
@@ -76,7 +74,6 @@ class UpheavalsTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  @KnownBug(value = "moved-owner-misses-shared-packets", sometimes = true)
   void whatIsAllowedArrivesAndNothingElseDoes(long seed) {
     wires = new Wires(site);
     upheavals =
@@ -160,7 +157,6 @@ class UpheavalsTest {
   private void judgeAtOnce(List<Turn> turns) {
     Journeys model = upheavals.model();
     var frames = turns.stream().flatMap(t -> wires.frames(model, t.sender(), t.packet()).stream());
-    List<Turn> toMovedOwners = turns.stream().filter(this::isForAMovedOwner).toList();
     var heard = new ArrayList<>(wires.send(frames.toList()));
     List<Heard> due = turns.stream().flatMap(turn -> turn.due().stream()).map(this::exit).toList();
     Waiting.until(
@@ -171,10 +167,9 @@ class UpheavalsTest {
     heard.removeIf(each -> each.headers().endsWith(":9")); // A witness's, which an agent had held.
 
     var wrong = new ArrayList<String>();
-    var missedByOwners = new ArrayList<String>();
     for (Turn turn : turns) {
       if (turn.due().filter(way -> !heard.contains(exit(way))).isPresent()) {
-        (toMovedOwners.contains(turn) ? missedByOwners : wrong).add("lost: " + describe(turn));
+        wrong.add("lost: " + describe(turn));
       }
       boolean arrived = false;
       for (Heard exit : turn.permitted().stream().flatMap(this::exits).toList()) {
@@ -193,15 +188,6 @@ class UpheavalsTest {
     }
     heard.forEach(each -> wrong.add("out of place: " + each));
     assertThat(String.join("\n", wrong)).as("after %s", upheavals.story()).isEmpty();
-    KnownBugs.demand(() -> assertThat(missedByOwners).as("after %s", upheavals.story()).isEmpty());
-  }
-
-  private boolean isForAMovedOwner(Turn turn) {
-    return turn.due()
-        .filter(way -> way.arriving().to().ip().equals(Wires.SHARED))
-        .flatMap(Journey::receiver)
-        .filter(upheavals::justMoved)
-        .isPresent();
   }
 
   private static String describe(Turn turn) {

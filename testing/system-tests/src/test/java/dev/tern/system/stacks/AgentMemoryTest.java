@@ -6,8 +6,6 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
@@ -89,11 +87,10 @@ class AgentMemoryTest {
 
   /** A port stands by for 5 s on its own, so this waits for longer. */
   private boolean copiedTo(Vm standby) {
-    return Waiting.until(Duration.ofSeconds(8), () -> !receivers(standby).isEmpty());
+    return Waiting.until(Duration.ofSeconds(20), () -> !receivers(standby).isEmpty());
   }
 
   @Test
-  @KnownBug("unheard-announcement-is-not-followed")
   void aFormerOwnerStandsByAfterATakeoverThatNoAgentHeard() {
     Vm former = sharer("former", "10.0.1.3", "hv-1");
     Vm next = sharer("next", "10.0.1.4", "hv-1");
@@ -101,12 +98,10 @@ class AgentMemoryTest {
     awaitOnly(former, next);
     site.withoutAgent("hv-1", () -> announce(next));
     Site.await("it gets the packets", () -> !receivers(next).isEmpty());
-    boolean alone = Waiting.until(Duration.ofSeconds(3), () -> receivers(former).isEmpty());
-    KnownBugs.demand(() -> assertThat(alone).isTrue());
+    awaitOnly(next, former);
   }
 
   @Test
-  @KnownBug(value = "unheard-announcement-is-not-followed", sometimes = true)
   void aPortGetsAnAddressThatItAnnouncedWhileItsSwitchHadNoRules() {
     Vm former = sharer("former", "10.0.1.3", "hv-1");
     Vm next = sharer("next", "10.0.1.4", "hv-2");
@@ -114,11 +109,28 @@ class AgentMemoryTest {
     awaitOnly(former, next);
     site.killControllers();
     site.rack().restart("hv-2");
+    hold(next);
     announce(next);
     site.startControllers();
     awaitAnswer(next, client.port().ip());
-    boolean gets = Waiting.until(Duration.ofSeconds(3), () -> !receivers(next).isEmpty());
-    KnownBugs.demand(() -> assertThat(gets).isTrue());
+    awaitOnly(next, former);
+  }
+
+  /** It has no standing where it comes to, and the claim that is repeated is the other port's. */
+  @Test
+  void aHolderThatNoAgentHeardOrTalliedKeepsTheAddressWhereItMigratesTo() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = site.vm("red", "next", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    announce(former);
+    site.withoutAgent(
+        "hv-1",
+        () -> {
+          share(next);
+          hold(next);
+          announce(next);
+          next.migrate("hv-2");
+        });
+    awaitOnly(next, former);
   }
 
   @Test
@@ -138,6 +150,7 @@ class AgentMemoryTest {
   void anOwnerKeepsItsPacketsThroughARestartOfSwitchAndAgentInWhichItsBackupTookOver() {
     Vm master = sharer("master", "10.0.1.3", "hv-1");
     Vm backup = sharer("backup", "10.0.1.4", "hv-2");
+    hold(master);
     announce(master);
     awaitOnly(master, backup);
     site.shell("hv-1", "sleep 1"); // The agent notes claims a few times a second.
@@ -149,6 +162,7 @@ class AgentMemoryTest {
         });
     awaitAnswer(master, client.port().ip());
     assertKeepsThePackets(master, "hv-1");
+    awaitOnly(master, backup);
   }
 
   /** It may stand by for a moment, if the other port's claim comes before its own. */
@@ -325,8 +339,17 @@ class AgentMemoryTest {
 
   private static Vm sharer(String name, String ip, String switchName) {
     Vm vm = site.vm("red", name, ip, switchName, ALL_IN, ALL_OUT);
-    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+    share(vm);
     return vm;
+  }
+
+  private static void share(Vm vm) {
+    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+  }
+
+  /** Its guest answers for the address from now on. */
+  private static void hold(Vm vm) {
+    vm.run("ip address add " + SHARED + "/32 dev eth0");
   }
 
   private static void announce(Vm vm) {

@@ -1,0 +1,83 @@
+package dev.tern.agent.answer;
+
+import dev.tern.agent.answer.Inquiries.Finding;
+import java.util.Comparator;
+
+/**
+ * What an agent knows for one port of a shared address, and how that follows the claims of others.
+ *
+ * @param claim the latest that it has believed
+ * @param wasAway whether its agent has been away since
+ * @param crossingUntil until when another guest's announcement may have crossed its own
+ */
+record Standing(Claim claim, Role role, boolean wasAway, long heardAt, long crossingUntil) {
+  /**
+   * That a port has the address.
+   *
+   * @param absences how often its agent has been away since
+   */
+  record Claim(long stamp, long absences, long mac) {
+    static final Claim NONE = new Claim(0, 0, 0);
+    static final Comparator<Claim> ORDER =
+        Comparator.comparingLong(Claim::stamp)
+            .thenComparingLong(Claim::absences)
+            .thenComparingLong(Claim::mac);
+
+    boolean beats(Claim other) {
+      return ORDER.compare(this, other) > 0;
+    }
+  }
+
+  enum Role {
+    OWNER,
+    STANDBY,
+    /** It gets the packets, and claims nothing. */
+    UNSURE
+  }
+
+  Standing(Claim claim, Role role, long now) {
+    this(claim, role, false, now, now);
+  }
+
+  boolean owns() {
+    return role == Role.OWNER;
+  }
+
+  /** Whether it is known not to have announced the address since it last stood by. */
+  boolean silent() {
+    return !owns() && !wasAway;
+  }
+
+  Standing as(Role next, long now) {
+    return new Standing(claim, next, wasAway, now, crossingUntil);
+  }
+
+  Standing afterAbsence(long now) {
+    long absences = Math.min(claim.absences + (owns() ? 1 : 0), Short.MAX_VALUE);
+    return new Standing(new Claim(claim.stamp, absences, claim.mac), role, true, now, now);
+  }
+
+  /** An owner that holds the address takes the rival's stamp, so its next claim is the later. */
+  Standing contested(Finding ours, Claim rival, Finding theirs, long now) {
+    boolean beaten = rival.beats(claim);
+    boolean crossed = now - crossingUntil < 0 && beaten;
+    if (crossed || (ours == Finding.SILENT && (beaten || theirs == Finding.HOLDS))) {
+      return new Standing(beaten ? rival : claim, Role.STANDBY, now);
+    }
+    return ours == Finding.HOLDS && rival.stamp > claim.stamp
+        ? new Standing(new Claim(rival.stamp, claim.absences, claim.mac), Role.OWNER, now)
+        : this;
+  }
+
+  /**
+   * An owner whose agent listened throughout would have heard this port announce the address.
+   *
+   * @param proven whether only the owner's guest has answered
+   */
+  Standing told(Claim theirs, boolean proven, long now) {
+    boolean same = theirs.stamp == claim.stamp && theirs.absences == claim.absences;
+    return wasAway && theirs.absences > 0 && !same && !proven
+        ? as(Role.UNSURE, now)
+        : new Standing(theirs.beats(claim) ? theirs : claim, Role.STANDBY, now);
+  }
+}
