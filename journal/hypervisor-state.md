@@ -20,6 +20,7 @@ The agent's files lie in Open vSwitch's run folder, so they end with a boot.
 | Packets that wait for a next hop | memory | Half a second | has none |
 | Outside addresses to announce | memory | Their rules in table 60 | announces all |
 | Who has a shared address | table 244, and owners in the file `claims` | The binding, since the rule matches its zone. Standing by ends 5 s after the last claim, and the rule 5 minutes after | adopts it |
+| What a guest has answered about a shared address | memory | The doubt: an announcement ends it, or 30 probes | asks again |
 | A standby port's announcements | a counter in table 244 | The standing, and one run of `ovs-vswitchd` | reads it |
 | Who asks too often | table 245 | The rule expires in a second | starts anew |
 | Which peers do not answer probes | memory | The rules that name the peer | probes again |
@@ -41,5 +42,4 @@ Nothing is flushed when a port or an address goes, since that [stalls the switch
 
 - A row's label outlives its device: [namesake-gets-old-labels-traffic](bugs/namesake-gets-old-labels-traffic.md).
 - A number outlives its device: [replaced-tap-keeps-its-number](bugs/replaced-tap-keeps-its-number.md).
-- A claim outlives its guest's use of the address: [unheard-announcement-is-not-followed](bugs/unheard-announcement-is-not-followed.md).
 - The agent counts and flushes only ports' zones. A gateway's translations leave the table by their own timeouts.

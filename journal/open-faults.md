@@ -32,7 +32,6 @@ These have no test yet.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
 - `UpheavalsTest` has failed twice for no known cause: once on a busy machine, and once on the kernel datapath, where it has never passed whole.
 - On the kernel datapath, under emulation on a busy machine, `LabellingTest` and four of `ForwardingTest`'s cases lost allowed packets or timed out. That was not diagnosed.
-- An internal device that is set down reads as up.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
 ## Speed

@@ -6,7 +6,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 ## Open
 
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
-- [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lose packets for a moment when a busy switch is taken over from 0.3.0
 - [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reports broken promises after two recoveries with nothing recorded between them
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
@@ -15,7 +14,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that fails just as the cluster grows to four does not know the new one
-- [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address can miss packets just after it has moved
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [overload-refusals-come-late](overload-refusals-come-late.md): When an overload sets in, over one refusal in a hundred takes 4.5 s
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard is heard, a dead guest's port reads as up
@@ -28,7 +26,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process takes a working member's name by way of a peer that restarts
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes can outrun one switch, with no 429
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
-- [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A shared address does not follow an announcement that an agent missed
+- [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled is taken for a replaced process
 
 ## Fixed
@@ -45,6 +43,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
 - [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
+- [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
 - [checker-excuses-any-refusal](checker-excuses-any-refusal.md): The checker started a change's 10 s again at any 429 or 503
@@ -106,6 +105,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
+- [internal-device-reads-as-up](internal-device-reads-as-up.md): An internal device that was set down read as up
 - [kernel-drops-errors-to-the-outside](kernel-drops-errors-to-the-outside.md): On the kernel datapath, ICMP errors about a connection to the outside never left
 - [labels-have-no-bound](labels-have-no-bound.md): One tenant's labels could fill the heap, and all tenants' could outgrow a snapshot's block
 - [lagging-sender-loses-shared-address-in-migration](lagging-sender-loses-shared-address-in-migration.md): A migration's end lost packets to a shared address
@@ -128,6 +128,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [migration-darkens-owner-with-a-rival](migration-darkens-owner-with-a-rival.md): After a partition, a migration darkened the holder of a shared address
 - [migration-to-gateway-loses-floating-traffic](migration-to-gateway-loses-floating-traffic.md): A migration to the gateway lost other guests' traffic to the floating IP
 - [moved-onto-old-address](moved-onto-old-address.md): Logical controllers never dialed a moved input controller whose old address another had used
+- [moved-owner-misses-shared-packets](moved-owner-misses-shared-packets.md): The owner of a shared address could miss packets just after it had moved
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
@@ -164,6 +165,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again
 - [recovery-in-mid-upgrade-revives-token](recovery-in-mid-upgrade-revives-token.md): A recovery in the middle of an upgrade revived a revoked token
 - [refusal-ends-in-a-reset](refusal-ends-in-a-reset.md): A refusal that closed its connection could end in a reset
+- [rejoined-port-never-stands-by](rejoined-port-never-stands-by.md): A former owner got a shared address's packets beside the new one, for good
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted

@@ -13,4 +13,4 @@ Status: fixed
 **Test.** `AgentMemoryTest.aSharedAddressReachesAPortThatTookItOverWhileNoAgentListened`, and
 `SharersTest.aPortStandsByAfterAbsencesInTurnButNotAfterOneInWhichNobodyCouldHaveHeardIt`, which failed without the fix.
 
-**Cost.** Both ports then get the packets, until the next announcement.
+**Cost.** Both ports then get the packets, until [the guests have been asked](rejoined-port-never-stands-by.md).

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `SharersTest.aClaimThatWasMadeInAPartitionDisplacesNoOwnerEvenAfterItsAgentWasAway`, which failed without the fix.
 
-**Cost.** Both ports then get the packets, until the next announcement.
+**Cost.** Both ports then get the packets, until [the guests have been asked](rejoined-port-never-stands-by.md).

@@ -1,15 +1,19 @@
-# The owner of a shared address can miss packets just after it has moved
+# The owner of a shared address could miss packets just after it had moved
 
-Status: open
+Status: fixed
 
 **Found by** the packet model.
 
 **How it showed.** In 2 of 10 seeds on a busy machine, the owner was bound to another switch, and the next reply to its shared address never came. Both
-seeds had passed before, so it is a race.
+seeds had passed before.
 
-**Cause.** Not established. A port that is new on a switch stands by for the first claim that it hears, and its own follows up to a second later. The agent of
-a switch that a former owner has left may still be repeating an old one.
+**Cause.** The agent of a switch that an owner has left hears no later announcement, and goes on sending its claim after the port. When that port moved again,
+the old claim could reach it first, and [it was an owner again for good](rejoined-port-never-stands-by.md). The true owner, new on a switch, stood by for
+the first claim that it heard, until its own followed up to a second later. This was read from the code and shown in the unit test; the two runs left no evidence.
 
-**Fix.** No attempt yet.
+**Fix.** A claim says whether it is in doubt, as it is just after a move and while another port disputes it. A port that knows nothing yet stands by only
+for one that is not. And the former owner now yields.
 
-**Test.** `UpheavalsTest` counts such a loss as this bug, within 2 s of the move. Any other loss, and any leak, fails it.
+**Test.** `SharersTest.anOwnerThatMovesNeverStandsByForTheClaimThatAFormerOneLeftBehind`. `UpheavalsTest` excuses no loss any more.
+
+**Cost.** A port that joins while the owner is in doubt gets copies for those seconds.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** That exception is gone. An owner yields only to an announcement that it hears, or to a claim that crossed its own.
 
-**Test.** `SharersTest.anOwnerKeepsItsPacketsAfterAnAnnouncementThatCameWhileItsSwitchWasAway`. It replaces the test that demanded the yielding.
+**Test.** `SharersTest.anOwnerKeepsItsPacketsAfterAnAnnouncementThatCameWhileItsSwitchWasAway`.
 
-**Cost.** After a real failover that its agent missed, [the former owner gets copies](unheard-announcement-is-not-followed.md).
+**Cost.** After a real failover that its agent missed, the former owner got copies, until [agents asked the guests](rejoined-port-never-stands-by.md).

@@ -6,6 +6,8 @@ import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.launcher.Waiting;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
@@ -99,6 +101,20 @@ class AgentMemoryTest {
     site.withoutAgent("hv-1", () -> announce(next));
     Site.await("it gets the packets", () -> !receivers(next).isEmpty());
     awaitOnly(next, former);
+  }
+
+  @Test
+  @KnownBug("unheard-announcement-is-not-followed")
+  void aFormerOwnerThatKeepsTheAddressStandsByAfterATakeoverThatNoAgentHeard() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    List.of(former, next).forEach(AgentMemoryTest::hold);
+    announce(former);
+    awaitOnly(former, next);
+    site.withoutAgent("hv-1", () -> announce(next));
+    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
+    boolean alone = Waiting.until(Duration.ofSeconds(5), () -> receivers(former).isEmpty());
+    KnownBugs.demand(() -> assertThat(alone).isTrue());
   }
 
   @Test

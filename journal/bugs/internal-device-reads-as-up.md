@@ -1,0 +1,15 @@
+# An internal device that was set down read as up
+
+Status: fixed
+
+**Found by** the authors, who listed it as a limit.
+
+**How it showed.** A port whose interface had `type=internal` or `tap` was `up` as long as that existed.
+
+**Cause.** Open vSwitch calls such a device down once it is in another namespace: in user space at once, and on the kernel datapath when it is renamed there.
+So the agent ignored its state altogether.
+
+**Fix.** While the switch finds the device's index, it is in the switch's own namespace, and is mapped like any other device. Chassis controllers of 0.4.0 read such entries rightly too.
+Going by its MAC would not do: on the kernel datapath a renamed device keeps that, and would go dark.
+
+**Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, and `MapperTest`.
