@@ -26,7 +26,7 @@ compared all switches with the log. Two sources gave three wrong answers:
 Only the first design and the last were built. `SeatReports` has the rules:
 
 - **Only a switch with news is looked at:** a new word, a change in the log, or a link that opens or closes.
-- **Hearing no replica of a shard changes nothing.** So while both are dead, ports keep their last value, as switches keep their rules.
+- **Hearing no replica of a shard changes nothing.** So while both are dead, ports keep their last value, as switches keep their rules, and [say that it is stale](bugs/port-stays-up-while-no-chassis-is-heard.md).
   A replica that is heard and says nothing of a switch has lost sight of it, and the ports go down.
 - **Only the driver's word is upheld against the log.** Any other is recorded once, which ends every fight.
 - **A word is recorded only after an echo** from its replica, asked for after the member last saw the record change.

@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The record notes the group to which the numbers skipped, and the replay starts a new history there.
 
-**Test.** `LocalProceduresTest.aLoadAndTheCheckGoOnAfterARecoveryThatLostNothing`, which fails without the fix.
+**Test.** `LocalProceduresTest.aLoadAndTheCheckGoOnAfterTwoRecoveriesThatLostNothing`, which fails without the fix.
 
-**Cost.** The record must end where the old history did, or the checker reports the difference.
+**Cost.** The record must end where the old history did, or the checker [says that it cannot judge](check-misses-unrecorded-history.md).

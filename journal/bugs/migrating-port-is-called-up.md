@@ -1,13 +1,13 @@
-# A refusal said that a port "is up", though it read as down
+# `spare_running` refused a change to a migrating port that was plugged in nowhere
 
 Status: fixed
 
-**Found by** the check of a record of clients' requests.
+**Found by** the check of a record of clients' requests, and the fuzzer of changes.
 
-**How it showed** `spare_running` refused a change to a port that had `migrating_to` and no interface.
+**How it showed** A port had `migrating_to` and no interface. A change to it got 409 `running`, and a dry run listed it in `cuts_off`. 0.4.0 did neither.
 
-**Cause** Such a port counts as running, since its guest may be at either end. Neither the message nor the manual said so.
+**Cause** [An earlier fix](spare-running-misses-port-coming-up.md) counted every migrating port as running, since its guest may be at either end.
 
-**Fix** The message says "is running", and the manual says what that means.
+**Fix** The log also knows whether the seat at the destination is taken. So the port runs if either is. The first fix only changed the message and the manual, and both checks went on failing.
 
-**Test** `SparingTest`, which holds the message.
+**Test** `SparingTest.oneThatIsPluggedInNowhereDoesNotRun`, which fails without the fix.

@@ -13,5 +13,4 @@ command reports and waits for that group.
 
 **Test.** `ClientCommandsTest.aPruningApplyCanBeRepeatedUnderItsKey`, which fails without the fix.
 
-**Cost.** With `--prune`, the same key with other files is another change, and no longer a refusal. A tenant's token cannot wait for a group, so its
-repeat with `--wait` exits with 5.
+**Cost.** With `--prune`, the same key with other files is another change, and no longer a refusal. A tenant's token cannot wait for a group, and [waits for its switches](tenant-prune-repeat-never-installed.md).

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The first write reached the tenants on that switch. The second reaches only the switch, so nothing ties it to them.
 
-**Fix.** From feature level 6, `SwitchMoves` remembers the switches whose last write reached their tenants, until all switches have confirmed it. Meanwhile an unchanged write of one reaches those tenants too, and so waits for a former datapath that still has their rules. A first fix also named that datapath among the switches written, which it was not; `PipelineSimulationTest` objected. So a repeat [does not wait](repeat-skips-former-datapath-with-no-port.md) for a former datapath that had no tenant. The first fix also took the tenants that were on the switch at the repeat, and a tester of it moved their ports off in between. Having every unchanged write do so was worked out and not built: any repeated `put` or `adopt` would then wait for every dead or unadopted switch of those tenants.
+**Fix.** From feature level 6, `SwitchMoves` remembers the switches whose last write reached their tenants, until all switches have confirmed it. Meanwhile an unchanged write of one reaches those tenants too, and so waits for a former datapath that still has their rules. A former datapath that had no tenant needed [a fix of its own](repeat-skips-former-datapath-with-no-port.md). The first fix took the tenants that were on the switch at the repeat, and a tester of it moved their ports off in between. Having every unchanged write do so was worked out and not built: any repeated `put` or `adopt` would then wait for every dead or unadopted switch of those tenants.
 
 **Test.** `DutiesTest.aRepeatedWriteOfASwitchWaitsForTheSwitchesThatTheFirstOneDid` and `DeletedSwitchesTest.aRepeatedWriteReachesWhatTheFirstDidUntilAllSwitchesHaveConfirmedThat`. Both fail without the fix.
 

@@ -1,6 +1,6 @@
-# With very many second events owed, the feed tells some changes as installed twice
+# With very many second events owed, the feed told some changes as installed twice
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the record.
 
@@ -8,10 +8,15 @@ Status: open
 
 **Cause** A cursor listed 200 owed changes. Older ones merged into one run, and all of its changes were told again, also those that had never been late.
 
-**Fix** In part. From feature level 6 on, a cursor has up to 200 runs beside the list, and a change joins one only if nothing that the follower sees lies between. A fault that holds up nearly everything is so told exactly. What remains is over 400 owed changes in over 200 stretches, all still in the history, as an operator's feed may have with a switch dead for a minute under load. The oldest two runs then merge. No bounded cursor can hold every set of changes, and which ones were late for a follower cannot be worked out afterwards. The other ways out are worse: stopping the feed while a switch is dead, or leaving second events out.
+**Fix** From feature level 6 on, `OwedRuns` never takes in a change that is not owed. Beside the list, a cursor has up to 100 runs of changes that reach the same tenants and switches,
+which hold a dead switch's changes however they are scattered. It also has up to 200 runs of adjoining changes, for a fault that holds up nearly everything. What fits neither is summed up:
+one event with no `ops` says that everything through a group is installed. Programs know that event from 0.4.0, where it stands for changes that have left the history.
 
-Runs for one tenant each were worked out and not built. They would be exact for up to 200 held tenants, but each would have to scan the whole history for its few changes, which delays second events by minutes, and the bug would remain beyond that.
+**No bounded cursor can name every change once.** Each of n changes may have been late or not when the follower looked, and the servers keep nothing of followers. Once all are installed, two
+followers' requests differ only in their cursors, and must get different answers. That takes 2^n cursors, or n bits, and a request line has 16 KiB. So the feed must repeat some changes, stop, or sum up.
 
-**Test** `EventFeedTest.aFaultThatHoldsUpThousandsOfChangesGetsNoneToldTwice` failed without the fix. `norDoesOneThatHoldsUpEveryOtherChange` shows what remains, and is expected to fail.
+The first fix had only the runs of adjoining changes, and merged the oldest two when it was full. A mark on events that may be repeats was considered, but a program for 0.4.0 would not know it.
 
-**Cost** A cursor can be about twice as long.
+**Test** `EventFeedTest.aFaultThatHoldsUpThousandsOfChangesGetsNoneToldTwice` and `norDoesOneThatHoldsUpMoreScatteredChangesThanACursorHolds`. Both fail without the fix.
+
+**Cost** A cursor can be three times as long, about 10 KiB. In an operator's feed, the event that sums up waits for every switch. Below level 6 the feed repeats changes as 0.4.0 does.

@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause** The trial and the save were two steps.
 
-**Fix** From feature level 6, `Command.Sparing` has the state machine judge it in the step that saves. A migrating port counts as running at
-both ends. The 409 is not kept under the key, since `tern apply --force` sends the change again with the same one.
+**Fix** From feature level 6, `Command.Sparing` has the state machine judge it in the step that saves. A migrating port runs while it is plugged in at
+[either end](migrating-port-is-called-up.md). The 409 is not kept under the key, since `tern apply --force` sends the change again with the same one.
 
 **Test** `SparingTest`. The command does not exist without the fix.
 

@@ -102,8 +102,7 @@ final class ApplyCommand implements Callable<Integer> {
         prune == null
             ? null
             : new FileChange.Pruned(
-                Stream.concat(Stream.of(prune), owners(manifest).stream()).toList(),
-                unlisted(manifest, finder.where("label", prune)));
+                prune, owners(manifest), unlisted(manifest, finder.where("label", prune)));
     List<ObjectNode> ops = new ArrayList<>(manifest.ops());
     ops.addAll(pruned == null ? List.of() : pruned.ops());
     if (ops.isEmpty()) {

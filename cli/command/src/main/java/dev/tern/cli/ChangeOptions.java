@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -120,8 +121,13 @@ final class ChangeOptions {
         "this would cut off " + guests(cut) + "\nAdd --force to do it anyway.");
   }
 
-  /** Stands for the answer to a change that is known only by its group. */
-  JsonNode savedEarlier(TernClient api, long group, List<ObjectNode> ops) {
+  /**
+   * Stands for the answer to a change that is known only by its group.
+   *
+   * @param installed waits in another way, for a tenant or a group that has left the history
+   */
+  JsonNode savedEarlier(
+      TernClient api, long group, List<ObjectNode> ops, BooleanSupplier installed) {
     long deadline = System.nanoTime() + timeout.toNanos();
     ObjectNode answer = Json.MAPPER.createObjectNode().put("group", group);
     if (waits()) {
@@ -130,6 +136,8 @@ final class ChangeOptions {
       Answer now = api.send("GET", path, null, "");
       if (now.ok()) {
         answer.setAll(((ObjectNode) now.json()).retain("installed", "pending_switches"));
+      } else {
+        answer.put("installed", installed.getAsBoolean());
       }
     }
     return awaitUp ? answer.put("up", areUp(api, ops, deadline)) : answer;
@@ -155,7 +163,11 @@ final class ChangeOptions {
     return ResourceFinder.ifThere(
             () -> List.of(new ResourceFinder(api).get(name, "?wait=up&timeout=" + left + "ms")))
         .stream()
-        .anyMatch(port -> port.path("up").asBoolean(false));
+        .anyMatch(ChangeOptions::knownUp);
+  }
+
+  static boolean knownUp(JsonNode port) {
+    return port.path("up").asBoolean(false) && !port.path("up_stale").asBoolean(false);
   }
 
   /**

@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
  */
 record Diff(@Nullable JsonNode before, @Nullable JsonNode after) {
   private static final Set<String> NOT_COMPARED =
-      Set.of("kind", "tenant", "name", "revision", "up", "by_number");
+      Set.of("kind", "tenant", "name", "revision", "up", "up_stale", "by_number");
 
   /**
    * Compares the answer to a dry run with what is saved now, and leaves out what stays. What is

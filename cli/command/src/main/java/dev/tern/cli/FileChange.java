@@ -27,12 +27,13 @@ final class FileChange {
   private final OutputOptions output;
   private final TernClient client;
 
-  /**
-   * The deletes of a command that prunes, which a repeat works out afresh.
-   *
-   * @param scope what they were chosen by
-   */
-  record Pruned(List<String> scope, List<ObjectNode> ops) {}
+  /** The deletes of a command that prunes, which a repeat works out afresh. */
+  record Pruned(String label, List<String> owners, List<ObjectNode> ops) {
+    /** What they were chosen by. */
+    List<String> scope() {
+      return Stream.concat(Stream.of(label), owners.stream()).toList();
+    }
+  }
 
   /** The operations of the latest request. */
   private List<ObjectNode> sent = List.of();
@@ -93,7 +94,7 @@ final class FileChange {
     if (pruned == null) {
       return send(ops, key);
     }
-    String files = "/" + PartKey.digest(List.of(ops, pruned.scope));
+    String files = "/" + PartKey.digest(List.of(ops, pruned.scope()));
     try {
       return send(
           Stream.concat(ops.stream(), pruned.ops.stream()).toList(),
@@ -103,7 +104,11 @@ final class FileChange {
         throw refused;
       }
       output.warn("this key's change was saved before, so nothing more is applied or pruned");
-      return change.savedEarlier(client, refused.problem().path("group").asLong(), ops);
+      return change.savedEarlier(
+          client,
+          refused.problem().path("group").asLong(),
+          ops,
+          () -> new EarlierChanges(client, change, output).awaitThoseOf(pruned.owners) == 0);
     }
   }
 
@@ -148,9 +153,11 @@ final class FileChange {
       output.warn(
           "the first " + first.from() + " of " + ops.size() + " operations are saved already");
     }
+    var quotas = new StartingQuotas(ops, new ResourceFinder(client), resumed.isPresent());
     List<JsonNode> answers = new ArrayList<>();
     sendEach(
         parts,
+        quotas,
         first.from(),
         first.to(),
         (from, to) -> PartKey.of(first.command(), parts.ops(), from, to),
@@ -158,7 +165,8 @@ final class FileChange {
         answers);
     BiFunction<Integer, Integer, PartKey> afterAll =
         (_, _) -> PartKey.of(newKey(), parts.ops(), ops.size(), ops.size());
-    sendEach(new Parts(last), 0, 0, afterAll, afterAll, answers);
+    var rest = new Parts(Stream.concat(quotas.lowering().stream(), last.stream()).toList());
+    sendEach(rest, quotas, 0, 0, afterAll, afterAll, answers);
     return answers;
   }
 
@@ -172,6 +180,7 @@ final class FileChange {
    */
   private void sendEach(
       Parts parts,
+      StartingQuotas quotas,
       int from,
       int to,
       BiFunction<Integer, Integer, PartKey> keys,
@@ -182,7 +191,7 @@ final class FileChange {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
       try {
-        answers.add(send(parts.ops().subList(from, to), key.toString()));
+        answers.add(send(quotas.raisedIn(parts.ops().subList(from, to)), key.toString()));
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {

@@ -133,7 +133,7 @@ final class GetCommand implements Callable<Integer> {
             }
             ResourceTables.print(out, found);
           });
-      return !awaitUp || found.stream().allMatch(port -> port.path("up").asBoolean(false))
+      return !awaitUp || found.stream().allMatch(ChangeOptions::knownUp)
           ? 0
           : ExitCode.NOT_INSTALLED;
     }

@@ -1,5 +1,7 @@
 package dev.tern.cli;
 
+import dev.tern.config.Operation;
+import dev.tern.config.ResourceName;
 import dev.tern.model.Kind;
 import dev.tern.node.Suggestions;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -123,8 +126,38 @@ final class OperationFiles {
     return op.put("op", "delete");
   }
 
+  /**
+   * A floating IP with no way out can only be made as something that was read, so it stays that.
+   */
   void ignoreRevisions() {
-    ops.forEach(op -> op.remove("revision"));
+    Map<ResourceName, JsonNode> read = new HashMap<>();
+    for (ObjectNode op : ops) {
+      if (op.remove("revision") != null && ResourceFinder.is("put", op)) {
+        read.put(ResourceFinder.nameOf(op), op);
+      }
+    }
+    read.forEach(
+        (name, op) -> {
+          if (name.kind() == Kind.FLOATING_IP && lacksWayOut(op, read)) {
+            ((ObjectNode) op).put("revision", Operation.ANY_READ);
+          }
+        });
+  }
+
+  private static boolean lacksWayOut(JsonNode floatingIp, Map<ResourceName, JsonNode> read) {
+    JsonNode subnet = referent(referent(floatingIp, Kind.PORT, read), Kind.SUBNET, read);
+    JsonNode router = referent(subnet, Kind.ROUTER, read);
+    return !subnet.isMissingNode()
+        && !router.path("external_network").equals(floatingIp.path("external_network"));
+  }
+
+  private static JsonNode referent(JsonNode from, Kind kind, Map<ResourceName, JsonNode> read) {
+    return read.getOrDefault(
+        new ResourceName(
+            kind,
+            ResourceFinder.composed(from.path("tenant")),
+            ResourceFinder.composed(from.path(kind.toString()))),
+        MissingNode.getInstance());
   }
 
   /** Whether every resource is as {@code tern get} printed it. */

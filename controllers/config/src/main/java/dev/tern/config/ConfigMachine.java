@@ -87,10 +87,11 @@ public final class ConfigMachine {
     }
     int perMilli = HistoryOpening.numbersPerMilli(state.levels.current());
     long first = Math.max(perMilli * timeMillis, Math.max(position().group(), state.revision) + 1);
-    state.position = new Position(position().cluster(), first, position().chain());
     if (state.levels.current() >= FeatureLevel.MENDED) {
       state.numbers.released().forEach(each -> each.skip(first - state.revision));
+      state.histories.add(new HistoryStarts.Start(first, position().group(), begun));
     }
+    state.position = new Position(position().cluster(), first, position().chain());
     state.revision = first;
     state.historyBegan = first;
     if (state.levels.current() >= FeatureLevel.GUESTS) {
@@ -128,6 +129,11 @@ public final class ConfigMachine {
   /** The group to which the numbers last skipped, or 0. Thread-safe. */
   public long historyBegan() {
     return state.historyBegan;
+  }
+
+  /** Oldest first. Thread-safe. */
+  public List<HistoryStarts.Start> historyStarts() {
+    return state.histories.all();
   }
 
   public Levels levels() {

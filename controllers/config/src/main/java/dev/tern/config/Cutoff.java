@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A port that is running, and whose guest a change would take off the network. One that is
- * migrating counts as running at both ends, since its guest may be at either.
+ * migrating is running while it is plugged in at either end.
  *
  * @param reason follows "the port is running, and"
  */
@@ -24,7 +24,7 @@ public record Cutoff(String tenant, String name, String reason) {
   static @Nullable String reason(Port old, @Nullable Port now, Store store, UpPorts up) {
     Binding was = old.binding();
     Binding to = old.migratingTo();
-    if (was == null || (to == null && !up.isTaken(was))) {
+    if (was == null || !(up.isTaken(was) || up.isTaken(to))) {
       return null;
     }
     if (now == null) {
@@ -33,11 +33,13 @@ public record Cutoff(String tenant, String name, String reason) {
     Binding is = now.binding();
     if (is == null) {
       return "would be unbound";
-    } else if (!now.enabled() && (old.enabled() || to == null)) {
+    } else if (!now.enabled()) {
       return "would be disabled";
     } else if (is.switchKey() != was.switchKey()
         && !(to != null && to.switchKey() == is.switchKey())) {
       return "would move to another switch";
+    } else if (is.switchKey() != was.switchKey() && !up.isTaken(to)) {
+      return "would end its migration before it is plugged in at the destination";
     } else if (to != null
         && now.bindings().stream().noneMatch(at -> at.switchKey() == to.switchKey())
         && (up.isTaken(to) || !store.has(Kind.SWITCH, to.switchKey()))) {

@@ -261,6 +261,9 @@ final class Drafts {
                   : "its revision is " + current + ", not " + op.ifRevision();
       throw new Refusal(Code.REVISION, reason).in("if_revision");
     }
+    if (op.readAt() == Operation.ANY_READ && level >= FeatureLevel.MENDED) {
+      return;
+    }
     if (op.readAt() != 0 && continued != null && op.readAt() != current) {
       draft.staleRead = op.readAt();
       if (op.verb() == Verb.DELETE && level >= FeatureLevel.MENDED) {

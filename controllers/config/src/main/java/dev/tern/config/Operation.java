@@ -22,6 +22,9 @@ public record Operation(
     implements JsonWritable {
   public static final long ANY_REVISION = -1;
 
+  /** A {@code readAt} that is never stale. It only says that the fields are those of some read. */
+  public static final long ANY_READ = (1L << 53) - 1;
+
   static final List<Verb> VERBS = List.of(Verb.values());
   static final List<Kind> KINDS = List.of(Kind.values());
 

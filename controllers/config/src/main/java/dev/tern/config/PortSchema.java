@@ -124,6 +124,14 @@ final class PortSchema extends Schema<Port> {
           .about(
               "An interface with the port's iface_id is plugged in on its switch, and its rules"
                   + " are there. Reads and wait=up show it.");
+  static final Field<Boolean> UP_STALE =
+      FIELDS
+          .readOnly(36, "up_stale", ValueType.FLAG)
+          .since(FeatureLevel.MENDED)
+          .column(2)
+          .about(
+              "The port was up when its switch was last heard of, and Tern does not know whether"
+                  + " it still is. Otherwise absent.");
   static final Field<Boolean> BY_NUMBER =
       FIELDS
           .readOnly(35, "by_number", ValueType.FLAG)

@@ -9,7 +9,8 @@ public sealed interface Result {
    *
    * @param resources what the change put or patched and left in place, each once
    * @param tenants the keys of the tenants whose resources changed; never the system tenant
-   * @param switches the keys of the switches that were themselves written or deleted
+   * @param switches the keys of the switches that were themselves written or deleted, and of the
+   *     datapaths that a move which it repeats has left
    */
   record Accepted(long group, List<View> resources, List<Integer> tenants, List<Integer> switches)
       implements Result {}

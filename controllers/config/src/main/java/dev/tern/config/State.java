@@ -24,6 +24,7 @@ final class State {
   final Tombstones tombstones;
   final Successions successions = new Successions();
   final SwitchMoves moves = new SwitchMoves();
+  final HistoryStarts histories = new HistoryStarts();
   final UpPorts upPorts;
   final Tokens tokens = new Tokens();
   final Spending spending = new Spending();
@@ -70,6 +71,8 @@ final class State {
     sections.put(3, numbers.addresses);
     sections.put(4, marks.ids());
     sections.put(5, moves);
+    sections.put(6, histories);
+    sections.put(7, moves.datapaths());
     sections.put(10, spending);
     return sections;
   }

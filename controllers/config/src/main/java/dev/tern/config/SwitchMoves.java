@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The switches whose last write changed their tenants' rules on other switches, until all switches
@@ -17,7 +18,12 @@ import java.util.function.Consumer;
  * They bear only on when a change is called installed, from {@link FeatureLevel#MENDED} on.
  */
 final class SwitchMoves implements Section {
-  private record Move(long group, List<Integer> tenants) {}
+  /**
+   * @param left the datapaths that the switch had before
+   */
+  private record Move(long group, List<Integer> tenants, List<Long> left) {}
+
+  private static final Move NONE = new Move(0, List.of(), List.of());
 
   private final Map<Integer, Move> byKey = new TreeMap<>();
 
@@ -27,11 +33,14 @@ final class SwitchMoves implements Section {
       if (draft.before instanceof Switch old
           && (draft.after == null || isMove(old, (Switch) draft.after))) {
         var tenants = new TreeSet<>(tenantsOf(old.key()));
+        var left = new TreeSet<>(byKey.getOrDefault(old.key(), NONE).left);
         byKey.remove(old.key());
-        if (draft.after != null) {
+        if (draft.after instanceof Switch now) {
+          left.add(old.datapathId());
+          left.remove(now.datapathId());
           store.referrers(draft.after).forEach(each -> tenants.add(each.tenant()));
           tenants.remove(Resource.SYSTEM_TENANT);
-          byKey.put(draft.after.key(), new Move(group, List.copyOf(tenants)));
+          byKey.put(draft.after.key(), new Move(group, List.copyOf(tenants), List.copyOf(left)));
         }
       }
     }
@@ -45,8 +54,19 @@ final class SwitchMoves implements Section {
 
   /** Those that were on the switch when it moved. */
   List<Integer> tenantsOf(int switchKey) {
-    Move move = byKey.get(switchKey);
-    return move == null ? List.of() : move.tenants;
+    return byKey.getOrDefault(switchKey, NONE).tenants;
+  }
+
+  /** The keys that the datapaths which the switch has left have now, as deleted or new switches. */
+  List<Integer> formerDatapathsOf(int switchKey, Store store, Tombstones tombstones) {
+    return byKey.getOrDefault(switchKey, NONE).left.stream()
+        .flatMap(
+            id ->
+                Stream.concat(
+                    Stream.ofNullable(store.owner(SwitchSchema.claimOf(id))),
+                    tombstones.unsettled().filter(node -> node.datapathId() == id)))
+        .map(Resource::key)
+        .toList();
   }
 
   /** Every switch has confirmed this group. */
@@ -81,7 +101,40 @@ final class SwitchMoves implements Section {
   @Override
   public void read(ByteBuf in) {
     while (in.isReadable()) {
-      byKey.put(in.readInt(), new Move(in.readLong(), Wire.readList(in, ByteBuf::readInt)));
+      byKey.put(
+          in.readInt(), new Move(in.readLong(), Wire.readList(in, ByteBuf::readInt), List.of()));
     }
+  }
+
+  /** The rest of each move, to be read after this section. */
+  Section datapaths() {
+    return new Section() {
+      @Override
+      public int since() {
+        return FeatureLevel.MENDED;
+      }
+
+      @Override
+      public List<Consumer<ByteBuf>> capture() {
+        Map<Integer, Move> copy = new TreeMap<>(byKey);
+        copy.values().removeIf(move -> move.left.isEmpty());
+        return copy.isEmpty()
+            ? List.of()
+            : List.of(
+                out ->
+                    copy.forEach(
+                        (key, move) ->
+                            Wire.writeList(out.writeInt(key), move.left, ByteBuf::writeLong)));
+      }
+
+      @Override
+      public void read(ByteBuf in) {
+        while (in.isReadable()) {
+          int key = in.readInt();
+          List<Long> left = Wire.readList(in, ByteBuf::readLong);
+          byKey.computeIfPresent(key, (_, move) -> new Move(move.group, move.tenants, left));
+        }
+      }
+    };
   }
 }

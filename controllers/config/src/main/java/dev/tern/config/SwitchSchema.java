@@ -73,9 +73,11 @@ final class SwitchSchema extends Schema<Switch> {
 
   @Override
   List<Claim> claims(Switch node, Resources others) {
-    return List.of(
-        DATAPATHS.claim(Unique.CLUSTER, node.datapathId()),
-        TUNNEL_IPS.claim(Unique.CLUSTER, node.tunnelIp()));
+    return List.of(claimOf(node.datapathId()), TUNNEL_IPS.claim(Unique.CLUSTER, node.tunnelIp()));
+  }
+
+  static Claim claimOf(long datapathId) {
+    return DATAPATHS.claim(Unique.CLUSTER, datapathId);
   }
 
   private static @Nullable Long adoptFrom(Switch node) {

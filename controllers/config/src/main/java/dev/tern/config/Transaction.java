@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -268,18 +269,22 @@ final class Transaction {
                 access.visible(draft.name.kind(), new Views(store).fields(draft.after).packed())));
       }
     }
-    return new Result.Accepted(group, views, withRepeated(reached(false)), reached(true));
+    return new Result.Accepted(
+        group,
+        views,
+        withRepeated(reached(false), moves::tenantsOf),
+        withRepeated(reached(true), key -> moves.formerDatapathsOf(key, store, tombstones)));
   }
 
-  /** An unchanged write of a switch also reaches the tenants that its last move did. */
-  private List<Integer> withRepeated(List<Integer> tenants) {
+  /** An unchanged write of a switch also reaches what its last move did. */
+  private List<Integer> withRepeated(List<Integer> keys, IntFunction<List<Integer>> ofMove) {
     if (drafts.of(Kind.SWITCH).isEmpty()) {
-      return tenants;
+      return keys;
     }
-    var all = new TreeSet<>(tenants);
+    var all = new TreeSet<>(keys);
     drafts.of(Kind.SWITCH).stream()
         .filter(this::isIdle)
-        .forEach(draft -> all.addAll(moves.tenantsOf(draft.key)));
+        .forEach(draft -> all.addAll(ofMove.apply(draft.key)));
     return List.copyOf(all);
   }
 

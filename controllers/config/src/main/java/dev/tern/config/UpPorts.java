@@ -3,13 +3,15 @@ package dev.tern.config;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
+import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -40,10 +42,11 @@ public final class UpPorts {
   private record Seated(int switchKey, IntSet seats) {}
 
   /**
-   * The hashes of the same ports' names, so that an answer can show {@code up} without looking its
-   * port up. They are in many sets, each its own lock, so that none takes long to grow.
+   * The same ports' switches, by the hashes of the ports' names, so that an answer can show {@code
+   * up} without looking its port up. They are in many maps, each its own lock, so that none takes
+   * long to grow.
    */
-  private final Map<Byte, LongOpenHashSet> names = new ConcurrentHashMap<>();
+  private final Map<Byte, Long2IntMap> names = new ConcurrentHashMap<>();
 
   /** A ring, which starts with event {@link #loaded}. */
   private final List<Event> events = new ArrayList<>();
@@ -63,24 +66,29 @@ public final class UpPorts {
   }
 
   public boolean isUp(ResourceName port) {
+    return upOn(port) != Resource.NO_KEY;
+  }
+
+  /** The key of the port's switch if the port is up, and otherwise {@link Resource#NO_KEY}. */
+  public int upOn(ResourceName port) {
     long hash = hash(port.tenant(), port.name());
-    LongOpenHashSet some = namesWith(hash);
+    Long2IntMap some = namesWith(hash);
     synchronized (some) {
-      return port.kind() == Kind.PORT && some.contains(hash);
+      return port.kind() == Kind.PORT ? some.getOrDefault(hash, Resource.NO_KEY) : Resource.NO_KEY;
     }
   }
 
-  private void name(String tenant, String port, boolean up) {
+  private void name(String tenant, String port, int switchKey, boolean up) {
     long hash = hash(tenant, port);
-    LongOpenHashSet some = namesWith(hash);
+    Long2IntMap some = namesWith(hash);
     synchronized (some) {
-      var _ = up ? some.add(hash) : some.remove(hash);
+      var _ = up ? some.put(hash, switchKey) : some.remove(hash);
     }
   }
 
-  private LongOpenHashSet namesWith(long hash) {
+  private Long2IntMap namesWith(long hash) {
     return names.computeIfAbsent(
-        (byte) (hash >>> (Long.SIZE - Byte.SIZE)), _ -> new LongOpenHashSet());
+        (byte) (hash >>> (Long.SIZE - Byte.SIZE)), _ -> new Long2IntOpenHashMap());
   }
 
   private static long hash(String tenant, String port) {
@@ -224,6 +232,9 @@ public final class UpPorts {
         if (is != was) {
           add(new Event(old.binding().switchKey(), old.tenant(), draft.name, is));
         }
+        if (is && now != null && now.binding() != null) {
+          name(draft.name.tenant(), draft.name.name(), now.binding().switchKey(), true);
+        }
       }
     }
   }
@@ -250,7 +261,7 @@ public final class UpPorts {
   }
 
   private synchronized void add(Event event) {
-    name(event.port.tenant(), event.port.name(), event.up);
+    name(event.port.tenant(), event.port.name(), event.switchKey, event.up);
     if (events.size() < KEPT_EVENTS) {
       events.add(event);
     } else {
@@ -320,8 +331,14 @@ public final class UpPorts {
   private void name(Holdings tenant) {
     tenant.records.forEach(
         row -> {
-          if (tenant.records.resource(row) instanceof Port port && isTaken(port.binding())) {
-            name(Objects.requireNonNull(tenant.owner).name(), port.name(), true);
+          if (tenant.records.resource(row) instanceof Port port
+              && port.binding() != null
+              && isTaken(port.binding())) {
+            name(
+                Objects.requireNonNull(tenant.owner).name(),
+                port.name(),
+                port.binding().switchKey(),
+                true);
           }
         });
   }

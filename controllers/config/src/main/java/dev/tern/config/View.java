@@ -9,6 +9,11 @@ public record View(ResourceName id, long revision, Fields fields) implements Jso
     return new View(id, revision, fields.with(PortSchema.UP, up));
   }
 
+  /** For a port that was up when it was last heard of. */
+  public View withStaleUp() {
+    return new View(id, revision, fields.with(PortSchema.UP, true).with(PortSchema.UP_STALE, true));
+  }
+
   @Override
   public void writeTo(JsonGenerator json) {
     writeName(json.writeStartObject(), id);

@@ -95,9 +95,21 @@ class DeletedSwitchesTest {
     driver.reload();
     Result.Accepted again = driver.accept(write);
     assertThat(again.tenants()).isEqualTo(first.tenants());
-    assertThat(again.switches()).containsExactly(driver.saved("switch hv-1").key());
+    assertThat(again.switches()).isEqualTo(first.switches());
     driver.settle();
-    assertThat(driver.accept(write).tenants()).isEmpty();
+    Result.Accepted late = driver.accept(write);
+    assertThat(late.tenants()).isEmpty();
+    assertThat(late.switches()).containsExactly(driver.saved("switch hv-1").key());
+  }
+
+  @Test
+  void aRepeatReachesAFormerDatapathUnderItsNewName() {
+    String write = "patch switch hv-1 {datapath_id: '00000000000000aa'}";
+    driver.accept(write);
+    driver.accept(
+        "put switch spare {address: 'tcp:h:9', datapath_id: '0000000000000001', tunnel_ip: '172.16.9.1'}");
+    assertThat(driver.accept(write).switches())
+        .containsExactly(driver.saved("switch hv-1").key(), driver.saved("switch spare").key());
   }
 
   @Test

@@ -2,8 +2,6 @@ package dev.tern.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -39,11 +37,17 @@ class RebuildFromExportTest {
   }
 
   @Test
-  @KnownBug("export-cannot-rebuild-tenant")
   void inPartsWithoutItsRevisions() {
     String[] export = exportAndDeleteAfter(NO_WAY_OUT);
     driver.accept(Arrays.copyOf(export, export.length - 1));
-    KnownBugs.demand(() -> driver.accept(export[export.length - 1]));
+    String floatingIp = export[export.length - 1];
+    assertThat(driver.refuse(floatingIp)).contains("has no router with external network");
+    String asRead = floatingIp.replaceFirst("\\{", "{\"revision\":" + Operation.ANY_READ + ",");
+    driver.accept(asRead);
+    assertThat(driver.field("floating_ip acme/f", "port")).isEqualTo("vm");
+    driver.accept("patch floating_ip acme/f {description: 'to be overwritten'}");
+    driver.accept(asRead);
+    assertThat(driver.get("floating_ip acme/f").has("description")).isFalse();
   }
 
   @Test

@@ -19,7 +19,10 @@ class SparingTest {
   }
 
   private void comeUp() {
-    Port.Binding at = driver.saved("port acme/vm").bindings().getFirst();
+    plugIn(driver.saved("port acme/vm").bindings().getFirst());
+  }
+
+  private void plugIn(Port.Binding at) {
     driver.apply(new Command.ReportUp(Map.of(at.switchKey(), IntSet.of(at.seat()))));
   }
 
@@ -60,6 +63,8 @@ class SparingTest {
     driver.accept("put port acme/bad {subnet: 'web', switch: 'hv-1', migrating_to: 'hv-2'}");
     String disable = "patch port acme/bad {enabled: false}";
     comeUp();
+    plugIn(driver.saved("port acme/bad").bindings().getLast());
+    assertThat(Driver.refused(spare("key", false, disable))).startsWith("409 port acme/bad");
     assertThat(Driver.refused(spare("key", true, disable, "patch port acme/vm {ip: '10.0.0.99'}")))
         .startsWith("409 port acme/vm is running");
     Driver.accepted(spare("key", true, disable));
@@ -74,15 +79,36 @@ class SparingTest {
     assertThat(spare("key", op)).isEqualTo(first);
   }
 
-  @Test
-  void aMigratingPortRunsAtBothEnds() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aMigratingPortThatIsPluggedInAtEitherEndRunsAtBoth(int end) {
     driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    plugIn(driver.saved("port acme/vm").bindings().get(end));
     assertThat(Driver.refused(spare(null, "delete switch hv-1 {cascade: true}")))
         .endsWith("would be unbound");
     assertThat(Driver.refused(spare(null, "delete switch hv-2 {cascade: true}")))
         .endsWith("that it is migrating to");
-    Driver.accepted(spare(null, "patch port acme/vm {migrating_to: null}"));
+    Result givenUp = spare(null, "patch port acme/vm {migrating_to: null}");
+    assertThat(givenUp instanceof Result.Accepted).isEqualTo(end == 0);
+  }
+
+  @Test
+  void aMigrationEndsOnlyOnceTheGuestIsPluggedInAtItsDestination() {
+    comeUp();
     driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
-    Driver.accepted(spare(null, "patch port acme/vm {switch: 'hv-2'}"));
+    String end = "patch port acme/vm {switch: 'hv-2'}";
+    assertThat(Driver.refused(spare(null, end))).endsWith("plugged in at the destination");
+    plugIn(driver.saved("port acme/vm").bindings().getLast());
+    Driver.accepted(spare(null, end));
+  }
+
+  @Test
+  void oneThatIsPluggedInNowhereDoesNotRun() {
+    driver.accept("patch port acme/vm {migrating_to: 'hv-2'}");
+    String delete = "delete port acme/vm";
+    assertThat(
+            driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(delete))).cutsOff())
+        .isEmpty();
+    Driver.accepted(spare(null, delete));
   }
 }

@@ -10,7 +10,11 @@ import java.util.stream.Collectors;
 final class Advice {
   private Advice() {}
 
-  static List<String> on(List<Node> nodes, boolean outage, boolean lacksShard) {
+  /**
+   * @param replaced the lower layers of the cluster file lack a shard, and another tier does the
+   *     work
+   */
+  static List<String> on(List<Node> nodes, boolean outage, boolean lacksShard, boolean replaced) {
     List<String> advice = new ArrayList<>();
     String silent =
         names(nodes, node -> node.role().equals("input") && node.state().equals("unreachable"));
@@ -21,7 +25,7 @@ final class Advice {
       advice.add(
           "No change can be saved until most input controllers are in touch. The switches keep their rules meanwhile.");
     }
-    if (lacksShard && !outage) {
+    if (lacksShard && !replaced && !outage) {
       advice.add(
           "Changes are saved and not installed, since no replica of some shard answers. The switches keep their rules meanwhile.");
     }
@@ -38,7 +42,12 @@ final class Advice {
       advice.add(
           "The input controllers run, but agree on no leader. Check their disks, and the Raft port between them.");
     }
-    if (!lower.isEmpty()) {
+    if (replaced) {
+      advice.add(
+          "Another tier has taken over from "
+              + lower
+              + ". Restart the input controllers with the cluster file that names it.");
+    } else if (!lower.isEmpty()) {
       advice.add(
           "Start "
               + lower

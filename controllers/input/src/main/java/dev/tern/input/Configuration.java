@@ -7,6 +7,7 @@ import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.DryRun;
 import dev.tern.config.Grant;
+import dev.tern.config.HistoryStarts;
 import dev.tern.config.Levels;
 import dev.tern.config.Operation;
 import dev.tern.config.Refusal;
@@ -55,11 +56,15 @@ final class Configuration {
     return machine.rulesPerChange();
   }
 
-  /** The feature level as far as this node has applied the log. It never falls. */
   long historyBegan() {
     return machine.historyBegan();
   }
 
+  List<HistoryStarts.Start> historyStarts() {
+    return machine.historyStarts();
+  }
+
+  /** The feature level as far as this node has applied the log. It never falls. */
   Levels levels() {
     return machine.levels();
   }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * only places in the committed order, so any input controller can go on from it:
  *
  * <pre>
- * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index ]...
+ * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ sort ] ]...
  * </pre>
  *
  * @param next the first change not yet looked at
@@ -23,9 +23,15 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
   /** Of those that have had no event, of those that have had one, and of runs of such. */
   static final int MOST_AWAITED = 200;
 
+  /** Of runs that hold one sort of change each, beside those. */
+  static final int MOST_SORTED = 100;
+
+  static final int ANY_SORT = -1;
+
   private static final Pattern HEAD =
       Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
-  private static final Pattern AWAITED = Pattern.compile("\\.(\\d{1,18})([-tfu])(\\d{1,9})");
+  private static final Pattern AWAITED =
+      Pattern.compile("\\.(\\d{1,18})([-tfus])(\\d{1,9})(?:_(\\d{1,9}))?");
 
   /** One change, by its group and its index there. */
   record Place(long group, int index) implements Comparable<Place> {
@@ -49,10 +55,14 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
     UNTOLD('-'),
     /** A second event, since the first said that the change was not installed. */
     TOLD('t'),
-    /** A second event for every change from this one on, as too many were told to list them. */
+    /**
+     * A second event for every change of a sort from this one on, as too many were told to list.
+     */
     FROM('f'),
     /** The last of those. */
-    UNTIL('u');
+    UNTIL('u'),
+    /** One event that says that all groups through this one are installed. */
+    SUMMED('s');
 
     private final char sign;
 
@@ -65,7 +75,17 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
     }
   }
 
-  record Awaited(Place place, Debt debt) {}
+  record Awaited(Place place, Debt debt, int sort) {
+    Awaited(Place place, Debt debt) {
+      this(place, debt, ANY_SORT);
+    }
+  }
+
+  /** The same for changes that reach the same tenants and switches, and seldom for others. */
+  static int sortOf(SavedChange change) {
+    Reach reach = change.reach();
+    return (reach.tenants().hashCode() + 65_599 * (reach.switches().hashCode() - 1)) & 0xff_ffff;
+  }
 
   /** For a follower who has seen everything through a group. */
   static EventCursor after(Position seen) {
@@ -84,14 +104,15 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
           end = part.end()) {
         var place =
             new Place(next.group - Long.parseLong(part.group(1)), Integer.parseInt(part.group(3)));
-        awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0))));
+        int sort = part.group(4) == null ? ANY_SORT : Integer.parseInt(part.group(4));
+        awaited.add(new Awaited(place, Debt.of(part.group(2).charAt(0)), sort));
       }
       var cursor = new EventCursor(cluster, next, awaited);
       int runs = cursor.owed(Debt.FROM).size();
       if (end == text.length()
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
-          && runs <= MOST_AWAITED
+          && runs <= MOST_AWAITED + MOST_SORTED
           && runs == cursor.owed(Debt.UNTIL).size()) {
         return cursor;
       }
@@ -111,7 +132,8 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
       text.append('.')
           .append(next.group - each.place.group)
           .append(each.debt.sign)
-          .append(each.place.index);
+          .append(each.place.index)
+          .append(each.sort == ANY_SORT ? "" : "_" + each.sort);
     }
     return text.toString();
   }

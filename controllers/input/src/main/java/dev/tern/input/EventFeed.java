@@ -8,9 +8,10 @@ import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,19 +37,21 @@ final class EventFeed {
    *
    * @param wanted which changes this follower may see
    * @param installed says whether a change is installed just now
-   * @param installedThrough the group through which every change is
+   * @param installedThrough says that of all the follower's changes through a group
+   * @param worker where the history may be searched at length
    */
   record Source(
       GroupHistory history,
       Predicate<SavedChange> wanted,
       Function<Reach, CompletableFuture<Boolean>> installed,
-      LongSupplier installedThrough) {
+      LongFunction<CompletableFuture<Boolean>> installedThrough,
+      Executor worker) {
     boolean wants(SavedChange change) {
       return !change.idle() && wanted.test(change);
     }
   }
 
-  /** The change is null in a second event, if it has left the history. */
+  /** The change is null in a second event that stands for all groups through its own. */
   record Event(long group, @Nullable SavedChange change, boolean installed) {}
 
   record Page(List<Event> events, EventCursor cursor) {}
@@ -79,18 +82,18 @@ final class EventFeed {
       }
     }
     Place next = scan(cursor.next(), candidates.size() + limit, candidates);
-    var second =
-        new SecondEvents(
-            cursor, source, level >= FeatureLevel.MENDED ? EventCursor.MOST_AWAITED : 1);
-    List<CompletableFuture<Boolean>> asked = new ArrayList<>();
+    var second = new SecondEvents(cursor, source, level < FeatureLevel.MENDED);
+    List<CompletableFuture<?>> asked = new ArrayList<>();
     Long last = secondLookAt;
     if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
       secondLookAt = nowNanos;
-      asked.addAll(second.ask());
+      asked.add(second.ask());
     }
     candidates.forEach(candidate -> asked.add(candidate.installed));
     return CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos));
+        .thenApplyAsync(
+            _ -> decide(cursor, candidates, second, next, new Filling(limit), nowNanos),
+            source.worker);
   }
 
   /** Adds candidates until there are enough, and returns the place after the last one seen. */

@@ -7,6 +7,7 @@ import dev.tern.config.Altered;
 import dev.tern.config.Catalog;
 import dev.tern.config.ResourceName;
 import dev.tern.config.View;
+import dev.tern.confirm.AwaitedChange;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.EventFeed.Page;
 import dev.tern.input.Followers.Mark;
@@ -76,7 +77,11 @@ record EventRoutes(
     var feed =
         new EventFeed(
             new EventFeed.Source(
-                history, wanted, waits::installed, waits.installs()::installedThrough),
+                history,
+                wanted,
+                waits::installed,
+                group -> installedThrough(group, reader),
+                workers.bulk(call)),
             configuration.levels().current());
     var poll = new LongPoll(call, configuration, wait, workers.bulk(call));
     var watch = new AtomicReference<>(followers.watch(reader, poll::over));
@@ -116,6 +121,18 @@ record EventRoutes(
                     }));
   }
 
+  /** A tenant's feed waits only for the switches that carry it, or that it has left. */
+  private CompletableFuture<Boolean> installedThrough(long group, Access reader) {
+    var answer = new CompletableFuture<Boolean>();
+    if (reader.isOperator()) {
+      answer.complete(group <= waits.installs().installedThrough());
+    } else {
+      var all = new AwaitedChange(group, new int[] {reader.key()}, new int[0], true);
+      waits.installs().ask(all, answer::complete);
+    }
+    return answer;
+  }
+
   private News start(Call call) {
     String text = Objects.toString(call.request().parameter("cursor"), "");
     int mark = text.indexOf(PortFeed.MARK);
@@ -145,6 +162,9 @@ record EventRoutes(
           json.writeArrayPropertyStart("events");
           news.changes().events().forEach(event -> write(json, event, reader, now));
           news.ports().writeTo(json.writeEndArray());
+          if (ports.anyStale()) {
+            json.writeBooleanProperty("up_stale", true);
+          }
           json.writeStringProperty("cursor", cursor);
         });
   }
@@ -183,7 +203,7 @@ record EventRoutes(
     if (resource == null) {
       json.writeBooleanProperty("gone", true);
     } else if (Responses.printed(json) < RESOURCE_BYTES) {
-      ports.show(now.view(reader, resource), false).writeTo(json.writeName("resource"));
+      ports.showUnmarked(now.view(reader, resource)).writeTo(json.writeName("resource"));
     }
   }
 }

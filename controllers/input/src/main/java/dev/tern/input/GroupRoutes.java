@@ -3,6 +3,7 @@ package dev.tern.input;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.tern.config.Access;
+import dev.tern.config.HistoryStarts;
 import dev.tern.input.GroupHistory.Entry;
 import dev.tern.node.http.Response;
 import java.time.Duration;
@@ -73,10 +74,15 @@ record GroupRoutes(
                     _ -> completedFuture(history.from(from, limit, PAGE_BYTES)),
                     entries -> !entries.isEmpty(),
                     poll::pause))
-        .thenApplyAsync(this::print, workers.bulk());
+        .thenApplyAsync(
+            entries ->
+                print(
+                    entries,
+                    from == GroupHistory.OLDEST ? configuration.historyStarts() : List.of()),
+            workers.bulk());
   }
 
-  private Response print(List<Entry> entries) {
+  private Response print(List<Entry> entries, List<HistoryStarts.Start> histories) {
     return Responses.object(
         json -> {
           json.writeArrayPropertyStart("groups");
@@ -85,6 +91,9 @@ record GroupRoutes(
             json.writeEndObject();
           }
           json.writeEndArray();
+          if (!histories.isEmpty()) {
+            json.writePOJOProperty("histories", histories);
+          }
         });
   }
 

@@ -145,11 +145,19 @@ public final class InputController implements AutoCloseable {
               log::doubt));
       var settler = new Settler(installs, configuration);
       var waits = new InstallWaits(installs, configuration);
-      var ports = new PortStates(configuration, workers.housekeeping());
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
       Supplier<List<Member>> inputs = () -> knownInputs(cluster, log.voters());
+      var unheard =
+          new UnheardSwitches(
+              configuration,
+              () ->
+                  inputs.get().stream()
+                      .filter(peer -> !peer.name().equals(name))
+                      .map(probes::ask)
+                      .toList());
+      var ports = new PortStates(configuration, unheard, workers.housekeeping());
       var rollout =
           new LevelRollout(
               inputs,
@@ -165,6 +173,7 @@ public final class InputController implements AutoCloseable {
               admission,
               settler,
               deputy,
+              unheard::hearsAll,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
       var standstills = new Standstills(System.nanoTime());
@@ -176,6 +185,9 @@ public final class InputController implements AutoCloseable {
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> mark.raise(state.cluster(), installs.installedOnAll()));
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
+            loop.every(
+                UnheardSwitches.PERIOD_NANOS,
+                () -> unheard.review(installs, workers.housekeeping()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> rollout.advance(monitor.own(), monitor.members()));
@@ -228,6 +240,7 @@ public final class InputController implements AutoCloseable {
               probes,
               timeline,
               inputs,
+              () -> CompletableFuture.supplyAsync(publisher::unheardShards, groupsLoop),
               workers)
           .addTo(routes);
 

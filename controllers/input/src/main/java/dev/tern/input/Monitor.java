@@ -28,6 +28,7 @@ final class Monitor {
    * What {@code /status} shows of this node. It is public, so it names no resource.
    *
    * @param deaf for some chassis shard, it hears no replica that keeps up with the log
+   * @param hearsPorts see {@link UnheardSwitches#hearsAll}
    */
   record Own(
       boolean ready,
@@ -39,7 +40,8 @@ final class Monitor {
       @Nullable String detail,
       int featureLevel,
       @Nullable Long rulesPerChange,
-      boolean deaf) {}
+      boolean deaf,
+      boolean hearsPorts) {}
 
   private final ReplicatedLog<Result> log;
   private final Configuration configuration;
@@ -47,6 +49,7 @@ final class Monitor {
   private final Admission admission;
   private final Settler settler;
   private final Deputy deputy;
+  private final BooleanSupplier hearsPorts;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private final int chassisShards;
   private volatile long pulseNanos = System.nanoTime();
@@ -65,6 +68,7 @@ final class Monitor {
       Admission admission,
       Settler settler,
       Deputy deputy,
+      BooleanSupplier hearsPorts,
       int chassisShards) {
     this.log = log;
     this.configuration = configuration;
@@ -72,6 +76,7 @@ final class Monitor {
     this.admission = admission;
     this.settler = settler;
     this.deputy = deputy;
+    this.hearsPorts = hearsPorts;
     this.chassisShards = chassisShards;
   }
 
@@ -141,7 +146,8 @@ final class Monitor {
         detail,
         configuration.levels().current(),
         configuration.rulesPerChange(),
-        deaf);
+        deaf,
+        hearsPorts.getAsBoolean());
   }
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {

@@ -7,6 +7,7 @@ import dev.tern.config.ResourceName;
 import dev.tern.config.View;
 import dev.tern.input.InstallWaits.Standing;
 import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,12 +19,28 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 
-/** Shows whether ports are up, as far as this node has applied the log, and waits. Thread-safe. */
+/**
+ * Shows whether ports are up, as far as this node has applied the log, and waits. What the log says
+ * of an {@link UnheardSwitches unheard switch} is marked as stale, and ends no wait. Thread-safe.
+ */
 final class PortStates {
-  /** Only a port has this member, and a quote in a user's text is escaped. */
-  private static final Pattern UP = Pattern.compile("\"up\":(?:true|false)");
+  /** Only a port has these members, and a quote in a user's text is escaped. */
+  private static final Pattern UP = Pattern.compile("\"up\":(?:true(?:,\"up_stale\":true)?|false)");
+
+  private enum State {
+    DOWN("\"up\":false"),
+    UP("\"up\":true"),
+    STALE("\"up\":true,\"up_stale\":true");
+
+    private final String printed;
+
+    State(String printed) {
+      this.printed = printed;
+    }
+  }
 
   private final Configuration configuration;
+  private final UnheardSwitches unheard;
   private final Executor reviewer;
   private final Queue<Wait> waits = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean reviewing = new AtomicBoolean();
@@ -31,13 +48,25 @@ final class PortStates {
   /**
    * @param reviewer runs one job at a time
    */
-  PortStates(Configuration configuration, Executor reviewer) {
+  PortStates(Configuration configuration, UnheardSwitches unheard, Executor reviewer) {
+    this.unheard = unheard;
     this.configuration = configuration;
     this.reviewer = reviewer;
   }
 
-  private boolean isUp(ResourceName port) {
-    return configuration.upPorts().isUp(port);
+  private State stateOf(ResourceName port, boolean foundUp) {
+    if (foundUp) {
+      return State.UP;
+    }
+    int switchKey = configuration.upPorts().upOn(port);
+    return switchKey == Resource.NO_KEY
+        ? State.DOWN
+        : unheard.includes(switchKey) ? State.STALE : State.UP;
+  }
+
+  /** Whether some port would be shown as stale. */
+  boolean anyStale() {
+    return unheard.any();
   }
 
   /**
@@ -49,11 +78,22 @@ final class PortStates {
     return shown;
   }
 
-  /** An older member would not take {@code up} back in a write. */
   View show(View view, boolean foundUp) {
-    return isPort(view) && configuration.levels().current() >= FeatureLevel.IDENTITY
-        ? view.withUp(foundUp || isUp(view.id()))
-        : view;
+    if (!hasUp(view)) {
+      return view;
+    }
+    State state = stateOf(view.id(), foundUp);
+    return state == State.STALE ? view.withStaleUp() : view.withUp(state == State.UP);
+  }
+
+  /** For a follower's copy, where no event would take a mark away again. */
+  View showUnmarked(View view) {
+    return hasUp(view) ? view.withUp(configuration.upPorts().isUp(view.id())) : view;
+  }
+
+  /** An older member would not take {@code up} back in a write. */
+  private boolean hasUp(View view) {
+    return isPort(view) && configuration.levels().current() >= FeatureLevel.IDENTITY;
   }
 
   /** Brings resources up to date that were {@link #show shown} and printed, with these ports. */
@@ -62,7 +102,7 @@ final class PortStates {
     return ports.isEmpty()
         ? printed
         : UP.matcher(new String(printed, ISO_8859_1))
-            .replaceAll(_ -> "\"up\":" + (allUp || isUp(each.next())))
+            .replaceAll(_ -> stateOf(each.next(), allUp).printed)
             .getBytes(ISO_8859_1);
   }
 
@@ -144,7 +184,7 @@ final class PortStates {
     boolean endIfUp() {
       for (int seen = 0, start = first; seen < ports.size(); seen++) {
         int place = (start + seen) % ports.size();
-        if (!isUp(ports.get(place))) {
+        if (stateOf(ports.get(place), false) != State.UP) {
           first = place;
           return false;
         }

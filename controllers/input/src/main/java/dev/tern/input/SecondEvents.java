@@ -5,9 +5,8 @@ import dev.tern.input.EventCursor.Debt;
 import dev.tern.input.EventCursor.Place;
 import dev.tern.input.EventFeed.Event;
 import dev.tern.input.GroupHistory.Entry;
+import dev.tern.input.OwedRuns.Run;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -17,124 +16,167 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes whose events said "not installed", during one look at a follower's feed. The latest
- * are listed. Older ones join runs, in which every change that the follower sees is owed, and is
- * told in order. A cursor is bounded, so at worst two runs must merge with what lies between them,
- * which is then told twice.
+ * are listed, and older ones are in {@link OwedRuns}. A run is told in order, so a change that
+ * still waits is set aside to let the others pass.
  */
 final class SecondEvents {
-  private static final int SCANNED_BYTES = 1 << 20;
+  private static final int SCANNED_BYTES = 4 << 20;
   private static final int LEAST_ASKED = 10;
 
-  /** A change, or null if it has left the history, and whether it is installed. */
+  /** A change, or null for all through its group, and whether it is installed. */
   private record Asked(
       Place place, @Nullable SavedChange change, CompletableFuture<Boolean> installed) {}
 
-  /** Adjoining changes. It is empty if it starts after its end. */
-  private static final class Run {
-    final List<Asked> asked = new ArrayList<>();
-    Place from;
-    Place until;
-    Place scanned;
+  /**
+   * A run's first and last change. Like changes wait for the same switches, so while both wait, the
+   * run is not worth a search of the history.
+   */
+  private record Ends(Run run, @Nullable Asked first, @Nullable Asked last) {
+    boolean waiting() {
+      return first != null && !first.installed.join() && !lastInstalled();
+    }
 
-    Run(Place from, Place until) {
-      this.from = from;
-      this.until = until;
-      scanned = from;
+    boolean lastInstalled() {
+      return last != null && last.installed.join();
     }
   }
+
+  /** A run's next changes, and the place after the last one that was looked at. */
+  private record Stretch(Ends ends, List<Asked> asked, Place scanned) {}
 
   private final EventFeed.Source source;
-  private final int mostRuns;
   private final TreeSet<Place> listed;
+  private final OwedRuns runs;
   private final List<Asked> askedOfList = new ArrayList<>();
+  private final List<Stretch> stretches = new ArrayList<>();
+  private @Nullable Asked askedOfSum;
 
-  /** Oldest first. */
-  private final List<Run> runs = new ArrayList<>();
-
-  SecondEvents(EventCursor cursor, EventFeed.Source source, int mostRuns) {
+  SecondEvents(EventCursor cursor, EventFeed.Source source, boolean oneRun) {
     this.source = source;
-    this.mostRuns = mostRuns;
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
-    Iterator<Place> ends = cursor.owed(Debt.UNTIL).iterator();
-    cursor.owed(Debt.FROM).forEach(from -> runs.add(new Run(from, ends.next())));
+    runs = new OwedRuns(cursor, source, oneRun);
   }
 
-  /** Asks how they stand. Call {@link #tell} once the answers have come. */
-  List<CompletableFuture<Boolean>> ask() {
+  /** Asks how they stand. Call {@link #tell} once that is done. */
+  CompletableFuture<?> ask() {
     for (Place place : List.copyOf(listed)) {
-      Entry entry = source.history().find(place.group());
-      if (entry == null) {
-        askedOfList.add(forgotten(place, source));
+      SavedChange change = changeAt(place);
+      if (change == null || source.wants(change)) {
+        askedOfList.add(ask(place, change));
       } else {
-        entry.changes().stream()
-            .skip(place.index())
-            .limit(1)
-            .forEach(
-                change -> {
-                  var _ =
-                      source.wants(change)
-                          ? askedOfList.add(ask(change, source))
-                          : listed.remove(place);
-                });
+        listed.remove(place);
       }
     }
-    runs.forEach(this::askOfRun);
-    return Stream.concat(askedOfList.stream(), runs.stream().flatMap(run -> run.asked.stream()))
-        .map(Asked::installed)
-        .toList();
+    askedOfSum = runs.summed == 0 ? null : ask(new Place(runs.summed, Place.LAST_INDEX), null);
+    List<Ends> ends =
+        runs.each().stream()
+            .map(run -> new Ends(run, askOfEnd(run, run.from), askOfEnd(run, run.until)))
+            .toList();
+    var first =
+        answered(
+            Stream.concat(
+                Stream.concat(askedOfList.stream(), Stream.ofNullable(askedOfSum)),
+                ends.stream()
+                    .flatMap(
+                        it ->
+                            Stream.concat(
+                                Stream.ofNullable(it.first), Stream.ofNullable(it.last)))));
+    return ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker());
+  }
+
+  private static CompletableFuture<Void> answered(Stream<Asked> asked) {
+    return CompletableFuture.allOf(asked.map(Asked::installed).toArray(CompletableFuture[]::new));
+  }
+
+  private @Nullable SavedChange changeAt(Place place) {
+    Entry entry = source.history().find(place.group());
+    return entry == null
+        ? null
+        : entry.changes().stream().skip(place.index()).findFirst().orElse(null);
+  }
+
+  private Asked ask(Place place, @Nullable SavedChange change) {
+    return new Asked(
+        place,
+        change,
+        change == null
+            ? source.installedThrough().apply(place.group())
+            : source.installed().apply(change.reach()));
+  }
+
+  private @Nullable Asked askOfEnd(Run run, Place place) {
+    SavedChange change = run.takesAll() ? null : changeAt(place);
+    return change != null && runs.holds(run, change) ? ask(place, change) : null;
   }
 
   /** The runs share the work of one look. */
-  private void askOfRun(Run run) {
-    int most = Math.max(LEAST_ASKED, EventCursor.MOST_AWAITED / runs.size());
-    GroupHistory.Run kept = source.history().run(run.from.group(), SCANNED_BYTES / runs.size());
+  private CompletableFuture<Void> askOfRuns(List<Ends> all) {
+    List<Ends> moving = all.stream().filter(ends -> !ends.waiting()).toList();
+    moving.forEach(ends -> stretches.add(askOfRun(ends, moving.size())));
+    return answered(stretches.stream().flatMap(stretch -> stretch.asked.stream()));
+  }
+
+  private Stretch askOfRun(Ends ends, int shares) {
+    Run run = ends.run;
+    int most = Math.max(LEAST_ASKED, EventCursor.MOST_AWAITED / shares);
+    List<Asked> asked = new ArrayList<>();
+    GroupHistory.Run kept = source.history().run(run.from.group(), SCANNED_BYTES / shares);
     if (kept.first() > run.from.group()) {
-      run.asked.add(
-          forgotten(
-              new Place(Math.min(kept.first() - 1, run.until.group()), Place.LAST_INDEX), source));
+      asked.add(
+          ask(new Place(Math.min(kept.first() - 1, run.until.group()), Place.LAST_INDEX), null));
     }
+    Place scanned = run.from;
     for (Entry entry : kept.entries()) {
       for (SavedChange change : entry.changes()) {
         Place place = Place.of(change);
-        if (place.compareTo(run.until) > 0 || run.asked.size() == most) {
-          return;
+        if (place.compareTo(run.until) > 0 || asked.size() == most) {
+          return new Stretch(ends, asked, scanned);
         }
         if (place.compareTo(run.from) >= 0) {
-          run.scanned = after(place);
-          if (source.wants(change)) {
-            run.asked.add(ask(change, source));
+          scanned = after(place);
+          if (runs.holds(run, change)) {
+            asked.add(ask(place, change));
           }
         }
       }
     }
+    return new Stretch(ends, asked, scanned);
   }
 
-  private static Asked ask(SavedChange change, EventFeed.Source source) {
-    return new Asked(Place.of(change), change, source.installed().apply(change.reach()));
-  }
-
-  private static Asked forgotten(Place place, EventFeed.Source source) {
-    return new Asked(
-        place,
-        null,
-        CompletableFuture.completedFuture(place.group() <= source.installedThrough().getAsLong()));
-  }
-
-  /** Offers the events of those that are installed, until one is not taken. */
+  /** Offers the events of those that are installed. */
   void tell(Predicate<Event> take) {
     Predicate<Asked> told =
         asked ->
             asked.installed.join() && take.test(new Event(asked.place.group(), asked.change, true));
-    for (Run run : runs) {
-      boolean all = true;
-      for (int i = 0; all && i < run.asked.size(); i++) {
-        all = told.test(run.asked.get(i));
-        run.from = all ? after(run.asked.get(i).place) : run.from;
-      }
-      run.from = all && run.scanned.compareTo(run.from) > 0 ? run.scanned : run.from;
+    if (askedOfSum != null && told.test(askedOfSum)) {
+      runs.summed = 0;
     }
-    runs.removeIf(run -> run.from.compareTo(run.until) > 0);
+    // Changes that are set aside out of order would need a run each.
+    boolean oldest = true;
+    for (Stretch stretch : stretches) {
+      Run run = stretch.ends.run;
+      advance(stretch, told, run.takesAll() ? oldest : stretch.ends.lastInstalled());
+      oldest &= !run.takesAll() || run.isEmpty();
+    }
+    runs.dropEmpty();
     askedOfList.stream().filter(told).forEach(asked -> listed.remove(asked.place));
+  }
+
+  private void advance(Stretch stretch, Predicate<Asked> told, boolean setsAside) {
+    Run run = stretch.ends.run;
+    for (Asked asked : stretch.asked) {
+      boolean passed =
+          asked.installed.join()
+              ? told.test(asked)
+              : (setsAside || asked.change == null)
+                  && runs.setAside(asked.place, asked.change, true);
+      if (!passed) {
+        run.from = asked.change == null ? run.from : asked.place;
+        return;
+      }
+      run.from = after(asked.place);
+    }
+    run.from = OwedRuns.later(run.from, stretch.scanned);
   }
 
   private static Place after(Place place) {
@@ -146,58 +188,12 @@ final class SecondEvents {
   void add(Place place) {
     listed.add(place);
     if (listed.size() > EventCursor.MOST_AWAITED) {
-      addToRuns(listed.removeFirst());
+      Place oldest = listed.removeFirst();
+      runs.add(oldest, changeAt(oldest));
     }
-  }
-
-  private void addToRuns(Place place) {
-    int at = runs.size();
-    while (at > 0 && runs.get(at - 1).from.compareTo(place) > 0) {
-      at--;
-    }
-    runs.add(at, new Run(place, place));
-    if (at > 0 && !wantsAnyBetween(runs.get(at - 1).until, place)) {
-      mergeWithNext(at - 1);
-    }
-    // The oldest have most likely left the history, where nothing can be told twice.
-    while (runs.size() > mostRuns) {
-      mergeWithNext(0);
-    }
-  }
-
-  private void mergeWithNext(int at) {
-    Run run = runs.get(at);
-    run.until = Collections.max(List.of(run.until, runs.remove(at + 1).until));
-  }
-
-  /** It also says yes if they are too far apart to look. */
-  private boolean wantsAnyBetween(Place one, Place other) {
-    long scanned = 0;
-    for (long group = Math.max(one.group(), source.history().oldest());
-        group <= other.group();
-        group++) {
-      Entry entry = source.history().find(group);
-      if (entry == null || scanned > SCANNED_BYTES) {
-        return true;
-      }
-      scanned += entry.encoded().length + 1;
-      for (SavedChange change : entry.changes()) {
-        Place place = Place.of(change);
-        if (place.compareTo(one) > 0 && place.compareTo(other) < 0 && source.wants(change)) {
-          return true;
-        }
-      }
-    }
-    return false;
   }
 
   Stream<Awaited> owed() {
-    return Stream.concat(
-        runs.stream()
-            .flatMap(
-                run ->
-                    Stream.of(
-                        new Awaited(run.from, Debt.FROM), new Awaited(run.until, Debt.UNTIL))),
-        listed.stream().map(place -> new Awaited(place, Debt.TOLD)));
+    return Stream.concat(runs.owed(), listed.stream().map(place -> new Awaited(place, Debt.TOLD)));
   }
 }

@@ -16,9 +16,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -34,13 +36,14 @@ record StatusRoutes(
     NodeProbes probes,
     Timeline timeline,
     Supplier<List<Member>> knownInputs,
+    Supplier<CompletableFuture<Integer>> unheardLogicalShards,
     Workers workers) {
 
   /**
    * The groups are null where nothing but this node's own disk speaks for them.
    *
    * @param atLeast no input controller that serves is heard, so groups and lags may be too low
-   * @param installing some replica of every logical and chassis shard answers
+   * @param installing some replica of every logical and chassis shard answers, in some tier
    */
   record Status(
       String node,
@@ -128,8 +131,12 @@ record StatusRoutes(
               reports.forEach(
                   (node, report) -> report.join().ifPresent(it -> answers.put(node, it)));
               return OverdueSwitches.find(heard, configuration, workers.bulk())
-                  .thenApply(
-                      overdue -> Response.json(assemble(inputs, answers, heard, overdue, askedAt)));
+                  .thenCombineAsync(
+                      anotherTierWorks(heard),
+                      (overdue, another) ->
+                          Response.json(
+                              assemble(inputs, answers, heard, overdue, another, askedAt)),
+                      workers.bulk());
             },
             workers.bulk());
   }
@@ -164,6 +171,15 @@ record StatusRoutes(
                     .lacksShard(node -> reports.containsKey(layer.get(node).name())));
   }
 
+  /** Late in a resize or an upgrade, the tier that works is not yet in this node's cluster file. */
+  private CompletableFuture<Boolean> anotherTierWorks(InstallStatus heard) {
+    Set<String> named = cluster.chassis().stream().map(Member::name).collect(Collectors.toSet());
+    return heard.knowsAll()
+            && heard.reporters().stream().anyMatch(each -> !named.contains(each.node()))
+        ? unheardLogicalShards.get().thenApply(count -> count == 0)
+        : CompletableFuture.completedFuture(false);
+  }
+
   /**
    * A node that does not serve may be far behind, so it goes by the others. One that serves
    * measures lag from the group at which the nodes were asked, not from a later one.
@@ -173,6 +189,7 @@ record StatusRoutes(
       Map<String, JsonNode> reports,
       InstallStatus heard,
       Int2LongMap overdue,
+      boolean anotherTierWorks,
       long askedAt) {
     Monitor.Own own = monitor.own();
     reports.put(name, probes.withOwnWarning(name, Json.MAPPER.valueToTree(own)));
@@ -192,6 +209,7 @@ record StatusRoutes(
     List<Node> nodes = inputNodes(members, reports, from);
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
+    boolean lacksShard = lacksShard(reports);
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
@@ -199,13 +217,13 @@ record StatusRoutes(
         committed,
         outage && installed == 0 ? null : installed,
         outage,
-        !lacksShard(reports),
+        !lacksShard || anotherTierWorks,
         state.switches(),
         state.switchesChanged(),
         nodes,
         lagging(heard, overdue, committed, Math.max(installed, heard.installed())),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
-        Advice.on(nodes, outage, lacksShard(reports)));
+        Advice.on(nodes, outage, lacksShard, lacksShard && anotherTierWorks));
   }
 
   private static long highest(List<JsonNode> reports, String field) {

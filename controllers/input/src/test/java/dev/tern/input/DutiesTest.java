@@ -18,8 +18,6 @@ import dev.tern.confirm.SwitchRules;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Framing;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.LinkHandler;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
@@ -204,7 +202,6 @@ class DutiesTest {
   }
 
   @Test
-  @KnownBug("repeat-skips-former-datapath-with-no-port")
   void aRepeatedWriteOfADatapathIdWaitsForAFormerMachineWithNoPort() {
     long next = inputs.controller(0).configuration().group() + 1;
     int key = key(ResourceName.ofSwitch("hv-1"));
@@ -216,11 +213,47 @@ class DutiesTest {
         .ok();
     JsonNode again =
         api.change(
-                "?wait=installed&timeout=20s",
+                "?wait=installed&timeout=2s",
                 "{'op': 'patch', 'kind': 'switch', 'name': 'hv-1', 'datapath_id': '00000000000000aa'}")
             .ok();
     assertThat(api.get("/v1/groups/" + next).ok().get("installed").asBoolean()).isFalse();
-    KnownBugs.demand(() -> assertThat(again.get("installed").asBoolean()).isFalse());
+    assertThat(again.get("installed").asBoolean()).isFalse();
+    assertThat(again.get("pending_switches").toString()).isEqualTo("[\"hv-1\"]");
+    JsonNode other =
+        api.send("PATCH", "/v1/switches/hv-1?wait=installed&timeout=60s", "{'description': 'x'}")
+            .ok();
+    assertThat(other.get("installed").asBoolean()).as("no repeat").isTrue();
+  }
+
+  @Test
+  void aTenantsForgottenChangeGetsItsSecondEventThoughAnotherTenantsSwitchIsDead() {
+    api.addTenant("bolt");
+    long group =
+        api.change(
+                "",
+                put("port", "acme/a", "'subnet': 'web', 'switch': 'hv-0'"),
+                put("port", "bolt/b", "'subnet': 'web', 'switch': 'hv-1'"))
+            .ok()
+            .get("group")
+            .asLong();
+    int bolt = key(ResourceName.ofTenant("bolt"));
+    CheckedApi tenant = api.as(api.issueToken("bolt"));
+    chassis.lost("hv-0", new Lack(key(ResourceName.ofTenant("acme")), 1, Lack.OPEN));
+    chassis.lost("hv-1", new Lack(bolt, group, group));
+    chassis.reportTo(inputs.cluster().inputs());
+    api.change("?wait=installed&timeout=60s", put("network", "bolt/later", "")).ok();
+    var now = inputs.controller(0).configuration().current().position();
+    var summed =
+        new EventCursor.Awaited(new EventCursor.Place(now.group(), 0), EventCursor.Debt.SUMMED);
+    String feed =
+        "/v1/events?cursor="
+            + new EventCursor(now.cluster(), EventCursor.after(now).next(), List.of(summed));
+    assertThat(tenant.get(feed).ok().get("events")).as("the switch that it left").isEmpty();
+
+    chassis.lost("hv-1");
+    assertThat(tenant.get(feed + "&wait=60s").ok().get("events").toString())
+        .isEqualTo("[{\"group\":%d,\"installed\":true,\"ops\":[]}]".formatted(now.group()));
+    assertThat(api.get(feed).ok().get("events")).as("an operator's feed").isEmpty();
   }
 
   @Test

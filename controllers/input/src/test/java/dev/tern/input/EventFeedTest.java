@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.input.EventCursor.Place;
 import dev.tern.node.FeatureLevel;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -20,21 +20,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each change creates a tenant, and the one named n gets the key n. */
 class EventFeedTest {
-  private final Groups groups = new Groups(1 << 20);
+  private final Groups groups = new Groups(8 << 20);
   private final Set<Integer> held = new HashSet<>();
+  private final Map<Integer, Long> groupOf = new HashMap<>();
   private final EventFeed.Source source =
       new EventFeed.Source(
           groups.history,
           _ -> true,
-          reach -> completedFuture(!held.contains(reach.tenants().getFirst())),
-          () -> held.isEmpty() ? groups.history.newest() : 0);
+          reach ->
+              completedFuture(
+                  !held.contains(reach.tenants().getFirst()) || reach.group() > this.heldThrough),
+          group ->
+              completedFuture(
+                  held.stream().noneMatch(n -> groupOf.getOrDefault(n, Long.MAX_VALUE) <= group)),
+          Runnable::run);
   private final long start = System.nanoTime();
   private String cursor = new EventCursor(7, new Place(1, 0), List.of()).toString();
   private int created;
+  private long heldThrough = Long.MAX_VALUE;
   private int level = FeatureLevel.TOP;
 
   private void addGroup(int changes) {
     groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
+    IntStream.range(0, changes).forEach(i -> groupOf.put(created - i, groups.history.newest()));
   }
 
   private List<String> look(int limit, long nowNanos) {
@@ -145,11 +153,106 @@ class EventFeedTest {
     assertThat(toldAfterAFault(3000, 20)).doesNotHaveDuplicates();
   }
 
+  /**
+   * The follower keeps to the manual: an event with no change stands for its group and all before.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void norDoesOneThatHoldsUpMoreScatteredChangesThanACursorHolds(int seed) {
+    var random = new Random(seed);
+    List<String> told = new ArrayList<>();
+    Set<Integer> owed = new HashSet<>();
+    for (int step = 0; created < 3000 || !EventCursor.parse(cursor).awaited().isEmpty(); step++) {
+      assertThat(step).as("the feed comes to an end").isLessThan(2000);
+      if (created < 3000) {
+        addGroup(10);
+        IntStream.rangeClosed(created - 9, created)
+            .filter(_ -> random.nextBoolean())
+            .forEach(held::add);
+      } else {
+        int mended = 30 * (step - 300);
+        held.removeIf(n -> n < mended || random.nextInt(50) == 0);
+      }
+      for (String event : look(10 + random.nextInt(100), later())) {
+        told.add(event);
+        if (event.startsWith("group ")) {
+          long through = Long.parseLong(event.substring("group ".length()));
+          assertThat(held).noneMatch(n -> groupOf.get(n) <= through);
+          owed.removeIf(n -> groupOf.get(n) <= through);
+        } else if (event.endsWith(" late")) {
+          owed.add(Integer.parseInt(event.replace(" late", "")));
+        } else {
+          assertThat(held).doesNotContain(Integer.parseInt(event));
+          owed.remove(Integer.parseInt(event));
+        }
+      }
+    }
+    assertThat(told).doesNotHaveDuplicates().anyMatch(event -> event.startsWith("group "));
+    assertThat(owed).isEmpty();
+    assertThat(IntStream.rangeClosed(1, created))
+        .allMatch(n -> told.contains("" + n) || told.contains(n + " late"));
+  }
+
+  /** Gives what is told until the feed has been quiet for a while. */
+  private List<String> drain() {
+    List<String> told = new ArrayList<>();
+    for (int quiet = 0; quiet < 50; ) {
+      quiet = told.addAll(look(1000, later())) ? 0 : quiet + 1;
+    }
+    return told;
+  }
+
+  /** Each round changes tenants 1 and 2, and makes another. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(boolean afterAWideFault) {
+    addGroup(2);
+    assertThat(drain()).hasSize(2);
+    IntStream.rangeClosed(1, afterAWideFault ? 5000 : 2).forEach(held::add);
+    addGroup(afterAWideFault ? 400 : 1);
+    for (int round = 0; round < 1500; round++) {
+      groups.describe("round " + round, "1", "2");
+      addGroup(1);
+    }
+    assertThat(drain()).filteredOn(event -> event.equals("2 late")).hasSize(1500);
+
+    held.removeIf(n -> n != 1);
+    List<String> told = drain();
+    assertThat(told).filteredOn("2"::equals).hasSize(1500);
+    assertThat(told)
+        .filteredOn(event -> !event.equals("2"))
+        .hasSize(afterAWideFault ? 1900 : 0)
+        .doesNotHaveDuplicates();
+    held.clear();
+    assertThat(drain()).hasSize(1500).containsOnly("1");
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
   @Test
-  @KnownBug("scattered-late-changes-told-twice")
-  void norDoesOneThatHoldsUpEveryOtherChange() {
-    List<String> told = toldAfterAFault(1000, 2);
-    KnownBugs.demand(() -> assertThat(told).doesNotHaveDuplicates());
+  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft() {
+    addGroup(1);
+    held.add(1);
+    IntStream.range(0, 600).forEach(round -> groups.describe("round " + round, "1"));
+    assertThat(drain()).hasSize(601).containsOnly("1 late");
+    heldThrough = 301;
+    assertThat(drain()).hasSize(300).containsOnly("1");
+    held.clear();
+    assertThat(drain()).hasSize(301).containsOnly("1");
+  }
+
+  @Test
+  void norDoChangesThatHaveLeftTheHistory() {
+    held.add(1);
+    addGroup(1);
+    IntStream.range(0, 300).forEach(round -> groups.describe("old " + round, "1"));
+    drain();
+    groups.history.restart(groups.history.newest());
+    IntStream.range(0, 300).forEach(round -> groups.describe("new " + round, "1"));
+    drain();
+    heldThrough = 301;
+    assertThat(drain()).hasSize(300).containsOnly("1");
+    held.clear();
+    assertThat(drain()).containsExactly("group 301");
   }
 
   @Test

@@ -28,12 +28,21 @@ final class Groups {
 
   /** Adds one group, with one change that puts each of the tenants. */
   void add(String... tenants) {
-    List<byte[]> commands = Stream.of(tenants).map(Groups::command).toList();
+    put("", tenants);
+  }
+
+  /** The same, and it gives them a description. */
+  void describe(String text, String... tenants) {
+    put("'description': '" + text + "'", tenants);
+  }
+
+  private void put(String fields, String... tenants) {
+    List<byte[]> commands = Stream.of(tenants).map(tenant -> command(tenant, fields)).toList();
     history.add(machine.apply(timeMillis, commands).group(), timeMillis);
   }
 
-  private static byte[] command(String tenant) {
-    String body = CheckedApi.body(CheckedApi.put("tenant", tenant, "")).replace('\'', '"');
+  private static byte[] command(String tenant, String fields) {
+    String body = CheckedApi.body(CheckedApi.put("tenant", tenant, fields)).replace('\'', '"');
     var change = new Change(OperationParser.change(body.getBytes(UTF_8)), null);
     return new Command.Submit(Caller.OPERATOR, change).encode();
   }

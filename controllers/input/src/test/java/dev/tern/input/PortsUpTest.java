@@ -15,8 +15,6 @@ import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import dev.tern.model.Port;
 import dev.tern.model.Resource;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import dev.tern.node.Loop;
 import dev.tern.node.Member;
 import dev.tern.node.NettyHost;
@@ -177,10 +175,18 @@ class PortsUpTest {
       assertThat(api.send(parts[0], parts[1] + "dry_run", parts[2]).ok().at("/dry_run/cuts_off"))
           .isEqualTo(cut);
     }
-    for (String harmless :
-        List.of("{'description': 'x'}", "{'migrating_to': 'hv-1'}", "{'switch': 'hv-1'}")) {
+    for (String harmless : List.of("{'description': 'x'}", "{'migrating_to': 'hv-1'}")) {
       api.send("PATCH", port + "?spare_running", harmless).ok();
     }
+    api.send("PATCH", port + "?spare_running", "{'switch': 'hv-1'}").expect(409);
+    chassis.plugOnHv1("runs");
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(60),
+                () ->
+                    api.send("PATCH", port + "?spare_running", "{'switch': 'hv-1'}").status()
+                        == 200))
+        .isTrue();
   }
 
   @Test
@@ -209,18 +215,82 @@ class PortsUpTest {
   }
 
   @Test
-  @KnownBug("port-stays-up-while-no-chassis-is-heard")
-  void aDeadGuestDoesNotReadAsUpWhileNoChassisControllerIsHeard() throws Exception {
+  void whileNoChassisControllerIsHeardEveryAnswerSaysThatUpIsStale() {
     addSwitches(1);
     api.addTenant("acme");
-    api.change("", put("port", "acme/a", ON_0)).ok();
+    String[] ports =
+        IntStream.range(0, 200)
+            .mapToObj(i -> put("port", "acme/p" + i, i % 2 == 0 ? ON_0 : "'subnet': 'web'"))
+            .toArray(String[]::new);
+    api.change("", ports).ok();
+    CheckedApi tenant = api.as(api.issueToken("acme"));
     chassis.plugAll();
-    String port = "/v1/tenants/acme/ports/a";
-    assertThat(api.get(port + "?wait=up&timeout=60s").ok().get("up").asBoolean()).isTrue();
+    String port = "/v1/tenants/acme/ports/p0";
+    JsonNode heard = api.get(port + "?wait=up&timeout=60s").ok();
+    assertThat(heard.get("up").asBoolean()).isTrue();
+    assertThat(heard.has("up_stale")).isFalse();
+
     chassis.host.close();
-    Thread.sleep(3000);
-    boolean up = api.get(port).ok().path("up").asBoolean(false);
-    KnownBugs.demand(() -> assertThat(up).isFalse());
+    IntStream.range(0, 3).forEach(asked -> awaitStale(inputs.api(asked), port, true));
+    JsonNode stale = tenant.get(port + "?wait=up&timeout=100ms").ok();
+    assertThat(List.of(stale.get("up"), stale.get("up_stale"))).allMatch(JsonNode::asBoolean);
+    for (JsonNode all :
+        List.of(
+            tenant.get("/v1/tenants/acme/ports").ok().get("items"),
+            api.change("", ports).ok().get("resources"),
+            api.change("?dry_run", ports).ok().get("resources"))) {
+      assertThat(all).hasSize(200).allMatch(it -> it.has("up_stale") == it.get("up").asBoolean());
+    }
+    JsonNode page = api.get("/v1/events?from=1&resources=true").ok();
+    assertThat(page.get("up_stale").asBoolean()).isTrue();
+    assertThat(page.get("events").findValues("up_stale")).as("a copy would keep it").isEmpty();
+
+    JsonNode back = tenant.send("PUT", port + "?wait=up&timeout=100ms", stale.toString()).ok();
+    assertThat(back.get("up").asBoolean()).isFalse();
+    assertThat(back.at("/resources/0")).isEqualTo(stale);
+    api.send("DELETE", port + "?spare_running", "").expect(409);
+
+    var waiting = api.start("GET", port + "?wait=up&timeout=60s", "");
+    chassis = new Chassis(0, 1, 2);
+    chassis.plugAll();
+    assertThat(waiting.join().ok()).isEqualTo(heard);
+    assertThat(api.get("/v1/events").ok().has("up_stale")).isFalse();
+  }
+
+  @Test
+  void aPortIsStaleUntilANewChassisControllerHasLookedAtItsOwnSwitch() {
+    addSwitches(2);
+    api.addTenant("acme");
+    String stays = "/v1/tenants/acme/ports/stays";
+    String moves = "/v1/tenants/acme/ports/moves";
+    api.send("PUT", stays, "{" + ON_0 + "}").ok();
+    api.send("PUT", moves, "{" + ON_0 + "}").ok();
+    api.send("PATCH", moves, "{'migrating_to': 'hv-1'}").ok();
+    chassis.plugAll();
+    chassis.plugOnHv1("moves");
+    api.get(stays + "?wait=up&timeout=60s").ok();
+    assertThat(
+            api.send("PATCH", moves + "?wait=up&timeout=60s", "{'switch': 'hv-1'}")
+                .ok()
+                .get("up")
+                .asBoolean())
+        .isTrue();
+    chassis.host.close();
+    awaitStale(api, moves, true);
+
+    chassis = new Chassis(0, 1, 2);
+    chassis.plugOnHv1("moves");
+    awaitStale(api, moves, false);
+    assertThat(api.get(moves).ok().get("up").asBoolean()).isTrue();
+    JsonNode unseen = api.get(stays).ok();
+    assertThat(unseen.has("up_stale")).isEqualTo(unseen.get("up").asBoolean());
+  }
+
+  private static void awaitStale(CheckedApi reader, String port, boolean stale) {
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(20), () -> reader.get(port).ok().has("up_stale") == stale))
+        .isTrue();
   }
 
   @Test
@@ -235,7 +305,9 @@ class PortsUpTest {
       chassis.plugAll();
       for (int asked = 0; asked < 3; asked++) {
         String path = "/v1/tenants/acme/ports/p" + hearing + "?wait=up&timeout=60s";
-        assertThat(inputs.api(asked).get(path).ok().get("up").asBoolean()).isTrue();
+        JsonNode port = inputs.api(asked).get(path).ok();
+        assertThat(port.get("up").asBoolean()).isTrue();
+        assertThat(port.has("up_stale")).isFalse();
       }
       assertThat(follower.take(1)).containsExactly("acme/p" + hearing + " true");
     }
@@ -419,6 +491,20 @@ class PortsUpTest {
         var report = new SeatReport(catalog.position().cluster(), true, seats);
         loop.execute(() -> links.seats(node.key(), report));
       }
+    }
+
+    /** Tells of hv-1 alone, with this port there. */
+    void plugOnHv1(String name) {
+      Catalog catalog = catalog();
+      Port.Binding at =
+          Objects.requireNonNull(catalog.find(new ResourceName(Kind.PORT, "acme", name)))
+              .bindings()
+              .stream()
+              .filter(each -> catalog.get(Kind.SWITCH, each.switchKey()).name().equals("hv-1"))
+              .findAny()
+              .orElseThrow();
+      var report = new SeatReport(catalog.position().cluster(), true, IntSet.of(at.seat()));
+      loop.execute(() -> links.seats(at.switchKey(), report));
     }
 
     void unplugAll() {

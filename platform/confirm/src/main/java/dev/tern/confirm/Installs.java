@@ -172,6 +172,11 @@ public final class Installs {
     loop.execute(() -> seatsTick = seats.recordIn(upLog));
   }
 
+  /** Tells for which switches this member is able to keep that record. */
+  public void hearing(Consumer<Hearing> answer) {
+    loop.execute(() -> answer.accept(seats.hearing()));
+  }
+
   /**
    * Every switch has confirmed every group through this one. It trails a tick, and is 0 while some
    * table is known to be wrong.

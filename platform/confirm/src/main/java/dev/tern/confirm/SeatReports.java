@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -128,6 +129,22 @@ final class SeatReports {
       differing.removeFirstLong();
     }
     record();
+  }
+
+  Hearing hearing() {
+    Map<Integer, Shards> started = new TreeMap<>();
+    var others = new IntOpenHashSet();
+    for (Replica replica : replicas) {
+      if (replica.speaksOf != 0 && ticks >= replica.startedAt) {
+        started
+            .computeIfAbsent(replica.shard.count(), count -> new Shards(count, new BitSet()))
+            .indexes()
+            .set(replica.shard.index());
+      } else if (replica.speaksOf != 0) {
+        others.addAll(replica.words.keySet());
+      }
+    }
+    return new Hearing(List.copyOf(started.values()), others);
   }
 
   /** One pass serves all the replicas that have come or gone together. */

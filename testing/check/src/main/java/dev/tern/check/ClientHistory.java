@@ -88,7 +88,7 @@ final class ClientHistory {
   /** Whether a port is up does not follow from the committed order. */
   static void withoutUp(@Nullable JsonNode resource) {
     if (resource instanceof ObjectNode fields) {
-      fields.remove("up");
+      fields.remove(List.of("up", "up_stale"));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.tern.check;
 
 import dev.tern.config.Change;
+import dev.tern.config.HistoryStarts.Start;
 import dev.tern.config.OperationParser;
 import dev.tern.load.ChangeId;
 import dev.tern.node.FeatureLevel;
@@ -14,8 +15,10 @@ import tools.jackson.databind.JsonNode;
  * One group of the committed order, parsed. Any thread can do that, unlike the replay.
  *
  * @param cluster 0 if release 0.2.0 listed the group
+ * @param start null unless this is the start of a new history that the API has listed
  */
-record ListedGroup(long number, long cluster, int featureLevel, List<Listed> changes) {
+record ListedGroup(
+    long number, long cluster, int featureLevel, List<Listed> changes, @Nullable Start start) {
   /**
    * One accepted change.
    *
@@ -32,7 +35,8 @@ record ListedGroup(long number, long cluster, int featureLevel, List<Listed> cha
         group.path("group").asLong(),
         HexFormat.fromHexDigitsToLong(group.path("cluster").asString("0")),
         group.path("feature_level").asInt(FeatureLevel.FIRST),
-        group.path("changes").valueStream().map(ListedGroup::change).toList());
+        group.path("changes").valueStream().map(ListedGroup::change).toList(),
+        group.has("after") ? Json.MAPPER.treeToValue(group, Start.class) : null);
   }
 
   private static Listed change(JsonNode change) {

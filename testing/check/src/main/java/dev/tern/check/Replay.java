@@ -4,6 +4,7 @@ import dev.tern.check.ListedGroup.Listed;
 import dev.tern.config.Caller;
 import dev.tern.config.ConfigMachine;
 import dev.tern.config.Group;
+import dev.tern.config.HistoryStarts.Start;
 import dev.tern.config.JsonWritable;
 import dev.tern.config.Refusal;
 import dev.tern.config.ResourceName;
@@ -50,7 +51,10 @@ final class Replay {
 
   void group(ListedGroup group) {
     long number = group.number();
-    if (CommittedOrder.startsHistory(lastGroup, number)) {
+    if (group.start() != null) {
+      requireJoined(group.start());
+    }
+    if (group.start() != null || CommittedOrder.startsHistory(lastGroup, number)) {
       var _ = machine.startHistory(number / 1000, false);
       lastGroup = number;
       reads.afterGroup(number, Set.of());
@@ -84,6 +88,26 @@ final class Replay {
       tenantsChanged.addAll(tenantKeys.keySet());
     }
     reads.afterGroup(number, tenantsChanged);
+  }
+
+  /** Throws unless the new history goes on from just the state that the replay has. */
+  private void requireJoined(Start start) {
+    String history = "the history that starts at group " + start.group();
+    if (start.restored()) {
+      throw new IllegalArgumentException("cannot judge: " + history + " is a restored cluster's");
+    } else if (start.after() > lastGroup) {
+      throw new IllegalArgumentException(
+          "cannot judge: "
+              + history
+              + " follows group "
+              + start.after()
+              + ", and the record has none after "
+              + lastGroup);
+    } else if (start.after() < lastGroup) {
+      findings.add(
+          Promise.SAVED,
+          history + " lacks the groups after " + start.after() + ", through " + lastGroup);
+    }
   }
 
   /** Returns how many reads were judged. */

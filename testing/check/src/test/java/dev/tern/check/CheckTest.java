@@ -1,6 +1,7 @@
 package dev.tern.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tern.check.IdealRun.Boot;
@@ -10,8 +11,6 @@ import dev.tern.load.ChangeKind;
 import dev.tern.load.Exchange;
 import dev.tern.load.Exchange.Attempt;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -286,11 +285,18 @@ class CheckTest {
   }
 
   @Test
-  @KnownBug("check-misses-unrecorded-history")
-  void soTheyAreIfTheRecordNeverSawTheFirst() throws IOException {
+  void aRecordThatLacksWhatCameBeforeANewHistoryGetsNoVerdict() {
     recoverTwice(false);
-    Set<Promise> broken = broken();
-    KnownBugs.demand(() -> assertThat(broken).isEmpty());
+    assertThatIllegalArgumentException()
+        .isThrownBy(this::broken)
+        .withMessageStartingWith("cannot judge");
+  }
+
+  @Test
+  void groupsThatANewHistoryLacksAreFound() throws IOException {
+    run.recover(1_000_000, false);
+    run.groups.add(Map.of("group", 1_000_000_000, "after", LAST, "restored", false));
+    assertThat(broken()).containsExactly(Promise.SAVED);
   }
 
   private void recoverTwice(boolean firstRecorded) {

@@ -99,7 +99,14 @@ final class IdealRun {
     }
     var _ = machine.startHistory(timeMillis, false);
     if (recorded) {
-      groups.add(Map.of("group", machine.position().group()));
+      groups.add(
+          Map.of(
+              "group",
+              machine.position().group(),
+              "after",
+              machine.historyStarts().getLast().after(),
+              "restored",
+              false));
     }
   }
 

@@ -82,7 +82,7 @@ public final class CommittedOrder implements AutoCloseable {
     JsonNode groups = nextPage().path("groups");
     try {
       for (JsonNode group : groups) {
-        if (number(group) != last + 1 && !startsHistory(last, number(group))) {
+        if (number(group) != last + 1 && !startsHistory(last, group)) {
           throw new IllegalStateException("the API gave group " + number(group) + " after " + last);
         }
         RecordFolder.append(out, group);
@@ -111,11 +111,17 @@ public final class CommittedOrder implements AutoCloseable {
       throw unasked;
     } else if (answer.status() == GONE) {
       long committed = lastCommitted(client);
-      long start = client.get("/v1/groups?limit=1").at("/groups/0/group").asLong(committed + 1) - 1;
-      if (startsHistory(last, start)) {
-        return Json.MAPPER.valueToTree(Map.of("groups", List.of(Map.of("group", start))));
+      JsonNode oldest = client.get("/v1/groups?limit=1");
+      long start = oldest.at("/groups/0/group").asLong(committed + 1) - 1;
+      List<?> starts =
+          oldest.path("histories").valueStream().filter(each -> number(each) > last).toList();
+      if (starts.isEmpty() && startsHistory(last, start)) {
+        starts = List.of(Map.of("group", start)); // A lower feature level keeps no list.
       }
-      throw new IllegalStateException(
+      if (!starts.isEmpty()) {
+        return Json.MAPPER.valueToTree(Map.of("groups", starts));
+      }
+      throw new IllegalArgumentException(
           "the checker needs the committed order from group 1, but no input controller still has"
               + " group "
               + (last + 1)
@@ -124,7 +130,12 @@ public final class CommittedOrder implements AutoCloseable {
     return answer.orThrow().json();
   }
 
-  /** Whether a record goes on in a new history, which skips to a time in microseconds. */
+  /** Whether a line of the record is no group, but the start of a new history. */
+  private static boolean startsHistory(long last, JsonNode line) {
+    return line.has("after") || startsHistory(last, number(line));
+  }
+
+  /** The same by its number alone: a new history skips to a time in microseconds. */
   public static boolean startsHistory(long last, long next) {
     return next - last > 1L << 29 && next % 1000 == 0;
   }

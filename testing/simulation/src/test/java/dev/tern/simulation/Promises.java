@@ -41,7 +41,10 @@ final class Promises {
     }
   }
 
-  /** Every switch that the change touched has passed it, even if later groups undid it. */
+  /**
+   * Every switch that the change touched has passed it, even if later groups undid it. One that it
+   * names, and an earlier group had deleted, has passed that group.
+   */
   void calledInstalled(Result.Accepted change) {
     log.tables(change.group())
         .forEach(
@@ -50,9 +53,21 @@ final class Promises {
               if (touches(change, before, after)) {
                 assertThat(reached(datapath))
                     .as("Installed: datapath %d, when group %d was", datapath, change.group())
-                    .isGreaterThanOrEqualTo(change.group());
+                    .isGreaterThanOrEqualTo(
+                        after.byTenant().isEmpty()
+                            ? since(datapath, change.group())
+                            : change.group());
               }
             });
+  }
+
+  /** The group from which the datapath's table has been as it is at this one. */
+  private long since(long datapath, long group) {
+    long first = group;
+    while (log.tables(group).get(datapath).equals(log.tables(first - 1).get(datapath))) {
+      first--;
+    }
+    return first;
   }
 
   private static boolean touches(Result.Accepted change, Table before, Table after) {

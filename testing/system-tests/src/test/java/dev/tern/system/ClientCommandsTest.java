@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -113,6 +114,102 @@ class ClientCommandsTest {
         .hasSizeGreaterThan(1);
     assertThat(cluster.cli("get", "security_group", "big/g9999").ok().out()).contains("from g0");
     cluster.cli("delete", "tenant", "big", "--cascade").ok();
+  }
+
+  @Test
+  void aLargeExportThatStoppedHalfwayIsFinishedByRunningItAgain() throws IOException {
+    for (String tenant : List.of("keyed", "plain")) {
+      cluster
+          .cli("apply", "-f", file("{kind: tenant, name: %s, quota: {ports: 0}}".formatted(tenant)))
+          .ok();
+      String export = file(largeExport(tenant, "", ""));
+      Cli.Result stopped = cluster.cli("apply", "-f", export);
+      assertThat(stopped.exitCode()).isEqualTo(1);
+      assertThat(stopped.err()).contains("quota", "run the command again");
+      String key = stopped.err().replaceFirst("(?s).*--idempotency-key (\\S+).*", "$1");
+      cluster
+          .client()
+          .change(
+              List.of(Map.of("op", "put", "kind", "tenant", "name", tenant, "quota", Map.of())));
+
+      (tenant.equals("keyed")
+              ? cluster.cli("apply", "-f", export, "--idempotency-key", key)
+              : cluster.cli("apply", "-f", export))
+          .ok();
+      assertThat(cluster.cli("get", "security_group", tenant + "/a").ok().out()).contains("from z");
+      assertThat(cluster.cli("get", "security_group", tenant + "/z").ok().out()).contains("egress");
+      cluster.cli("get", "port", tenant + "/vm").ok();
+      cluster.cli("delete", "tenant", tenant, "--cascade").ok();
+    }
+  }
+
+  @Test
+  void aLargeExportRebuildsATenantThatIsOverItsQuotaAndHasLostItsWayOut() throws IOException {
+    cluster
+        .cli(
+            "apply",
+            "-f",
+            file("{kind: external_network, name: far, cidr: 192.0.2.0/24, switches: [hv-0]}"))
+        .ok();
+    String floatingIp =
+        "- {kind: floating_ip, tenant: over, name: f, revision: 1, external_network: far, ip: 192.0.2.9, port: vm}\n";
+    String export =
+        file(largeExport("over", ", quota: {ports: 0, networks: 5, routers: 1}", floatingIp));
+    assertThat(
+            cluster.cli("apply", "-f", export, "--overwrite", "-o", "json").json().get("changes"))
+        .hasSizeGreaterThan(1);
+    assertThat(cluster.client().get("/v1/tenants/over").get("quota").toString())
+        .isEqualTo("{\"networks\":5,\"routers\":1,\"ports\":0}");
+    assertThat(cluster.client().get("/v1/tenants/over/floating-ips/f").get("port").asString())
+        .isEqualTo("vm");
+
+    cluster.cli("delete", "floating_ip", "over/f").ok();
+    cluster.cli("delete", "port", "over/vm").ok();
+    assertThat(cluster.cli("apply", "-f", export, "--overwrite").err())
+        .as("a tenant that exists keeps to its quota")
+        .contains("its quota is 0");
+    cluster.cli("delete", "tenant", "over", "--cascade").ok();
+    cluster.cli("delete", "external_network", "far").ok();
+  }
+
+  /** It has too many operations for one change. Its port comes last, and group a names group z. */
+  private static String largeExport(String tenant, String tenantFields, String more) {
+    var export =
+        new StringBuilder(
+            "- {kind: tenant, name: %s, revision: 1%s}\n".formatted(tenant, tenantFields));
+    String line = "- {kind: %s, tenant: " + tenant + ", name: %s, revision: 1%s}\n";
+    export.append(
+        line.formatted("security_group", "a", ", rules: [{direction: ingress, remote_group: z}]"));
+    for (int i = 0; i < 9_998; i++) {
+      export.append(line.formatted("network", "n" + i, ""));
+      export.append(line.formatted("security_group", "g" + i, ""));
+    }
+    export.append(line.formatted("security_group", "z", ", rules: [{direction: egress}]"));
+    export.append(line.formatted("subnet", "web", ", network: n0, cidr: 10.0.0.0/24"));
+    export.append(line.formatted("port", "vm", ", subnet: web"));
+    return export + more;
+  }
+
+  @Test
+  void aTenantsRepeatOfAPruningApplyLearnsThatItIsInstalled() throws IOException {
+    String token = "--token=" + cluster.cli("token", "issue", "shop").ok().out().strip();
+    String network = "{kind: network, tenant: shop, name: %s, labels: {by: own}}";
+    cluster.cli("apply", "-f", file(network.formatted("own-old"))).ok();
+    String kept = file(network.formatted("own-new"));
+    for (int run = 0; run < 2; run++) {
+      Cli.Result said =
+          cluster.cli(
+              "apply",
+              "-f",
+              kept,
+              "--prune=by=own",
+              "--idempotency-key=own",
+              token,
+              "--wait",
+              PATIENCE);
+      assertThat(said.ok().out()).contains("and installed");
+    }
+    cluster.cli("delete", "network", "shop/own-new").ok();
   }
 
   @Test

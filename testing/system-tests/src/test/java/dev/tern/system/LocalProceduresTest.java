@@ -2,6 +2,7 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.client.TernClient;
 import dev.tern.launcher.Deployment;
 import dev.tern.launcher.LocalCluster;
 import dev.tern.launcher.Node;
@@ -15,10 +16,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The commands for a local cluster end only when their work is done, and spoil nothing. */
 class LocalProceduresTest {
@@ -57,21 +61,50 @@ class LocalProceduresTest {
   }
 
   @Test
-  void aLoadAndTheCheckGoOnAfterARecoveryThatLostNothing() throws IOException {
+  void aLoadAndTheCheckGoOnAfterTwoRecoveriesThatLostNothing() throws IOException {
     try (var cluster = TestCluster.start(dir, 8)) {
       String[] load = {"load", "--scale=0.002", "--rate=30", "--warm-up=1s", "--duration=2s"};
       cluster.cli(load).ok();
-      List<Node> lost = cluster.local().nodes(Role.INPUT).subList(0, 2);
-      Processes.kill(lost);
-      for (int i = 0; i < lost.size(); i++) {
-        PathUtils.cleanDirectory(Path.of(lost.get(i).data()));
-        TestCluster.forgetNote(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs().get(i));
-      }
-      cluster.cli("up").ok();
-      assertThat(cluster.client().get("/v1/status").path("committed").asLong())
-          .isGreaterThan(1L << 40);
+      long first = recover(cluster);
+      assertThat(first).isGreaterThan(1L << 40);
+      assertThat(recover(cluster)).isGreaterThan(first);
       cluster.cli(load).ok();
       cluster.cli("check", "--fetch").ok();
+    }
+  }
+
+  /** Loses two disks of three, and gives the group at which the cluster goes on. */
+  private long recover(TestCluster cluster) throws IOException {
+    List<Node> lost = LocalCluster.open(dir).nodes(Role.INPUT).subList(0, 2);
+    Processes.kill(lost);
+    for (int i = 0; i < lost.size(); i++) {
+      PathUtils.cleanDirectory(Path.of(lost.get(i).data()));
+      TestCluster.forgetNote(ClusterFile.read(dir.resolve(Deployment.FILE)).inputs().get(i));
+    }
+    cluster.cli("up").ok();
+    cluster.client().get("/v1/switches?limit=1");
+    return cluster.client().get("/v1/status").path("committed").asLong();
+  }
+
+  /** The last input controller keeps the old cluster file while the others restart. */
+  @Test
+  void lateInAResizeTheStatusKnowsThatTheNewTierInstallsChanges() throws InterruptedException {
+    try (var cluster = TestCluster.start(dir, 2);
+        var last = new TernClient(cluster.client().access().only(2), Duration.ofSeconds(60))) {
+      var resize =
+          CompletableFuture.supplyAsync(() -> cluster.cli("resize", "--logical=1", "--chassis=2"));
+      List<JsonNode> seen = new ArrayList<>();
+      while (!resize.isDone()) {
+        seen.add(last.get("/v1/status"));
+        Thread.sleep(50);
+      }
+      resize.join().ok();
+      assertThat(seen)
+          .filteredOn(
+              status -> status.get("advice").toString().contains("Another tier has taken over"))
+          .isNotEmpty()
+          .allMatch(status -> status.get("installing").asBoolean())
+          .noneMatch(status -> status.get("advice").toString().contains("Start logical"));
     }
   }
 

@@ -206,7 +206,11 @@ class StoredFormatTest {
                         .propertyNames()
                         .stream())
             .toList();
-    assertThat(fields).contains("iface_id").allMatch(field -> stored.findValue(field) != null);
+    // That one is the answering member's own knowledge, and is in no file.
+    assertThat(fields)
+        .contains("iface_id")
+        .filteredOn(field -> !field.equals("up_stale"))
+        .allMatch(field -> stored.findValue(field) != null);
   }
 
   private static JsonNode expected(int format) {

@@ -1,0 +1,105 @@
+package dev.tern.input;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import dev.tern.confirm.Hearing;
+import dev.tern.confirm.Installs;
+import dev.tern.node.FeatureLevel;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * The switches whose ports the log would go on showing as up, whatever became of them. One member
+ * that hears keeps the log right for all, so one that does not asks the others. Thread-safe.
+ */
+final class UnheardSwitches {
+  static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Configuration configuration;
+  private final Supplier<List<CompletableFuture<Optional<JsonNode>>>> askPeers;
+  private final AtomicBoolean reviewing = new AtomicBoolean();
+
+  /** What this member hears, or null if it or another hears of every port that is up. */
+  private volatile @Nullable Hearing partial = Hearing.NOTHING;
+
+  private volatile boolean any;
+  private volatile boolean hearsAll;
+
+  /**
+   * @param askPeers asks each of the other members for its {@link Monitor.Own}
+   */
+  UnheardSwitches(
+      Configuration configuration, Supplier<List<CompletableFuture<Optional<JsonNode>>>> askPeers) {
+    this.configuration = configuration;
+    this.askPeers = askPeers;
+  }
+
+  boolean includes(int switchKey) {
+    Hearing heard = partial;
+    return heard != null && mayTell() && !heard.includes(switchKey);
+  }
+
+  /** Whether one of them has a port that is up. */
+  boolean any() {
+    return any && mayTell();
+  }
+
+  /** An older member neither says what it hears, nor takes {@code up_stale} back in a write. */
+  private boolean mayTell() {
+    return configuration.levels().current() >= FeatureLevel.MENDED;
+  }
+
+  /** Whether this member itself hears of every port that is up. */
+  boolean hearsAll() {
+    return hearsAll;
+  }
+
+  void review(Installs installs, Executor worker) {
+    if (!reviewing.getAndSet(true)) {
+      var heard = new CompletableFuture<Hearing>();
+      installs.hearing(heard::complete);
+      var _ =
+          heard.thenComposeAsync(this::weigh, worker).whenComplete((_, _) -> reviewing.set(false));
+    }
+  }
+
+  private CompletableFuture<Void> weigh(Hearing heard) {
+    boolean ready = configuration.ready();
+    boolean lacksSome =
+        !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);
+    hearsAll = ready && !lacksSome;
+    return (hearsAll ? completedFuture(true) : aPeerHearsAll())
+        .thenAccept(
+            kept -> {
+              partial = kept ? null : heard;
+              any = !kept && lacksSome;
+            });
+  }
+
+  /** The first yes decides, so a dead member delays nothing. */
+  private CompletableFuture<Boolean> aPeerHearsAll() {
+    var yes = new CompletableFuture<Boolean>();
+    CompletableFuture<?>[] answers =
+        askPeers.get().stream()
+            .map(
+                asked ->
+                    asked.thenAccept(
+                        own ->
+                            own.filter(UnheardSwitches::hearsAll)
+                                .ifPresent(_ -> yes.complete(true))))
+            .toArray(CompletableFuture[]::new);
+    var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> yes.complete(false));
+    return yes;
+  }
+
+  private static boolean hearsAll(JsonNode own) {
+    return own.path("ready").asBoolean(false) && own.path("hears_ports").asBoolean(false);
+  }
+}
