@@ -12,6 +12,8 @@
  * MOST lets most disks be lost. Entries may then be lost too, but only where a new era begins.
  * GROWN starts after a growth from three to five, which the third member has missed.
  * OLD_FILES adds that no cluster file names the new members. The third then knows of the fourth.
+ * GROWING starts after a growth from three to four, which the third member has missed, and no
+ * cluster file has. Any two disks may be lost.
  * ZOMBIE lets one lost disk be that of a process which only hangs, and later votes and acknowledges.
  * Each WITHOUT_... removes one safeguard.
  */
@@ -171,6 +173,9 @@ inline hear(m) {
 #ifdef WITHOUT_FILE
   named = VOTERS(best)
 #else
+#if defined(GROWING) && !defined(WITHOUT_NEWCOMERS)
+  named = named | (m == 2 && !HAS(faulty, 2) -> BIT(3) : 0);
+#endif
   named = named | listed | VOTERS(at)
 #endif
 }
@@ -241,7 +246,7 @@ inline judge(m) {
 
 inline mayLose(m) {
   allowed = true;
-#ifndef MOST
+#if !defined(MOST) && !defined(GROWING)
   for (k : committed .. last) {
     allowed = allowed && MINORITY(faulty | BIT(m), current[k]) && MINORITY(faulty | BIT(m), former[k])
   }
@@ -382,6 +387,9 @@ inline found() {
 #ifdef GROWN
   append(1, 1, 15, 7); append(2, 1, 15, 0); append(3, 1, 31, 15); append(4, 1, 31, 0);
   listed = 31; disk[0] = 5; disk[1] = 5; disk[3] = 5; disk[4] = 5;
+#endif
+#ifdef GROWING
+  append(1, 1, 15, 7); append(2, 1, 15, 0); disk[0] = 3; disk[1] = 3; disk[3] = 3;
 #endif
 #ifdef OLD_FILES
   listed = FOUNDERS;

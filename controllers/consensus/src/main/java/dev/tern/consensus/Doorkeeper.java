@@ -186,6 +186,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
           Wire.writeList(out, report.voters().former(), Wire::writeString);
           Wire.writeList(out, report.listed(), Wire::writeString);
           out.writeBoolean(report.forgetful());
+          Wire.writeList(out, report.newcomers(), Wire::writeString);
         });
   }
 
@@ -213,7 +214,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     var voters = new Voters(names(in), names(in));
     List<String> listed = names(in);
     boolean forgetful = in.isReadable() ? in.readBoolean() : log.equals(LogEnd.EMPTY);
-    return new Report(cluster, term, log, standing, voters, listed, forgetful);
+    return new Report(cluster, term, log, standing, voters, listed, names(in), forgetful);
   }
 
   private static List<String> names(ByteBuf in) {
@@ -240,7 +241,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       standing = Standing.LEADER;
     }
     return new Report(
-        disk.cluster(), disk.term(), log, standing, voters(), listed, folder.forgetful());
+        disk.cluster(), disk.term(), log, standing, voters(), listed, folder.growth().newcomers(), folder.forgetful());
   }
 
   @Override

@@ -44,10 +44,14 @@ final class Membership {
 
   private static final long HAND_OVER_REST_NANOS = 1_000_000_000;
 
+  /** A growth for which nobody has asked for so long was given up. */
+  private static final long GIVEN_UP_NANOS = 1_000_000_000;
+
   private final Loop loop;
   private final String self;
   private final NodeImpl node;
   private final Peers peers;
+  private final Newcomers newcomers;
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
   private final Moves moves = new Moves();
@@ -61,21 +65,25 @@ final class Membership {
   private Set<String> latest = Set.of();
 
   private long askedAtTick;
+  private long lastStepNanos;
+  private int stepsUnderWay;
 
   Membership(
       Loop loop,
       String self,
       NodeImpl node,
       Peers peers,
+      Newcomers newcomers,
       Supplier<@Nullable Leader> leader,
       Consumer<String> handOver) {
     this.loop = loop;
     this.self = self;
     this.node = node;
     this.peers = peers;
+    this.newcomers = newcomers;
     this.leader = leader;
     this.handOver = handOver;
-    nextHandOverNanos = awakeNanos = loop.nanoTime();
+    nextHandOverNanos = awakeNanos = lastStepNanos = loop.nanoTime();
   }
 
   void change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
@@ -88,8 +96,19 @@ final class Membership {
     new Change(wanted, beforeEachStep, done).ask();
   }
 
-  /** Takes the voters as this member's log has them, at least once in each tick. */
-  void noteVoters(Collection<String> voters) {
+  /** Takes the voters as this member's log has them. */
+  void tick(List<String> voters) {
+    noteVoters(voters);
+    if (newcomers.awaitedInThisTerm()
+ && stepsUnderWay == 0
+        && loop.nanoTime() - lastStepNanos > GIVEN_UP_NANOS
+        && node.isLeader(false)) {
+      // Only a later term shows the members that the newcomer never got its vote.
+      handOverToOneOf(voters.stream().filter(name -> !name.equals(self) && running(name)).toList());
+    }
+  }
+
+  private void noteVoters(Collection<String> voters) {
     moves.note(voters, node::getLastLogIndex);
     pauses();
   }
@@ -181,6 +200,7 @@ final class Membership {
       done.run(new Status(RaftError.EPERM, "there is no leader"));
       return;
     }
+    lastStepNanos = loop.nanoTime();
     Set<String> wanted = Set.copyOf(request.getNewPeersList());
     if (!wanted.equals(latest)) {
       latest = wanted;
@@ -198,6 +218,7 @@ final class Membership {
     for (String name : added) {
       if (!running(name)) {
         if (!wanted.contains(self)) {
+          // A newcomer's cluster file lacks the member that it replaces, so those two have no link.
           handOverToOneOf(staying.stream().filter(this::running).toList());
         }
         done.run(invalid(name + " is not running, or cannot reach the leader " + self));
@@ -208,7 +229,7 @@ final class Membership {
       done.run(invalid("a majority of the new members must be running"));
       return;
     }
-    Status growth = wanted.size() > next.size() ? mayGrow(staying, next, wanted) : Status.OK();
+    Status growth = wanted.size() > next.size() ? mayGrow(added.getFirst(), staying, next, wanted) : Status.OK();
     if (!growth.isOk()) {
       done.run(growth);
       return;
@@ -224,9 +245,15 @@ final class Membership {
     } else {
       next.add(added.getFirst());
     }
+    stepsUnderWay++;
     node.changePeers(
         PeerNames.configuration(next),
         status -> {
+          loop.execute(
+              () -> {
+                stepsUnderWay--;
+                lastStepNanos = loop.nanoTime();
+              });
           if (status.isOk() && !finished) {
             LOG.info("the input controllers are now {}", next);
             done.run(new Status(RaftError.EAGAIN, "more steps are left"));
@@ -236,7 +263,6 @@ final class Membership {
         });
   }
 
-  /** A newcomer's cluster file lacks the member that it replaces, so those two have no link. */
   private void handOverToOneOf(List<String> heirs) {
     if (!heirs.isEmpty() && loop.nanoTime() - nextHandOverNanos >= 0) {
       nextHandOverNanos = loop.nanoTime() + HAND_OVER_REST_NANOS;
@@ -249,7 +275,7 @@ final class Membership {
    * lost two disks, and they would go on without the new members. So no disk may miss it, unless
    * the cluster files say it too.
    */
-  private Status mayGrow(List<String> staying, Set<String> members, Set<String> wanted) {
+  private Status mayGrow(String newcomer, List<String> staying, Set<String> members, Set<String> wanted) {
     if (staying.stream().filter(this::running).allMatch(name -> peers.hasOnFile(name, wanted))) {
       return Status.OK();
     }
@@ -261,7 +287,9 @@ final class Membership {
         return new Status(RaftError.EAGAIN, "%s has yet to catch up", name);
       }
     }
-    return Status.OK();
+    return members.size() == 1 || newcomers.savedByAll(newcomer, members)
+        ? Status.OK()
+        : new Status(RaftError.EAGAIN, "a member has yet to learn of %s", newcomer);
   }
 
   private boolean running(String name) {

@@ -74,6 +74,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final Peers peers;
   private final Proposer<R> proposer;
   private final ReadBarriers barriers;
+  private final Newcomers newcomers;
   private final Membership membership;
   private final Doorkeeper doorkeeper;
   private final RaftCalls calls;
@@ -128,7 +129,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
           new Proposer<>(
               loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
       barriers = new ReadBarriers(loop, node, applyThread, this::historyStarted);
-      membership = new Membership(loop, self, node, peers, () -> leader, this::handOver);
+      newcomers = new Newcomers(node, folder, peers);
+      membership = new Membership(loop, self, node, peers, newcomers, () -> leader, this::handOver);
       if (!RaftNodes.start(
           node,
           settings.electionTimeoutMillis(),
@@ -187,8 +189,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       return;
     }
     List<String> members = doorkeeper.members();
+    newcomers.tick(leader, applier.applied().term());
     peers.noteVoters(members, availability.joined());
-    membership.noteVoters(members);
+    membership.tick(members);
     roundTrips.tick(members, peers.congested());
     int timeoutMillis =
         Math.max(

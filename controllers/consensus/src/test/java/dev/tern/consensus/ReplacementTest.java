@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.net.Doubt;
-import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Growth;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -257,35 +259,85 @@ class ReplacementTest {
     KnownBugs.demand(() -> assertThat(heard).isFalse());
   }
 
-  /** The step is taken as if c had failed just after the leader checked on it. */
+  /** One member's disk is put back to the moment at which the leader took the step. */
   @Test
-  @KnownBug("member-misses-growth-to-four")
   void aMemberThatFailsAsTheClusterGrowsDoesNotForgetTheNewOne() throws IOException {
-    members.stop("c");
+    String leader = members.leader();
+    String wiped = members.followers().getFirst();
+    String failed = members.followers().getLast();
+    var oldFile = members.cluster;
+    members.describe("a", "b", "c", "d");
+    var newFile = members.cluster;
+    members.start("d");
+    members.read(failed);
+    Path copy = root.resolve("copy");
+    NodeImpl node = members.part(leader, "node", NodeImpl.class);
+    Runnable beforeEachStep =
+        () -> {
+          if (node.getCurrentConf().size() == 3) {
+            copyFolder(members.data(failed), copy);
+          }
+        };
+    members.log(leader).changeMembers(Set.of("a", "b", "c", "d"), beforeEachStep).join();
+    members.stop(failed);
+    members.save(leader, "saved by four");
+    members.losePower();
+    for (String name : List.of(leader, wiped, failed)) {
+      members.wipe(name);
+    }
+    Files.move(copy, members.data(failed));
+
+    members.cluster = oldFile;
+    members.start("a", "b", "c");
+    members.awaitWaiting(wiped, "until it hears from d");
+    members.cluster = newFile;
+    members.start("d");
+    assertThat(members.read(failed)).containsExactly("before", "saved by four");
+  }
+
+  /** Starts again if a file is replaced meanwhile. */
+  private void copyFolder(Path from, Path to) {
+    members.await(
+        "a copy of " + from,
+        () -> {
+          try {
+            PathUtils.cleanDirectory(Files.createDirectories(to));
+            PathUtils.copyDirectory(from, to);
+            return true;
+          } catch (IOException _) {
+            return false;
+          }
+        });
+  }
+
+  /** The newcomer is dropped from the cluster files, and never comes back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nobodyWaitsForANewcomerThatWasGivenUpOrRemoved(boolean joined) throws IOException {
+    String leader = members.leader();
     var oldFile = members.cluster;
     members.describe("a", "b", "c", "d");
     members.start("d");
-    members.read("a");
-    members.await(
-        "d to be added",
+    Path saved = members.data(leader).resolve("growth");
+    Runnable beforeEachStep =
         () -> {
-          var added = new CompletableFuture<Boolean>();
-          members
-              .part(members.leader(), "node", NodeImpl.class)
-              .changePeers(
-                  PeerNames.configuration(List.of("a", "b", "c", "d")),
-                  status -> added.complete(status.isOk()));
-          return added.join();
-        });
-    members.save("a", "saved by four");
+          if (!joined && Files.exists(saved)) {
+            throw new IllegalStateException("the caller has left");
+          }
+        };
+    var change = members.log(leader).changeMembers(Set.of("a", "b", "c", "d"), beforeEachStep);
+    assertThat(change.handle((_, failure) -> failure == null).join()).isEqualTo(joined);
+    for (String name : List.of("a", "b", "c")) {
+      members.await(name + " to save the name", () -> Files.exists(members.data(name).resolve("growth")));
+      DataFolder folder = members.part(name, "folder", DataFolder.class);
+      members.await(name + " to see the outcome", () -> folder.growth().equals(Growth.NONE));
+    }
+    members.log(leader).changeMembers(Set.of("a", "b", "c")).join();
+    List.of("a", "b", "c").forEach(members::read);
     members.losePower();
-    members.wipe("a");
-    members.wipe("b");
     members.cluster = oldFile;
     members.start("a", "b", "c");
-    List<String> kept = members.read("c");
-    assertThat(members.log("c").era()).isPositive();
-    KnownBugs.demand(() -> assertThat(kept).contains("saved by four"));
+    assertThat(members.read("c")).containsExactly("before");
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tern.consensus.net.Doubt;
+import dev.tern.consensus.net.Growth;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +33,7 @@ record Recovery(
     Vote vote,
     Map<String, Long> lives,
     Doubt doubt,
+    Growth growth,
     SnapshotMeta snapshot,
     @Nullable SnapshotFile state,
     LogScan log) {
@@ -53,7 +55,7 @@ record Recovery(
     } catch (DamagedException e) {
       Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
       for (String part :
-          List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE, DoubtFile.FILE)) {
+          List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE, DoubtFile.FILE, GrowthFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
           Durable.rename(folder.resolve(part), aside.resolve(part));
         }
@@ -131,7 +133,7 @@ record Recovery(
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }
-    return new Recovery(vote, LivesFile.read(folder), DoubtFile.read(folder), snapshot, state, log);
+    return new Recovery(vote, LivesFile.read(folder), DoubtFile.read(folder), GrowthFile.read(folder), snapshot, state, log);
   }
 
   private static @Nullable Path newestSnapshot(Path snapshots) throws IOException {

@@ -20,6 +20,7 @@ enum Seal {
   VOTE("TVOT", "vote file", 1),
   LIVES("TLIV", "list of lives", 1),
   DOUBT("TDBT", "doubt", 1),
+  GROWTH("TGRW", "list of newcomers", 1),
   NOTE("TNOT", "boot note", 1),
   SNAPSHOT("TSNP", "snapshot or backup", 2);
 

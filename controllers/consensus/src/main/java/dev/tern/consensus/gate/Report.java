@@ -8,6 +8,7 @@ import java.util.List;
  * @param cluster the cluster's id, or 0 if it does not know it
  * @param log on a leader, this includes entries that are not yet on its own disk
  * @param listed the input controllers in its cluster file
+ * @param newcomers those that may have become voters in entries that its log lacks
  * @param forgetful whether its disk was found empty, damaged or old, and has not made up for that
  */
 public record Report(
@@ -17,6 +18,7 @@ public record Report(
     Standing standing,
     Voters voters,
     List<String> listed,
+    List<String> newcomers,
     boolean forgetful) {
   /** How far the reporter can be believed. */
   public enum Standing {

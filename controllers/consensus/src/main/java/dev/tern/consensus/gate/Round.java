@@ -24,7 +24,8 @@ final class Round {
   /** Any disk may be old, so no one list of members is believed. */
   private Stream<String> named() {
     return reports.values().stream()
-        .flatMap(each -> Stream.concat(each.voters().all(), listed(each)))
+        .flatMap(each -> Stream.of(each.voters().all(), each.newcomers().stream(), listed(each)))
+        .flatMap(names -> names)
         .distinct()
         .sorted();
   }

@@ -87,6 +87,7 @@ public final class Peers {
   private Roster own;
   private @Nullable Lives lives;
   private volatile Doubt doubt = Doubt.NONE;
+  private Growth growth = Growth.NONE;
   private volatile List<Member> voters = List.of();
 
   /**
@@ -98,7 +99,7 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
-    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE);
+    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth);
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -161,7 +162,7 @@ public final class Peers {
 
   private Roster roster(List<String> voterNames) {
     List<String> onFile = listed.stream().map(Member::name).toList();
-    return new Roster(self, voterNames, onFile, lives().known(), doubt);
+    return new Roster(self, voterNames, onFile, lives().known(), doubt, growth);
   }
 
   Lives lives() {
@@ -206,6 +207,22 @@ public final class Peers {
     return saidBy(member).anyMatch(roster -> roster.listed().containsAll(names));
   }
 
+  /** Takes the growth that this member's disk has, to tell the others. */
+  public void expect(Growth saved) {
+    growth = saved;
+  }
+
+  public Growth growthAt(String member) {
+    return saidBy(member).map(Roster::growth).filter(Objects::nonNull).reduce(Growth.NONE, Growth::and);
+  }
+
+  /** Whether it has said that its disk has this growth, or is of a release that cannot save one. */
+  public boolean hasSaved(String member, Growth wanted) {
+    return saidBy(member)
+        .map(Roster::growth)
+        .anyMatch(saved -> saved == null || saved.and(wanted).equals(saved));
+  }
+
   private Stream<Roster> saidBy(String member) {
     return Stream.concat(Stream.of(own), rosters())
         .filter(roster -> roster.speaker().name().equals(member));
@@ -228,13 +245,13 @@ public final class Peers {
    */
   public boolean vouchedFor(String name) {
     boolean lost = ticksWithoutMajority > TIMEOUTS_BEFORE_STRANGERS * silentTicks;
-    return own.voters().contains(name)
+    return own.names(name)
         || (lists(name) && !departed.contains(name))
         || lost
         || rosters()
             .filter(roster -> !roster.speaker().name().equals(name))
             .filter(roster -> !departed.contains(roster.speaker().name()))
-            .anyMatch(roster -> roster.voters().contains(name));
+            .anyMatch(roster -> roster.names(name));
   }
 
   /** Whether a say that last had its ground at this tick still stands. */

@@ -6,25 +6,36 @@ import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one input controller says of itself and of the log. It ends a ping whenever it has changed,
  * where release 0.2.0 does not look. Releases up to 0.4.0 end it after the voters.
  *
  * @param listed the input controllers in its cluster file
+ * @param growth what its disk has of one; null from a release that saves none
  */
 public record Roster(
     Member speaker,
     List<String> voters,
     List<String> listed,
     Map<String, Long> lives,
-    Doubt doubt) {
+    Doubt doubt,
+    @Nullable Growth growth) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
     Wire.writeList(out, listed, Wire::writeString);
     writeLives(out, lives);
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
+    if (growth != null) {
+      growth.write(out);
+    }
+  }
+
+  /** Whether the speaker has it for a voter, or for one that may have become a voter. */
+  boolean names(String name) {
+    return voters.contains(name) || (growth != null && growth.newcomers().contains(name));
   }
 
   static Roster read(ByteBuf in) {
@@ -36,8 +47,9 @@ public record Roster(
             voters,
             Wire.readList(in, Wire::readString),
             readLives(in),
-            new Doubt(in.readLong(), Wire.readString(in)))
-        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE);
+            new Doubt(in.readLong(), Wire.readString(in)),
+ in.isReadable() ? Growth.read(in) : null)
+        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null);
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {

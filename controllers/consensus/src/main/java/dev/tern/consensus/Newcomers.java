@@ -1,0 +1,85 @@
+package dev.tern.consensus;
+
+import com.alipay.sofa.jraft.core.NodeImpl;
+import dev.tern.consensus.disk.DataFolder;
+import dev.tern.consensus.jraft.Internals;
+import dev.tern.consensus.net.Growth;
+import dev.tern.consensus.net.PeerNames;
+import dev.tern.consensus.net.Peers;
+import dev.tern.node.Fatal;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has every member's disk name a machine before that gets a vote, since any member may miss the
+ * entry that gives it one. A recovery then hears that machine too. The name stays until the log on
+ * that disk shows the outcome: the machine is a voter, or a later term has begun without it. Used
+ * on the loop.
+ */
+final class Newcomers {
+  private final NodeImpl node;
+  private final DataFolder folder;
+  private final Peers peers;
+
+  /** What will be left open once the disk has the log up to an index. */
+  private Growth left;
+
+  private long leftFromIndex;
+
+  Newcomers(NodeImpl node, DataFolder folder, Peers peers) {
+    this.node = node;
+    this.folder = folder;
+    this.peers = peers;
+    left = folder.growth();
+  }
+
+  /** On the leader: asks all members to save the name, and says whether they have. */
+  boolean savedByAll(String newcomer, Collection<String> members) {
+    var growth = new Growth(folder.promises().term(), List.of(newcomer));
+    add(growth);
+    return members.stream().allMatch(member -> peers.hasSaved(member, growth));
+  }
+
+  boolean awaitedInThisTerm() {
+    return !left.equals(Growth.NONE) && left.term() == folder.promises().term();
+  }
+
+  void tick(@Nullable Leader leader, long appliedTerm) {
+    if (leader != null) {
+      add(stillOpen(peers.growthAt(leader.name()), appliedTerm));
+    }
+    Growth open = stillOpen(left, appliedTerm);
+    if (!open.equals(left)) {
+      left = open;
+      leftFromIndex = node.getLastLogIndex();
+    }
+    if (folder.promises().log().index() >= leftFromIndex) {
+      save(left);
+    }
+  }
+
+  /** The entry that ends a change of members is written only once the change is committed. */
+  private Growth stillOpen(Growth growth, long appliedTerm) {
+    if (appliedTerm > growth.term()) {
+      return Growth.NONE;
+    }
+    List<String> voters = PeerNames.names(node.getCurrentConf());
+    return Internals.formerMembers(node).isEmpty() ? growth.without(voters) : growth;
+  }
+
+  private void add(Growth growth) {
+    left = left.and(growth);
+    save(folder.growth().and(growth));
+  }
+
+  private void save(Growth growth) {
+    try {
+      folder.saveGrowth(growth);
+    } catch (IOException e) {
+      Fatal.stop(e);
+    }
+    peers.expect(folder.growth());
+  }
+}

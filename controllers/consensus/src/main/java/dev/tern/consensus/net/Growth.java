@@ -1,0 +1,34 @@
+package dev.tern.consensus.net;
+
+import dev.tern.node.Wire;
+import io.netty.buffer.ByteBuf;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Machines that the leader of a term, or of an earlier one, may have made voters. */
+public record Growth(long term, List<String> newcomers) {
+  public static final Growth NONE = new Growth(0, List.of());
+
+  private static Growth of(long term, Stream<String> names) {
+    List<String> newcomers = names.distinct().sorted().toList();
+    return newcomers.isEmpty() ? NONE : new Growth(term, newcomers);
+  }
+
+  public Growth and(Growth other) {
+    return of(
+        Math.max(term, other.term), Stream.concat(newcomers.stream(), other.newcomers.stream()));
+  }
+
+  public Growth without(Collection<String> names) {
+    return of(term, newcomers.stream().filter(name -> !names.contains(name)));
+  }
+
+  public void write(ByteBuf out) {
+    Wire.writeList(out.writeLong(term), newcomers, Wire::writeString);
+  }
+
+  public static Growth read(ByteBuf in) {
+    return new Growth(in.readLong(), Wire.readList(in, Wire::readString));
+  }
+}
