@@ -52,6 +52,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   private final List<String> listed;
   private volatile List<String> lastMembers = List.of();
   private final boolean hadLog;
+  private final long startedMillis = System.currentTimeMillis();
   private long openedNanos;
   private long era;
   private long eraIsNewUntilNanos = System.nanoTime();
@@ -253,6 +254,11 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
   public long lifeAbove(long life) {
     long time = Math.max(System.currentTimeMillis(), (life >>> RANDOM_BITS) + 1);
     return (time << RANDOM_BITS) + UniqueIds.next() % (1 << RANDOM_BITS);
+  }
+
+  @Override
+  public boolean beganEarlier(long life) {
+    return life >>> RANDOM_BITS < startedMillis;
   }
 
   @Override

@@ -105,39 +105,58 @@ class ReplacementTest {
     assertThat(members.read("b")).containsExactly("before", "after");
   }
 
-  @Test
-  @KnownBug(value = "second-process-gets-in-by-a-restarted-peer", sometimes = true)
-  void aSecondProcessDoesNotGetInByAPeerThatRestarts() {
+  /** The peer meets the second process first, since the one that serves is held up meanwhile. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes(boolean restarts) {
+    var woken = new CompletableFuture<Void>();
+    Loop first = members.part("b", "loop", Loop.class);
     members.stop("c");
     Members.Running serving = members.disown("b");
     try {
-      members.start("b", "c");
+      members.start("b");
+      Loop peer = members.part("a", "loop", Loop.class);
+      if (restarts) {
+        members.stop("a");
+        first.execute(woken::join);
+        members.start("a");
+      } else {
+        peer.execute(() -> Pause.sleep(Duration.ofSeconds(6)));
+        Pause.sleep(Duration.ofMillis(5800));
+        first.execute(woken::join);
+        CompletableFuture.runAsync(() -> {}, peer).join();
+      }
+      Pause.sleep(Duration.ofMillis(300));
+      woken.complete(null);
+      members.await(
+          "the first process to serve, or to drop out",
+          () -> members.log("a").ready() || droppedOut(serving.log()));
+      assertThat(droppedOut(serving.log())).isFalse();
       members.save("a", "after");
-      assertThat(members.read("c")).startsWith("before");
-      String waitingFor = String.valueOf(serving.log().status().waitingFor());
-      KnownBugs.demand(() -> assertThat(waitingFor).doesNotContain("another process"));
     } finally {
+      woken.complete(null);
       serving.log().close();
       serving.host().close();
     }
   }
 
+  private static boolean droppedOut(ReplicatedLog<?> log) {
+    return String.valueOf(log.status().waitingFor()).contains("another process");
+  }
+
   /** As when an older release has filled an empty folder, and is then upgraded again. */
   @Test
-  @KnownBug("upgrade-is-taken-for-a-second-process")
-  void aWholeFolderWithoutLivesCarriesOn() throws IOException {
-    members.stop("b");
+  void aWholeFolderWithoutLivesCarriesOnOnceItHasProof() throws IOException {
+    members.stop("b", "c");
     Files.delete(members.data("b").resolve("lives"));
     members.start("b");
     ReplicatedLog<Integer> log = members.log("b");
     members.await(
         "b to be judged",
-        () -> log.ready() || String.valueOf(log.status().waitingFor()).contains("another process"));
-    boolean carriedOn = log.ready();
-    members.stop("b");
-    members.start("b");
+        () -> droppedOut(log) || String.valueOf(log.status().waitingFor()).contains("from c"));
+    assertThat(droppedOut(log)).isFalse();
+    members.start("c");
     assertThat(members.read("b")).containsExactly("before");
-    KnownBugs.demand(() -> assertThat(carriedOn).isTrue());
   }
 
   @Test

@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One process's restart gate, used from one thread. It only moves forward:
+ * One process's restart gate, used from one thread. But for {@link #shut}, it only moves forward:
  *
  * <pre>
  * SHUT --a report completes a proof--&gt; CATCHING_UP --own log reaches the floor--&gt; OPEN
@@ -187,6 +187,13 @@ public final class Gate {
   private void spendVote(long term) {
     spentTerm = term;
     effects.spendVote(term);
+  }
+
+  /** Goes back to where a reboot would leave it. A new term ends whatever role the member has. */
+  void shut() {
+    state = State.SHUT;
+    confirmed = false;
+    spendVote(effects.report().term() + 1);
   }
 
   /** Forgets every answer so far. */

@@ -19,6 +19,9 @@ public final class Lives {
     /** A life above this one, which no other process draws. */
     long lifeAbove(long life);
 
+    /** Whether the life began before this process did. Either answer is safe. */
+    boolean beganEarlier(long life);
+
     /** The note must not vouch for the disk until the gate has opened again. */
     void doubtNote();
 
@@ -28,6 +31,7 @@ public final class Lives {
   private final String self;
   private final Gate gate;
   private final Effects effects;
+  private final long lifeOfFolder;
   private Map<String, Long> known;
   private volatile boolean superseded;
 
@@ -37,6 +41,7 @@ public final class Lives {
     this.gate = gate;
     this.effects = effects;
     known = Map.copyOf(saved);
+    lifeOfFolder = of(self);
     if (gate.state() == Gate.State.SHUT) {
       beginAbove(of(self));
     }
@@ -49,6 +54,11 @@ public final class Lives {
 
   public long of(String name) {
     return known.getOrDefault(name, 0L);
+  }
+
+  /** The life whose place this process means to take; its own, once it has proof. */
+  public long succeeds() {
+    return gate.state() == Gate.State.SHUT ? lifeOfFolder : of(self);
   }
 
   /** Whether a later process has this one's name. It must then take no part. For any thread. */
@@ -70,7 +80,13 @@ public final class Lives {
           }
           if (!name.equals(self)) {
             save(name, life);
-          } else if (gate.state() == Gate.State.SHUT) {
+            return;
+          }
+          if (of(self) == 0 && effects.beganEarlier(life)) {
+            // A release without lives has filled this folder, maybe since that life ended.
+            gate.shut();
+          }
+          if (gate.state() == Gate.State.SHUT) {
             beginAbove(life);
             gate.askAnew();
           } else {

@@ -219,6 +219,7 @@ public final class PeerLink implements LinkHandler {
           Wire.writeString(out.writeByte(VERSION), peers.self.name());
           out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong()).writeBoolean(true);
           Roster.writeLives(out, toldLives);
+          out.writeLong(peers.lives().succeeds());
         });
   }
 
@@ -332,7 +333,10 @@ public final class PeerLink implements LinkHandler {
     if (in.isReadable() && !name.equals(peers.self.name())) {
       Map<String, Long> theirs = Roster.readLives(in);
       life = theirs.getOrDefault(name, 0L);
-      if (life > peers.lives().of(name) && peers.nameIsInUse(this)) {
+      long succeeds = in.isReadable() ? in.readLong() : life;
+      long known = peers.lives().of(name);
+      boolean otherFolder = succeeds != known && succeeds != life;
+      if (life > known && peers.nameIsInUse(this, otherFolder)) {
         close("another process has the name");
         return;
       }

@@ -11,6 +11,7 @@ import dev.tern.node.Member.Service;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -62,6 +63,7 @@ public final class Peers {
   private static final int TIMEOUTS_OF_A_LAST_SAY = 20;
 
   private static final int TIMEOUTS_BEFORE_A_TAKEOVER = 10;
+  private static final int TIMEOUTS_OF_A_CLAIM = 1000;
 
   final Loop loop;
   final Member self;
@@ -83,6 +85,10 @@ public final class Peers {
 
   private final Set<String> everVoters = new TreeSet<>();
   private final Set<String> turnedAway = new TreeSet<>();
+
+  /** By process: the tick from which it has asked for a name that no other was heard to use. */
+  private final Map<Long, Long> claims = new HashMap<>();
+
   private List<Member> listed = List.of();
   private Roster own;
   private @Nullable Lives lives;
@@ -128,6 +134,7 @@ public final class Peers {
   public void tick(long silentTicks) {
     this.silentTicks = silentTicks;
     ticks++;
+    claims.values().removeIf(since -> ticks - since > TIMEOUTS_OF_A_CLAIM * silentTicks);
     for (PeerLink link : List.copyOf(open)) {
       link.expireCalls(loop.nanoTime());
     }
@@ -337,8 +344,11 @@ public final class Peers {
   /**
    * Whether another process of this link's name is still answering. Then a later life must wait, or
    * a replaced machine that boots again would put out a voter before it could take its place.
+   *
+   * @param otherFolder whether the process has another folder than the name's last holder, which
+   *     may then still run. It gets time to link, since this member may just have started or woken
    */
-  boolean nameIsInUse(PeerLink link) {
+  boolean nameIsInUse(PeerLink link, boolean otherFolder) {
     boolean inUse =
         open.stream()
             .filter(other -> other.name().equals(link.name()) && other.process != link.process)
@@ -350,7 +360,11 @@ public final class Peers {
       waitingProcess = link.process;
       LOG.warn("ignoring a second process as {} for as long as the first answers", link.name());
     }
-    return inUse;
+    if (inUse || !claims.containsKey(link.process)) {
+      claims.put(link.process, ticks);
+    }
+    long waited = ticks - claims.getOrDefault(link.process, ticks);
+    return inUse || (otherFolder && waited <= TIMEOUTS_BEFORE_A_TAKEOVER * silentTicks);
   }
 
   /** Logs of two clusters can agree in term and index, and must never be mixed. */

@@ -77,6 +77,24 @@ final class Adversary {
     return this;
   }
 
+  /** Adds folders that have no life of their own, as if an older release had filled them. */
+  Adversary withUpgrades() {
+    weigh(2, 12, () -> upgrade(anyName()));
+    return this;
+  }
+
+  private void upgrade(String name) {
+    if (world.open(name) && !world.member(name).superseded()) {
+      recovered();
+      var lives = new HashMap<>(world.member(name).lives.known());
+      lives.remove(name);
+      world.disks.get(name).failAfter(-1);
+      world.disks.get(name).saveLives(lives);
+      world.stop(name);
+      world.start(name);
+    }
+  }
+
   void play() {
     for (int step = 0; step < STEPS; step++) {
       any(actions).run();

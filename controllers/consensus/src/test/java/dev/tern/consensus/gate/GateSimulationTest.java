@@ -119,6 +119,11 @@ class GateSimulationTest {
   }
 
   @Test
+  void aGateThatShutsAgainLosesNothing() {
+    Seeds.play(400, seed -> zombies(seed, true).withUpgrades().play());
+  }
+
+  @Test
   void withoutLivesItDoes() {
     assertThat(LongStream.range(0, SEEDS).anyMatch(seed -> breaks(zombies(seed, false)))).isTrue();
   }

@@ -1,5 +1,6 @@
 package dev.tern.consensus.gate;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,9 @@ final class GateWorld implements AutoCloseable {
 
   /** The names that lead to their zombies just now. */
   final Set<String> haunted = new HashSet<>();
+
+  /** Every life so far, in order. */
+  final List<Long> drawn = new ArrayList<>();
 
   private final Function<String, Disk> newDisk;
 

@@ -33,6 +33,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   private final Set<String> votes = new TreeSet<>();
   private final Map<String, Integer> acknowledged = new HashMap<>();
   private final Map<String, Report> reports = new TreeMap<>();
+  private final int drawnAtStart;
   private List<Entry> log;
 
   /** Stands in for the log's voters, after this member was recalled. */
@@ -47,6 +48,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     this.name = name;
     this.disk = disk;
     this.listed = listed;
+    drawnAtStart = world.drawn.size();
     log = disk.open();
     committed = disk.snapshotLength();
     Note note =
@@ -119,7 +121,14 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
   /** With no help from a clock. */
   @Override
   public long lifeAbove(long life) {
-    return (((life >> 20) + 1) << 20) + world.random.nextInt(1 << 20);
+    long next = (((life >> 20) + 1) << 20) + world.random.nextInt(1 << 20);
+    world.drawn.add(next);
+    return next;
+  }
+
+  @Override
+  public boolean beganEarlier(long life) {
+    return world.drawn.subList(0, drawnAtStart).contains(life);
   }
 
   @Override
