@@ -121,8 +121,8 @@ class ReplacementTest {
         first.execute(woken::join);
         members.start("a");
       } else {
-        peer.execute(() -> Pause.sleep(Duration.ofSeconds(6)));
-        Pause.sleep(Duration.ofMillis(5800));
+        peer.execute(() -> Pause.sleep(Duration.ofSeconds(4)));
+        Pause.sleep(Duration.ofMillis(3900));
         first.execute(woken::join);
         CompletableFuture.runAsync(() -> {}, peer).join();
       }

@@ -103,6 +103,8 @@ public final class InputController implements AutoCloseable {
               this::fetchCommitPoint);
       installs.doubtWhile(() -> !startedLog.isDone() || startedLog.join().inDoubt());
       installs.historyBeganAt(machine::historyBegan);
+      var marks = new PendingMarks(data.resolve("marks"), installs::mark, Thread::startVirtualThread);
+      installs.recallMarksFrom(stamp -> marks.mark(stamp.cluster(), stamp.group()));
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       admission =
           new Admission(
@@ -183,7 +185,10 @@ public final class InputController implements AutoCloseable {
             loop.every(Deadlines.TICK, () -> standstills.tick(System.nanoTime()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
-                () -> mark.raise(state.cluster(), installs.installedOnAll()));
+                () -> {
+                  mark.raise(state.cluster(), installs.installedOnAll());
+                  marks.keep(state.cluster(), installs.installedOnAll(), installs.lastApplied());
+                });
             loop.every(TimeUnit.MILLISECONDS.toNanos(20), ports::review);
             loop.every(
                 UnheardSwitches.PERIOD_NANOS,

@@ -13,6 +13,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ final class Divergences {
   private Map<String, Suspicion> shownSinceReview = new HashMap<>();
   private Consumer<Divergence> listener = _ -> {};
   private volatile BooleanSupplier inDoubt = () -> false;
+  private volatile ToIntFunction<Stamp> olderMarks = _ -> Chains.NO_MARK;
   private int ticks;
   private volatile boolean judgedOnce;
   private volatile boolean suspects;
@@ -58,6 +60,10 @@ final class Divergences {
 
   void doubtWhile(BooleanSupplier condition) {
     inDoubt = condition;
+  }
+
+  void recallMarksFrom(ToIntFunction<Stamp> source) {
+    olderMarks = source;
   }
 
   long highestHeard() {
@@ -78,6 +84,7 @@ final class Divergences {
       return null;
     }
     int mark = chains.mark(stamp.group());
+    mark = mark == Chains.NO_MARK ? olderMarks.applyAsInt(stamp) : mark;
     if (stamp.group() < historyBegan.getAsLong() || mark == stamp.mark()) {
       return Verdict.SOUND;
     } else if (mark == Chains.NO_MARK && !refuted.contains(stamp)) {

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ public final class Installs {
   private int ticksHeldByAbsent;
   private volatile long installedThrough;
   private volatile long installedOnAll;
+  private volatile long lastApplied;
   private volatile List<Endpoint> voters = List.of();
 
   /**
@@ -100,6 +102,22 @@ public final class Installs {
   /** Call for each group that the log applies, in order. */
   public void applied(long group, long chain) {
     tiers.chains.add(group, chain);
+    lastApplied = group;
+  }
+
+  /** The last group that was given to {@link #applied}. Any thread may ask. */
+  public long lastApplied() {
+    return lastApplied;
+  }
+
+  /** The {@linkplain Chains#mark mark} of one of the latest groups. Any thread may ask. */
+  public int mark(long group) {
+    return tiers.chains.mark(group);
+  }
+
+  /** Gives the log's own mark at a stamp's group, where {@link #mark} does not know it. */
+  public void recallMarksFrom(ToIntFunction<Stamp> source) {
+    divergences.recallMarksFrom(source);
   }
 
   /** Call for each change of those groups that changed nothing, before anybody waits for it. */

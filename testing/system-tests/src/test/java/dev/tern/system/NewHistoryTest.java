@@ -17,6 +17,8 @@ import dev.tern.node.Json;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Member;
+import dev.tern.node.Pause;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -235,13 +239,17 @@ class NewHistoryTest {
 
   /** Saves the late port, stops these nodes, and puts disks from before it in place. */
   private Told goBackBeforeLatePort(List<Node> stopped) throws IOException {
+    return goBackBefore(this::saveLatePort, stopped);
+  }
+
+  private <T> T goBackBefore(Supplier<T> change, List<Node> stopped) throws IOException {
     List<Node> inputs = cluster.local().nodes(Role.INPUT);
     cluster.chaos().inflict(Fault.KILL, inputs);
     for (Node node : inputs) {
       PathUtils.copyDirectory(Path.of(node.data()), Path.of(node.data() + ".copy"));
     }
     cluster.chaos().mend(inputs);
-    Told lost = saveLatePort();
+    T lost = change.get();
     cluster.chaos().inflict(Fault.KILL, current(stopped));
     for (Node node : inputs) {
       Folders.delete(Path.of(node.data()));
@@ -271,9 +279,12 @@ class NewHistoryTest {
   /**
    * No number is ahead of the log any more. The input controllers have also restarted since their
    * reboot, so they take no lone witness's word.
+   *
+   * @param forgotten whether they then start again, from snapshots of later groups
    */
-  @Test
-  void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain(boolean forgotten) throws IOException {
     Told lost = goBackBeforeLatePort(cluster.local().controllers());
     Set<String> lostTable = table();
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));
@@ -285,12 +296,51 @@ class NewHistoryTest {
       Answer saved = client.send("POST", "/v1/changes", body, "other-" + i);
       group = saved.orThrow().json().path("group").asLong();
     }
+    if (forgotten) {
+      saveUntilAllHaveSnapshots();
+      cluster.chaos().restart(cluster.local().nodes(Role.INPUT));
+    }
     cluster.chaos().mend(cluster.local().controllers());
 
     awaitProblem("holds another group");
     assertThat(table()).isEqualTo(lostTable);
     cluster.cli("members", "trust-disk", "input-0", "--force").ok();
     assertNothingCarriesOver(lost);
+  }
+
+  private void saveUntilAllHaveSnapshots() {
+    List<String> before = snapshots();
+    for (int round = 0; snapshots().stream().anyMatch(before::contains); round++) {
+      String put = "{'op':'put','kind':'network','tenant':'shop','name':'n%d','description':'%s'}";
+      String text = "x".repeat(200) + round;
+      var ops = IntStream.range(0, 1000).mapToObj(i -> put.formatted(i, text)).toList();
+      String body = ("{'ops':" + ops + "}").replace('\'', '"');
+      client.send("POST", "/v1/changes", body, "filler-" + round).orThrow();
+      Pause.sleep(Duration.ofMillis(250));
+    }
+  }
+
+  private List<String> snapshots() {
+    return cluster.local().nodes(Role.INPUT).stream()
+        .map(
+            node ->
+                node.name()
+                    + List.of(
+                        new File(node.data(), "snapshot")
+                            .list((_, name) -> name.startsWith("snapshot_"))))
+        .toList();
+  }
+
+  /** The lost change touched no switch, and no lower layer remembers its group. */
+  @Test
+  @KnownBug("old-copies-leave-no-evidence")
+  void oldCopiesOfAllDisksReviveNoToken() throws IOException {
+    String path = TOKENS + "/" + token.path("id").asString();
+    goBackBefore(
+        () -> client.send("DELETE", path, null, "revoke").orThrow(), cluster.local().controllers());
+    cluster.chaos().mend(cluster.local().controllers());
+    installed(port("next", ""), "next");
+    KnownBugs.demand(() -> assertThat(statusWithToken()).isEqualTo(401));
   }
 
   /** Its note goes back with its disk, and the only member that knows better is down. */
