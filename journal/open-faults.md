@@ -8,7 +8,6 @@ This page adds what has no such test: limits that follow from the design, misses
 | what | why it stays |
 | --- | --- |
 | When most disks are lost, the cluster goes on from the best one, in a new history | Nothing else remembers more |
-| Old copies of most disks go unnoticed if the log passes the switches' groups before any is read, and all input controllers then restart or save 65,536 more groups. So they do where 0.4.0 wrote the switches last | The evidence is gone: see [switch-follows-forked-history](bugs/switch-follows-forked-history.md) |
 | With three members, one that has rebooted waits while another is down. About 3 simulated runs in 100,000 ask for `trust-disk` though nothing was lost | It cannot know what its disk has forgotten: see [restart-gate](restart-gate.md) |
 | An exception halfway through a write to the store, or a failed write of the log, ends an input controller | Its state could differ from the others' |
 | The audit trail is each member's own, and is not in backups | It lists its gaps, and `tern audit` merges the members' |

@@ -102,7 +102,6 @@ those are caught only by a story or a scripted test, and by none of 150 to 2,000
 
 - Neither check covers unsynced names in a folder, which `PowerLossTest` tries on a real file system. The model has no notes and no clock. The
   simulation passed 10,000 seeds with clocks that jump both ways.
-- A member can still [miss a growth](bugs/member-misses-growth-to-four.md).
 - A leader whose disk goes back without a reboot may have noted an entry that was never committed. If it also has the best log, and
   others have rebooted, it asks for `trust-disk` though nothing is lost: 3 seeds in 100,000.
 - The [last moment](bugs/last-moment-of-log-is-lost-unseen.md) before a power loss can be lost unseen.

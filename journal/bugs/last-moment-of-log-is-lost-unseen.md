@@ -8,11 +8,14 @@ Status: open
 
 **Cause.** The mark is synced up to 0.1 s after the entries. Without both, the disk is byte for byte one that lost power a moment earlier.
 
-**Fix.** None on the disk itself. A disk that drops writes which it has confirmed drops a synced mark with them, so a second sync before each
-acknowledgement would double the disk's share of every change and still leave the likely case. A mark that goes ahead of the entries would
-call every power loss under load damage, and revoke every token.
+**Fix.** None is possible. Take two runs. In one, a majority saves a change, the power fails, and their disks drop what they wrote last. In the other the power
+fails just before the change is sent. The disks hold the same bytes in both, whatever Tern wrote and synced for that change, since that is
+just what they drop. The second run must come back whole, with its tokens and revisions, so the first does too.
 
-After a reboot the member passes the gate in any case, so it takes this fault on most disks at once to lose a change. That is the case of old
-copies, and [switches that got the change](switch-follows-forked-history.md) give it away.
+A second sync, of the mark before each acknowledgement, would therefore double the disk's share of every change and leave this case. A mark that goes ahead of the
+entries moves the question to the first entry after the mark, and would call every power loss under load damage, which revokes every token.
+
+After a reboot the member passes the gate in any case, so it takes this fault on most disks at once to lose a change. That is the case of
+[old copies](old-copies-leave-no-evidence.md), and [switches that got the change](switch-follows-forked-history.md) give it away.
 
 **Test.** `DataFolderTest.aLogThatHasLostItsLastMomentIsDamaged`, which is expected to fail.

@@ -1,6 +1,6 @@
-# A member that fails just as the cluster grows to four does not know the new one
+# A member that failed just as the cluster grew to four did not know the new one
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the log's fixes.
 
@@ -9,14 +9,17 @@ Then a and b lost their disks, and started with the old cluster file. The three 
 
 **Cause.** Nothing on those three machines names d.
 
-**Fix.** None. No check before the entry closes the moment after it. Each old disk would have to name d before d votes. That takes a step in
-which d is in the log without a vote, and the gate, its model and older releases know no such members. Writing the name beside the log was
-considered, but a growth that is given up would then make every later recovery wait for a machine that never joined.
+**Fix.** `Newcomers`: the leader takes the step only once every member has saved the new name in a file beside its log. The gate waits for
+such a machine as for a voter. The name goes when the log on that disk shows the outcome: the entry that ends the change, or an applied entry of a later
+term. A leader whose growth was given up hands over, so that no later recovery waits for a machine that never joined.
 
-A member that was removed also misses every later growth. That shows only if it is started again, and the emptied members still have the file
-from before its removal, both against the manual.
+JRaft's learners were rejected: a learner's replicator does not count its acknowledgements, and older releases would lead with it.
 
-The same faults lose the same change if the cluster does not grow at all, so the growth makes nothing less safe. The loss is noticed, and d's
-disk still has the change.
+A member of an older release saves no name, and is checked as before. A member that was removed misses every later growth. That shows only if it is
+started again, and the emptied members still have the file from before its removal, both against the manual.
 
-**Test.** `ReplacementTest.aMemberThatFailsAsTheClusterGrowsDoesNotForgetTheNewOne`, which is expected to fail.
+**Test.** `ReplacementTest.aMemberThatFailsAsTheClusterGrowsDoesNotForgetTheNewOne` and `nobodyWaitsForANewcomerThatWasGivenUpOrRemoved`
+(`tools/mutants 1 naming-newcomers ending-a-growth`). Spin loses an entry without the name (`tools/model-check four-growing NEWCOMERS`).
+
+**Cost.** Two small synced writes at each member for each newcomer, and one election after a growth that was given up. A field in the roster and
+in the gate's report, which older releases ignore.

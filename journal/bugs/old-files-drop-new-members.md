@@ -16,7 +16,7 @@ If all that run were started with a file that names the new members, an empty di
 removing are as before.
 
 The first version left out a member that was being removed, and took one that had just hung for running. The tester of this fix got past both.
-A member that fails in the moment between that check and the step can still miss a growth to four. It takes the loss of half the disks to show.
+A member that failed between that check and the step [could still miss a growth](member-misses-growth-to-four.md).
 A removed member's old disk misses every later growth, so copy the cluster file after a replacement, as the manual says.
 
 **Test.** `ReplacementTest.theClusterDoesNotGrowBehindAMembersBack`, which fails without the rule (`tools/mutants 1 growing-together`). Spin

@@ -1,6 +1,6 @@
-# A second process takes a working member's name by way of a peer that restarts
+# A second process took a working member's name by way of a peer that restarted
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the log's fixes.
 
@@ -8,13 +8,18 @@ Status: open
 restarted, and the working replacement then said that another process had been started. The old machine took its place. Nothing was lost, and the
 cluster served afterwards.
 
-A pause of 5 s at another member does the same, since it closes the links, and only open ones keep a name in use. If the third member is down then,
-changes are refused until it is back or `trust-disk` is run. No test shows this form. Remembering a closed link would delay every quick reboot,
-and was not tried.
+A pause of 5 s at another member did the same, since it closes the links, and only open ones kept a name in use. With the third member down,
+changes were then refused.
 
 **Cause.** The restarted member met the old machine first, saved its higher life, and passed that on.
 
-**Fix.** None. A life that is passed on must be believed, since its process may have its proof by then: spin loses an entry otherwise. A member that
-has just started could wait before it takes a new life, but after a power loss every life is new, so each such start would be slower.
+**Fix.** A hello says which life the process's folder last had. If that is not the one that the peer knows, the holder may still run elsewhere, and
+gets ten election timeouts to link before the new life is taken. A member that reboots on its own folder does not wait, so a start after a power loss is no slower.
+To the gate the wait is a lost link, so its proofs are as they were.
 
-**Test.** `ReplacementTest.aSecondProcessDoesNotGetInByAPeerThatRestarts`, which is expected to fail in most runs.
+A life that is passed on must still be believed, since its process may have its proof by then: spin loses an entry otherwise. So a member that is
+cut off from the holder for that long, and reaches the second process, still lets that one in.
+
+**Test.** `ReplacementTest.aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes` (`tools/mutants 1 awaiting-a-names-holder`).
+
+**Cost.** A member that returns with an empty folder, or an old one, joins a second later.

@@ -23,8 +23,7 @@ It also took the first answer, so the tester of this fix got past it by restarti
 chain now clears a version only if no other objects within 250 ms (`StampQuestionTest`), and never while the log is in doubt: the tester next
 stopped the ones that knew.
 
-An input controller knows the chains of its last 65,536 groups since its snapshot at start. Beyond those it has no objection. So the loss
-still goes unnoticed if no chassis controller reads an affected switch until then, or if an earlier release wrote the switch last.
+An input controller knew only the chains of its last 65,536 groups since its snapshot at start. A [later fix](evidence-of-old-disks-is-forgotten.md) keeps more.
 
 **Test.** `NewHistoryTest.aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain` and `LostHistoryTest` (`tools/mutants 1 clearing-a-switch`).
 

@@ -1,6 +1,6 @@
-# A member whose folder an older release had refilled is taken for a replaced process
+# A member whose folder an older release had refilled was taken for a replaced process
 
-Status: open
+Status: fixed
 
 **Found by** the tester of the log's fixes.
 
@@ -10,7 +10,12 @@ requests, saying that another process had been started under its name.
 **Cause.** Its peers remember its [life](second-process-votes-away-change.md), and the new folder has none. That is just how a process of
 0.4.0 looks that was replaced while it hung, and then upgraded.
 
-**Fix.** None. Giving such a folder a new life without proof would let that replaced process back in. A second restart takes the member through
-the gate, and mends it. Nothing is lost.
+**Fix.** Such a process shuts its gate again, draws a life, and gets proof, as after a reboot. It does so only if its folder has no life, and
+the life that it hears of began before the process did. One that hung and was replaced still drops out. The clock only chooses between two safe answers.
 
-**Test.** `ReplacementTest.aWholeFolderWithoutLivesCarriesOn` checks that the restart mends it, and is expected to fail before that.
+A new life without proof would let a replaced process back in. Asking proof of every folder without a life would stop an upgrade while a member is down.
+
+**Test.** `ReplacementTest.aWholeFolderWithoutLivesCarriesOnOnceItHasProof` (`tools/mutants 1 proving-a-folder-without-lives`), and
+`GateSimulationTest.aGateThatShutsAgainLosesNothing`. To spin's model it is a reboot.
+
+**Cost.** One election, in that case only.

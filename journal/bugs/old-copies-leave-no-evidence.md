@@ -1,0 +1,16 @@
+# Old copies of most disks go unnoticed if nothing else remembers the lost changes
+
+Status: open
+
+**Found by** reading [the fix for forked histories](switch-follows-forked-history.md).
+
+**How it showed.** A token was revoked, all controllers stopped, and the input controllers came back with disks from before. The token worked, and nothing was reported.
+
+**Cause.** The revocation touched no switch, and the lower layers keep nothing across a restart.
+
+**Fix.** None is possible where no evidence is left. Every disk, process and switch is then as if the power had failed when the copies were taken, and that
+cluster must come back with its tokens. Starting a new history after each power loss would revoke saved tokens on an ordinary fault.
+
+Where a switch has evidence, it [is now kept](evidence-of-old-disks-is-forgotten.md), but for two cases. A switch that 0.4.0 wrote last has no mark. And marks are kept for 16 million groups.
+
+**Test.** `NewHistoryTest.oldCopiesOfAllDisksReviveNoToken`, which is expected to fail.
