@@ -58,7 +58,7 @@ final class AdoptCommand implements Callable<Integer> {
       throw new IllegalArgumentException("give either switches or --all");
     }
     try (TernClient client = change.connect()) {
-      if (from == null) {
+      if (from == null || all) {
         client.get("/v1/switches?limit=1"); // After a read, that node's status is current.
         var _ = Waiting.until(change.timeout, () -> unjudged(look(client)).isEmpty());
       }
@@ -70,7 +70,8 @@ final class AdoptCommand implements Callable<Integer> {
       for (boolean deleted : new boolean[] {false, true}) {
         List<ObjectNode> ops =
             owners.entrySet().stream()
-                .filter(owner -> deleted == (from == null && !live.contains(owner.getKey())))
+                .filter(
+                    owner -> deleted == (!live.contains(owner.getKey()) && (all || from == null)))
                 .map(
                     owner ->
                         ResourceFinder.op("patch", ResourceName.ofSwitch(owner.getKey()))
@@ -91,7 +92,10 @@ final class AdoptCommand implements Callable<Integer> {
         output.warn(
             "it is not known whose rules these hold: "
                 + String.join(" ", left)
-                + "; run the command again when they answer, or give --from");
+                + "; run the command again when "
+                + (from == null
+                    ? "they answer, or give --from"
+                    : "their chassis controllers answer"));
       }
       return left.isEmpty() ? code : ExitCode.NOT_INSTALLED;
     }
@@ -105,10 +109,14 @@ final class AdoptCommand implements Callable<Integer> {
     return lagging;
   }
 
-  /** Those that may hold another cluster's rules, and are not known to. */
-  private static List<String> unjudged(List<JsonNode> lagging) {
+  /**
+   * Those that may hold another cluster's rules, and are not known to. Given that cluster's id, it
+   * is enough that a chassis controller speaks of a switch: only those list the deleted ones.
+   */
+  private List<String> unjudged(List<JsonNode> lagging) {
     return lagging.stream()
         .filter(each -> !each.hasNonNull("foreign_cluster") && each.path("lag").asLong(1) > 0)
+        .filter(each -> from == null || each.path("unknown").asBoolean(false))
         .map(each -> each.path("name").asString())
         .toList();
   }
@@ -120,6 +128,7 @@ final class AdoptCommand implements Callable<Integer> {
       for (String name : all ? catalog.names(Kind.SWITCH) : names) {
         owners.put(name, from);
       }
+      lagging.forEach(each -> owners.put(each.path("name").asString(), from));
       return owners;
     }
     for (JsonNode each : lagging) {

@@ -49,6 +49,17 @@ class ProceduresTest {
   }
 
   @Test
+  void adoptingAllFromANamedClusterIncludesADeletedSwitchThatIsDown() throws IOException {
+    UnaryOperator<String> reads =
+        path ->
+            path.equals("/v1/status")
+                ? lagging("{'name': 'deleted', 'lag': 9}")
+                : "{'items': [{'kind': 'switch', 'name': 'live'}]}";
+    assertThat(run(reads, "adopt", "--all", "--from=aa")).isZero();
+    assertThat(written).containsExactly("live", "deleted");
+  }
+
+  @Test
   void aDrainLeavesAMigratingPortAndSaysSo() throws IOException {
     String port = "{'kind': 'port', 'tenant': 't', 'switch': 'hv-0', 'name': ";
     UnaryOperator<String> reads =

@@ -63,10 +63,6 @@ public final class ConfigMachine {
   public synchronized @Nullable Group begin(int level) {
     OpenGroup group = new OpenGroup(state);
     raise(group, level, true);
-    // A switch that was emptied must not come back as one to adopt.
-    if (state.levels.current() >= FeatureLevel.MENDED && state.tombstones.anySettled()) {
-      group.keep();
-    }
     Group closed = group.close();
     state.upPorts.afterRestore(state.store);
     showApplied();
@@ -116,6 +112,12 @@ public final class ConfigMachine {
 
   private void raise(OpenGroup group, int level, boolean fresh) {
     group.raise(level, fresh);
+    // A switch that was emptied must not come back as one to adopt, whatever a restore's level.
+    if (state.levels.current() >= FeatureLevel.MENDED
+        && state.tombstones.anySettled()
+        && (fresh || state.historyBegan != 0)) {
+      group.keep();
+    }
     if (state.rulesPerChange == null) {
       state.rulesPerChange = Limits.RULES_PER_CHANGE;
     }

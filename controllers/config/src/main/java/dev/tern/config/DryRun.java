@@ -31,6 +31,7 @@ public record DryRun(
     Transaction transaction = copy.begin(access, ops, 0);
     transaction.run(ops);
     NetEffect effect = new NetEffect();
+    transaction.adoptDeleted(effect);
     transaction.report(effect);
     List<View> changed = new ArrayList<>();
     List<ResourceName> deleted = new ArrayList<>();

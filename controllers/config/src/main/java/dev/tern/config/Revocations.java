@@ -62,6 +62,12 @@ final class Revocations {
     };
   }
 
+  /** Takes a draft that is left as it was. A write of it may undo a lost one, or repeat a cut. */
+  static boolean mayRepeatOne(Draft draft) {
+    return draft.writtenBy >= 0
+        && !(draft.after instanceof Tenant || draft.after instanceof Switch);
+  }
+
   private static boolean givesUpAnything(Port old, Port now) {
     return old.subnet() != now.subnet()
         || old.ip() != now.ip()

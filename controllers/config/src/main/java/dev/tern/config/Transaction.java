@@ -211,13 +211,7 @@ final class Transaction {
       seating.commit(group, revision);
       upPorts.follow(drafts.of(Kind.PORT));
     }
-    for (Operation op : drafts.adoptions()) {
-      for (Switch node :
-          tombstones.adopt(op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
-        effects.saved(node, null, false);
-        added.add(node);
-      }
-    }
+    adoptDeleted(effects);
     for (Draft draft : drafts.all()) {
       if (draft.replaced && draft.before != null) {
         numbers.release(draft.before, group);
@@ -230,6 +224,16 @@ final class Transaction {
       moves.add(drafts.of(Kind.SWITCH), store, group);
     }
     report(effects);
+  }
+
+  void adoptDeleted(Effects effects) {
+    for (Operation op : drafts.adoptions()) {
+      for (Switch node :
+          tombstones.adopt(op.target().name(), SwitchSchema.onlyAdoptsFrom(op), revision, group)) {
+        effects.saved(node, null, false);
+        added.add(node);
+      }
+    }
   }
 
   /** Deletions come first. */
@@ -345,7 +349,11 @@ final class Transaction {
 
   boolean mayCutOff(long historyBegan) {
     return drafts.all().stream()
-        .anyMatch(draft -> !isIdle(draft) && Revocations.mayCutOff(draft, historyBegan));
+        .anyMatch(
+            draft ->
+                isIdle(draft)
+                    ? Revocations.mayRepeatOne(draft)
+                    : Revocations.mayCutOff(draft, historyBegan));
   }
 
   private boolean onlyTakesAway() {

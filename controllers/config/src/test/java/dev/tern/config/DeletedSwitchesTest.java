@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.Succession;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Switch;
+import dev.tern.node.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,25 @@ class DeletedSwitchesTest {
       driver.accept(op);
       Driver.accepted(replay.replay(driver.lastGroup.changes()).results().getFirst());
     }
+  }
+
+  @Test
+  void aDryRunShowsItsAdoption() {
+    driver.accept("delete switch hv-1");
+    DryRun run = driver.dryRun(Caller.OPERATOR, OperationParser.change(Driver.body(ADOPT)));
+    driver.accept(ADOPT);
+    assertThat(run.records()).containsExactly(new ConfigRecord.Put(tombstones().getFirst()));
+  }
+
+  @Test
+  void oneThatWasEmptiedGoesWhenTheLevelOfAnOlderBackupRises() {
+    Driver older = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    older.accept("delete switch hv-1");
+    older.settle();
+    assertThat(older.machine.startHistory(1, true)).isTrue();
+    older.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
+    assertThat(older.machine.capture().resources())
+        .noneMatch(each -> each instanceof Switch node && node.deleted());
   }
 
   @Test

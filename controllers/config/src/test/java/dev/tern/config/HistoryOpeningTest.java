@@ -93,6 +93,15 @@ class HistoryOpeningTest {
   }
 
   @Test
+  void aWriteThatChangesNothingIsMarkedBesideOneThatAdds() {
+    Driver driver = Driver.withWayOut();
+    driver.accept("patch port acme/vm {enabled: false}");
+    recover(driver, NOW, 0);
+    driver.accept("patch port acme/vm {enabled: false}", "put network acme/more");
+    assertThat(driver.lastGroup.revoking()).hasSize(1);
+  }
+
+  @Test
   void aRightClockIsLeftAloneAndNonsenseIsNotBelieved() {
     assertThat(recover(Driver.withTenants(), NOW, 1L << 53)).isEqualTo(1000 * NOW);
   }

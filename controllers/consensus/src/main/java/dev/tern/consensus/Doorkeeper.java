@@ -242,7 +242,14 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       standing = Standing.LEADER;
     }
     return new Report(
-        disk.cluster(), disk.term(), log, standing, voters(), listed, folder.growth().newcomers(), folder.forgetful());
+        disk.cluster(),
+        disk.term(),
+        log,
+        standing,
+        voters(),
+        listed,
+        folder.growth().newcomers(),
+        folder.forgetful());
   }
 
   @Override

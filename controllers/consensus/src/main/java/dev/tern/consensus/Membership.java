@@ -100,7 +100,7 @@ final class Membership {
   void tick(List<String> voters) {
     noteVoters(voters);
     if (newcomers.awaitedInThisTerm()
- && stepsUnderWay == 0
+        && stepsUnderWay == 0
         && loop.nanoTime() - lastStepNanos > GIVEN_UP_NANOS
         && node.isLeader(false)) {
       // Only a later term shows the members that the newcomer never got its vote.
@@ -229,7 +229,10 @@ final class Membership {
       done.run(invalid("a majority of the new members must be running"));
       return;
     }
-    Status growth = wanted.size() > next.size() ? mayGrow(added.getFirst(), staying, next, wanted) : Status.OK();
+    Status growth =
+        wanted.size() > next.size()
+            ? mayGrow(added.getFirst(), staying, next, wanted)
+            : Status.OK();
     if (!growth.isOk()) {
       done.run(growth);
       return;
@@ -275,7 +278,8 @@ final class Membership {
    * lost two disks, and they would go on without the new members. So no disk may miss it, unless
    * the cluster files say it too.
    */
-  private Status mayGrow(String newcomer, List<String> staying, Set<String> members, Set<String> wanted) {
+  private Status mayGrow(
+      String newcomer, List<String> staying, Set<String> members, Set<String> wanted) {
     if (staying.stream().filter(this::running).allMatch(name -> peers.hasOnFile(name, wanted))) {
       return Status.OK();
     }

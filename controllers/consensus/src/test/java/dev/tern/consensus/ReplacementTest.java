@@ -347,7 +347,8 @@ class ReplacementTest {
     var change = members.log(leader).changeMembers(Set.of("a", "b", "c", "d"), beforeEachStep);
     assertThat(change.handle((_, failure) -> failure == null).join()).isEqualTo(joined);
     for (String name : List.of("a", "b", "c")) {
-      members.await(name + " to save the name", () -> Files.exists(members.data(name).resolve("growth")));
+      members.await(
+          name + " to save the name", () -> Files.exists(members.data(name).resolve("growth")));
       DataFolder folder = members.part(name, "folder", DataFolder.class);
       members.await(name + " to see the outcome", () -> folder.growth().equals(Growth.NONE));
     }

@@ -72,7 +72,7 @@ record DryRunAnswers(
     var effects = new CompletableFuture<Map<Integer, Adoption.Effect>>();
     installs.preview(
         adopted.stream()
-            .filter(node -> catalog.find(Kind.SWITCH, node.key()) != null)
+            .filter(node -> node.deleted() || catalog.find(Kind.SWITCH, node.key()) != null)
             .map(node -> new Adoption(node.key(), node.adoptFrom(), catalog.position().group()))
             .toList(),
         effects::complete);

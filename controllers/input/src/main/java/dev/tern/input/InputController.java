@@ -8,6 +8,8 @@ import dev.tern.config.Result;
 import dev.tern.confirm.CommitPoint;
 import dev.tern.confirm.Installs;
 import dev.tern.consensus.ReplicatedLog;
+import dev.tern.model.Kind;
+import dev.tern.model.Resource;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Fatal;
 import dev.tern.node.Loop;
@@ -103,7 +105,8 @@ public final class InputController implements AutoCloseable {
               this::fetchCommitPoint);
       installs.doubtWhile(() -> !startedLog.isDone() || startedLog.join().inDoubt());
       installs.historyBeganAt(machine::historyBegan);
-      var marks = new PendingMarks(data.resolve("marks"), installs::mark, Thread::startVirtualThread);
+      var marks =
+          new PendingMarks(data.resolve("marks"), installs::mark, Thread::startVirtualThread);
       installs.recallMarksFrom(stamp -> marks.mark(stamp.cluster(), stamp.group()));
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       admission =
@@ -281,7 +284,13 @@ public final class InputController implements AutoCloseable {
   private static void tellOf(Group group, Installs installs) {
     long number = group.position().group();
     installs.applied(number, group.position().chain());
-    group.revoking().forEach(i -> installs.revoking(number, group.answers().get(i).tenants()));
+    for (int i : group.revoking()) {
+      installs.revoking(number, group.answers().get(i).tenants());
+      if (group.changes().get(i).ops().stream()
+          .anyMatch(op -> op.target().kind() == Kind.EXTERNAL_NETWORK)) {
+        installs.revoking(number, List.of(Resource.SYSTEM_TENANT));
+      }
+    }
     for (int i = 0; i < group.answers().size(); i++) {
       if (group.altered().get(i).isNothing(group.changes().get(i).ops().size())) {
         installs.unchanged(number, group.answers().get(i).tenants());

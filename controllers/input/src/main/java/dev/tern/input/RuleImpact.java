@@ -37,7 +37,7 @@ final class RuleImpact {
           if (tenant == Resource.SYSTEM_TENANT) {
             records.stream()
                 .filter(record -> record.kind() == Kind.SWITCH)
-                .forEach(record -> impact.countSwitch(record, run.answer().group()));
+                .forEach(record -> impact.countSwitch(record, run));
           } else {
             impact.countTenant(run.before().resourcesOf(tenant), records);
           }
@@ -57,10 +57,11 @@ final class RuleImpact {
     return switches.size();
   }
 
-  private void countSwitch(ConfigRecord record, long group) {
+  private void countSwitch(ConfigRecord record, DryRun run) {
+    long group = run.answer().group();
     if (record instanceof ConfigRecord.Put(Switch node) && !node.deleted()) {
       count(record.key(), node.createdGroup() == group ? Pipeline.BASE.size() : 0, 0);
-    } else {
+    } else if (run.before().find(Kind.SWITCH, record.key()) != null) {
       count(record.key(), 0, Pipeline.BASE.size());
     }
   }

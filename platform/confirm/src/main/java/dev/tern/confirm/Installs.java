@@ -52,6 +52,7 @@ public final class Installs {
   private long installedOnLive;
   private @Nullable CommitPoint recalled;
   private int ticksHeldByAbsent;
+  private boolean anyReturned;
   private volatile long installedThrough;
   private volatile long installedOnAll;
   private volatile long lastApplied;
@@ -331,6 +332,7 @@ public final class Installs {
 
   private void tick() {
     tiers.tick();
+    anyReturned = historyBegan.getAsLong() != 0 && tiers.anyReturned();
     raiseFrontier();
     waits.review();
     waits.tick(loop.nanoTime());
@@ -362,7 +364,7 @@ public final class Installs {
     long began = historyBegan.getAsLong();
     boolean ours = recalled != null && recalled.cluster() == tiers.log().cluster();
     long passed = Math.max(installedOnLive, ours ? Objects.requireNonNull(recalled).group() : 0);
-    tiers.distrustBefore(passed < began ? began : 0);
+    tiers.distrustBefore(passed < began || anyReturned ? began : 0);
   }
 
   private void raiseFrontier() {

@@ -28,6 +28,14 @@ final class MarkedTenants {
     byGroup.headMap(group, true).clear();
   }
 
+  /** Whether a change that names no tenant is marked under the system's, or may be. */
+  synchronized boolean marksNoTenant(AwaitedChange change) {
+    return change.tenants().length == 0
+        && (change.group() <= unknownThrough
+            ? change.switches().length == 0
+            : byGroup.getOrDefault(change.group(), Set.of()).contains(AwaitedChange.SYSTEM_TENANT));
+  }
+
   /** How many of the change's tenants are marked in its group, or may be. */
   synchronized int count(AwaitedChange change) {
     if (change.group() <= unknownThrough) {

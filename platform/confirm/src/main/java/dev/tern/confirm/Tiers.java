@@ -100,7 +100,8 @@ final class Tiers {
 
   /** Lost rules may let through what a change cuts off. Any thread may call this. */
   boolean meetsLostRules(AwaitedChange change) {
-    return distrustedBefore != 0 && (change.repeats() || revocations.count(change) > 0);
+    return distrustedBefore != 0
+        && (change.repeats() || revocations.count(change) > 0 || revocations.marksNoTenant(change));
   }
 
   /**
@@ -108,13 +109,33 @@ final class Tiers {
    * lost one may have put any tenant there.
    */
   private Stream<LaggingSwitch> strays(Tier tier, AwaitedChange change) {
-    if (!meetsLostRules(change)) {
-      return Stream.empty();
-    }
+    return meetsLostRules(change)
+        ? listed(tier).filter(entry -> !confirmed(entry.key(), distrustedBefore) || returned(entry))
+        : Stream.empty();
+  }
+
+  private static Stream<LaggingSwitch> listed(Tier tier) {
     return tier.shards.stream()
         .flatMap(replicas -> replicas.valid.stream())
         .flatMap(voice -> voice.view().lagging().stream())
-        .filter(entry -> !entry.deleted() && !confirmed(entry.key(), distrustedBefore));
+        .filter(entry -> !entry.deleted());
+  }
+
+  boolean anyReturned() {
+    return tiers.stream().flatMap(Tiers::listed).anyMatch(this::returned);
+  }
+
+  /**
+   * Whether it may be a switch that only the lost history had, and that is registered again. Such a
+   * one lacks no earlier group. One that cannot be read is suspected only while others are.
+   */
+  private boolean returned(LaggingSwitch entry) {
+    boolean unread = distrustedBefore != 0 && entry.condition() == LaggingSwitch.Condition.DOUBTFUL;
+    return (unread || entry.foreignCluster() != 0)
+        && entry.lacks().stream()
+            .filter(
+                it -> it.tenant() == AwaitedChange.SYSTEM_TENANT || it.tenant() == Lack.ANY_TENANT)
+            .anyMatch(lack -> !confirmed(entry.key(), Math.max(1, lack.from())));
   }
 
   private boolean confirmed(int switchKey, long group) {

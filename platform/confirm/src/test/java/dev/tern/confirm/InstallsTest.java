@@ -24,6 +24,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InstallsTest {
   private static final long CLUSTER = 5;
@@ -43,6 +45,7 @@ class InstallsTest {
     private Progress progress = Progress.COLD;
     private final int rulesVersion;
     long forgotAt;
+    long foreignCluster;
     Optional<SwitchRules> table = Optional.empty();
 
     Replica(int index, int count) {
@@ -66,7 +69,15 @@ class InstallsTest {
       lagging.put(
           key,
           new LaggingSwitch(
-              key, "hv", "late", List.of(lacks), 0, false, false, List.of(), condition));
+              key,
+              "hv",
+              "late",
+              List.of(lacks),
+              foreignCluster,
+              false,
+              false,
+              List.of(),
+              condition));
       links.changed(key);
       return this;
     }
@@ -321,6 +332,28 @@ class InstallsTest {
     cold.lags(3, new Lack(6, 9, Lack.OPEN)).at(9, Map.of());
     assertThat(pending(9, 7).installed()).isTrue();
     cold.lags(3, new Lack(Lack.ANY_TENANT, 0, 8)).at(9, Map.of());
+    assertThat(pending(9, 7).installed()).isTrue();
+  }
+
+  /** Switch 4 is registered in group 9, after the history began, so it lacks nothing earlier. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soMayOneThatIsRegisteredAgain(boolean read) {
+    installs.historyBeganAt(() -> 8);
+    installs.revoking(9, List.of(7));
+    var replica = new Replica(0, 1);
+    if (read) {
+      replica.at(8, Map.of());
+      replica.foreignCluster = CLUSTER + 1;
+    } else {
+      replica.lags(3, new Lack(Lack.ANY_TENANT, 0, 8));
+    }
+    replica.lists(4, LaggingSwitch.Condition.DOUBTFUL, new Lack(0, 9, Lack.OPEN)).at(9, Map.of());
+    replica.foreignCluster = 0;
+    replica.lags(3).at(9, Map.of());
+    assertThat(pending(9, 7).switches()).extracting(LaggingSwitch::key).containsExactly(4);
+    assertThat(pending(9, 5).installed()).as("a change that cuts nothing off").isTrue();
+    replica.lags(4).at(9, Map.of());
     assertThat(pending(9, 7).installed()).isTrue();
   }
 

@@ -116,7 +116,6 @@ public final class Authority {
     boolean fits =
         old.getSubject().equals(subject)
             && uses.stream().allMatch(use -> use.equals(old.getExtension(use.getExtnId())));
-    // One that a replacement of the authority has left out stays void.
     if (fits || !Signer.of(key, trusted()).signed(old)) {
       return false;
     }
@@ -147,6 +146,7 @@ public final class Authority {
       throw new IllegalArgumentException("'" + name + "' cannot be the name of a certificate");
     }
     if (Files.exists(fileOf(name))) {
+      refuseIfVoid(name);
       return false;
     }
     Signer signer = signer(key);
@@ -154,6 +154,21 @@ public final class Authority {
     var claim = new Signer.Claim(subject, Pem.newKey(folder.resolve(name + ".key")), uses);
     Pem.write(fileOf(name), List.of(signer.sign(claim, LIFE)));
     return true;
+  }
+
+  /**
+   * One that a replacement of the authority has left out stays void, since its key may be stolen.
+   */
+  private void refuseIfVoid(String name) {
+    List<X509CertificateHolder> trusted = trusted();
+    boolean signing = trusted.size() > 1 && Files.exists(nextKey);
+    if (Files.exists(key)
+        && !Signer.of(key, trusted).signed(read(name))
+        && !(signing && Signer.of(nextKey, trusted).signed(read(name)))) {
+      throw new IllegalArgumentException(
+          "%s was left out when the authority was replaced; delete it, and %s gets a new key"
+              .formatted(fileOf(name), name));
+    }
   }
 
   private X509CertificateHolder read(String name) {

@@ -138,6 +138,12 @@ class AuthorityTest {
     }
     assertThat(link(files("former"), files("by-name"))).isFalse();
     assertThat(authority.renew(List.of("former"))).containsExactly("one.example");
+
+    var back = new Member("former", "192.0.2.7", 8400);
+    assertThatThrownBy(() -> authority.issue(back, Role.INPUT)).hasMessageContaining("delete it");
+    Files.delete(dir.resolve("former.pem"));
+    assertThat(authority.issue(back, Role.INPUT)).isTrue();
+    assertThat(link(files("former"), files("by-name"))).isTrue();
   }
 
   private Tls copy(String name, String folder) throws IOException {

@@ -194,8 +194,16 @@ class NewHistoryTest {
     assertThat(client.get(PORT).get("revision")).isEqualTo(again.port.get("revision"));
   }
 
+  /** The external network's deletion reaches no tenant, but a lost router may have used it. */
   @Test
-  void noLagCountsTheSkippedNumbers() {
+  void whileASwitchIsAwayNoLagCountsTheSkippedNumbersAndRevocationsWait() {
+    installed(
+        "{'op':'put','kind':'external_network','name':'x','cidr':'198.18.0.0/24',"
+            + "'switches':['hv-0']}",
+        "x");
+    try (var one = new TernClient(cluster.local().access().only(0), LIMIT)) {
+      one.get("/v1/external-networks/x");
+    }
     List<Node> wiped = cluster.select("input-1", "input-2");
     cluster.chaos().inflict(Fault.KILL, cluster.select("hv-0", "input-0"));
     cluster.chaos().inflict(Fault.WIPE, wiped);
@@ -208,6 +216,10 @@ class NewHistoryTest {
     assertThat(status.path("committed").asLong()).isGreaterThan(1L << 40);
     assertThat(status.path("lagging_switches").findValuesAsString("name")).containsExactly("hv-0");
     assertThat(status.findValues("lag")).allMatch(lag -> lag.asLong() < 10);
+
+    String delete = "/v1/external-networks/x?wait=installed&timeout=1s";
+    JsonNode answer = client.send("DELETE", delete, null, "delete").orThrow().json();
+    assertThat(answer.path("pending_switches")).hasToString("[\"hv-0\"]");
   }
 
   @Test
@@ -284,7 +296,8 @@ class NewHistoryTest {
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain(boolean forgotten) throws IOException {
+  void aSwitchKeepsLostChangesThoughTheLogHasTheirNumbersAgain(boolean forgotten)
+      throws IOException {
     Told lost = goBackBeforeLatePort(cluster.local().controllers());
     Set<String> lostTable = table();
     cluster.chaos().mend(cluster.local().nodes(Role.INPUT));

@@ -55,7 +55,13 @@ record Recovery(
     } catch (DamagedException e) {
       Path aside = aside(folder, String.valueOf(e.getMessage()), alone);
       for (String part :
-          List.of(LOG_FOLDER, SNAPSHOT_FOLDER, Vote.FILE, LivesFile.FILE, DoubtFile.FILE, GrowthFile.FILE)) {
+          List.of(
+              LOG_FOLDER,
+              SNAPSHOT_FOLDER,
+              Vote.FILE,
+              LivesFile.FILE,
+              DoubtFile.FILE,
+              GrowthFile.FILE)) {
         if (Files.exists(folder.resolve(part))) {
           Durable.rename(folder.resolve(part), aside.resolve(part));
         }
@@ -133,7 +139,14 @@ record Recovery(
     if (vote.term() == 0 && (snapshot.getLastIncludedIndex() > 0 || !log.segments.isEmpty())) {
       throw new DamagedException(folder, "its vote file is missing");
     }
-    return new Recovery(vote, LivesFile.read(folder), DoubtFile.read(folder), GrowthFile.read(folder), snapshot, state, log);
+    return new Recovery(
+        vote,
+        LivesFile.read(folder),
+        DoubtFile.read(folder),
+        GrowthFile.read(folder),
+        snapshot,
+        state,
+        log);
   }
 
   private static @Nullable Path newestSnapshot(Path snapshots) throws IOException {

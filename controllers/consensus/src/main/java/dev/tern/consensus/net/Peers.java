@@ -220,7 +220,10 @@ public final class Peers {
   }
 
   public Growth growthAt(String member) {
-    return saidBy(member).map(Roster::growth).filter(Objects::nonNull).reduce(Growth.NONE, Growth::and);
+    return saidBy(member)
+        .map(Roster::growth)
+        .filter(Objects::nonNull)
+        .reduce(Growth.NONE, Growth::and);
   }
 
   /** Whether it has said that its disk has this growth, or is of a release that cannot save one. */

@@ -48,7 +48,7 @@ public record Roster(
             Wire.readList(in, Wire::readString),
             readLives(in),
             new Doubt(in.readLong(), Wire.readString(in)),
- in.isReadable() ? Growth.read(in) : null)
+            in.isReadable() ? Growth.read(in) : null)
         : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null);
   }
 

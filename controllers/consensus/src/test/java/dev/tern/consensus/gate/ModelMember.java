@@ -208,7 +208,8 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     Promises saved = disk.promises();
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
     LogEnd end = unsynced ? Entry.end(log) : saved.log();
-    return new Report(saved.cluster(), term(), end, standing, voters(), listed, List.of(), disk.forgetful());
+    return new Report(
+        saved.cluster(), term(), end, standing, voters(), listed, List.of(), disk.forgetful());
   }
 
   @Override

@@ -1,0 +1,114 @@
+# shellcheck shell=bash disable=SC2154,SC2034,SC2004
+# The procedures of docs/operations.md, and a hypervisor's from docs/switches.md.
+
+copy_switch_certificate() { cp prod/tls/{ca.pem,"hv-$1".{pem,key}} "hv$1/files" && on "hv$1" 'cp files/* /etc/openvswitch'; }
+
+# Takes the hypervisor's number. Its Open vSwitch is real, on a datapath of dummy ports.
+attach() {
+  local edits
+  edits="s/17/$1/g; s/0000000000000011/$(printf %016x "$1")/; s#tern-VERSION[^ ]*#$installed#"
+  boot "hv$1"
+  on "hv$1" 'mkdir -p /run/openvswitch /var/lib/openvswitch; rm -f /etc/openvswitch/{,.}conf.db*; ovsdb-tool create
+    ovsdb-server --remote=punix:/run/openvswitch/db.sock --pidfile --detach
+    ovs-vsctl --no-wait init
+    ovs-vswitchd --enable-dummy=override --disable-system --disable-system-route --pidfile --detach' >>"logs/hv-$1.log" 2>&1
+  as_operator switches '--switch hv-17' 1 "$edits"
+  copy_switch_certificate "$1"
+  quietly on "hv$1" "$(block switches tern-attach 1 "$edits")"
+  on "hv$1" 'ovs-vsctl br-set-external-id br-int tern-probes off'
+  as_operator switches tunnel_ip 1 "$edits"
+}
+
+deploy() {
+  local kills='' n
+  as_operator operations 'tern init' 1 's#^tern#first/bin/tern#'
+  for n in 1 2 3; do
+    install_on ctl$((++last_host))
+    on ctl$n "$(block operations TERN_FOUND $n '/^(tern status|rm)/d')"
+  done
+  within healthy
+  for n in 1 2 3; do on ctl$n "$(block operations TERN_FOUND $n '/^rm/!d')"; done
+  tern switches --count 4 --host 192.0.2.100 --plaintext --register >logs/switches.log 2>&1 &
+  within tern get switch hv-3
+  PATH=$WORK/first/bin:$PATH attach 17
+  quietly tern apply -f first/examples/three-tier.yaml
+  as_operator operations 'token issue'
+  works deploy
+}
+
+spread_certificates() {
+  copy_certificates
+  copy_switch_certificate 17
+  mishap
+  after_mishap
+  within healthy
+  restart_in_turn
+  works "$1"
+}
+
+certificates() {
+  local step
+  as_operator operations --renew
+  spread_certificates renew
+  for step in add sign retire; do
+    operator "tern certs --cluster prod/deployment.json --replace-authority $step"
+    spread_certificates "authority: $step"
+  done
+}
+
+# Takes the new nodes' release, if that is another than their host's first.
+resize() {
+  local old each file=deployment-$((++changes)).json
+  old=$(for each in $(nodes '.logical, .chassis'); do echo "$(host "$each") tern-${each%-*}@$each"; done)
+  edit prod/deployment.json '(.logical[], .chassis[]) |= (.port += 100 | .name |= (split("-") | "\(.[0])-\(.[1] | tonumber + 3)"))'
+  operator 'tern certs --cluster prod/deployment.json'
+  copy_certificates
+  for each in $(nodes '.logical, .chassis'); do
+    on "$(host "$each")" "[ ! -d /opt/tern-NEW ] || echo TERN_HOME=/opt/tern-NEW >>/etc/tern/$each.env
+      $(block operations deployment-2 1 "s/logical-3/$each/; s/tern-logical/tern-${each%-*}/; s/deployment-2.json/$file/")"
+  done
+  mishap
+  [[ -z $kills ]] || on "${old%% *}" "systemctl kill $(head -1 <<<"${old#* }")"
+  after_mishap
+  for each in $(nodes '.logical, .chassis'); do within ready "$each"; done
+  within status '.lagging_switches == []'
+  while read -r each unit; do on "$each" "systemctl disable --now $unit"; done <<<"$old"
+  for each in $(hosts); do cluster_file[$each]=$file; done
+  copy_cluster_file
+  for each in $(nodes .inputs); do on "$(host "$each")" "echo TERN_CLUSTER=/etc/tern/$file >>/etc/tern/$each.env"; done
+  restart_in_turn .inputs
+  works resize
+}
+
+upgrade_agent() { quietly on hv17 "mkdir -p new && tar -xzf $archive -C new --strip-components=1 && new/bin/tern-attach --name hv-17"; }
+unpack_beside() { on "$1" "[ -d /opt/tern-NEW ] || { $(block operations tern-NEW 1 "s#tern-NEW-linux[^ ]*#$archive#; $(caches); 4,\$d"); }"; }
+upgrade_input() {
+  unpack_beside "$(host "$1")"
+  on "$(host "$1")" "$(block operations tern-NEW 1 "s/input-0/$1/; 1,3d; /^tern status/d")"
+  within healthy
+  mishap
+  after_mishap
+  works "upgrade of $1"
+}
+
+# Upgrades the agent and one input controller, which goes back to the old release once.
+begin_upgrade() {
+  upgrade_agent
+  upgrade_input input-0
+  on ctl1 'echo TERN_HOME=/opt/tern >>/etc/tern/input-0.env; systemctl restart tern-input@input-0'
+  works 'going back'
+  upgrade_input input-0
+  installed=$archive
+}
+
+upgrade() {
+  local each
+  upgrade_agent
+  for each in $(nodes .inputs); do upgrade_input "$each"; done
+  for each in $(hosts); do unpack_beside "$each"; done
+  resize
+  upgrade_agent
+  installed=$archive
+  within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
+  works upgrade
+}
