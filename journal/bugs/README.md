@@ -24,6 +24,8 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 
 ## Fixed
 
+- [adopt-fails-on-older-backup](adopt-fails-on-older-backup.md): After the restore of an older release's backup, `tern adopt --all` failed with a 404
+- [adopt-from-skips-deleted-switch](adopt-from-skips-deleted-switch.md): `tern adopt --all --from` skipped deleted switches, and a dry run did not count them
 - [adopting-one-gateway-takes-the-others-tenants](adopting-one-gateway-takes-the-others-tenants.md): After a restore, adopting one gateway took the other's tenants
 - [allocated-ofport-refused-after-restore](allocated-ofport-refused-after-restore.md): After a restore, a port that asked for no ofport got a 503 for the one that Tern chose
 - [any-exception-stops-every-member](any-exception-stops-every-member.md): Any exception in the state machine stopped every input controller, and again at each restart
@@ -38,6 +40,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
 - [certs-overwrites-authority-key](certs-overwrites-authority-key.md): `tern certs` overwrote the authority's key if `ca.pem` was missing
+- [certs-passes-void-certificate](certs-passes-void-certificate.md): `tern certs` said that a node had its certificate, though that was void
 - [check-fails-after-forced-recovery](check-fails-after-forced-recovery.md): `tern check` and `tern load` failed after any recovery
 - [check-misses-unrecorded-history](check-misses-unrecorded-history.md): `tern check` reported broken promises after two recoveries with nothing recorded between them
 - [checker-excuses-any-refusal](checker-excuses-any-refusal.md): The checker started a change's 10 s again at any 429 or 503
@@ -67,6 +70,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state could not make its tenant again
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
+- [external-network-deleted-beside-lost-rules](external-network-deleted-beside-lost-rules.md): After a restore, an external network's deletion read as installed while its gateway held lost rules
 - [failover-while-agent-is-down-stays-dark](failover-while-agent-is-down-stays-dark.md): A shared address that moved while the agent was away stayed dark
 - [finished-migrations-reviews-only-the-first](finished-migrations-reviews-only-the-first.md): A hundred migrations that waited for a dead switch kept all others from ending for a minute
 - [first-changes-meet-no-budget](first-changes-meet-no-budget.md): A cluster that had just started admitted large changes without limit
@@ -99,6 +103,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
 - [idle-connection-turns-round](idle-connection-turns-round.md): An idle TCP connection was turned round when both switches had forgotten it
+- [idle-write-beside-addition-undoes-lost-one](idle-write-beside-addition-undoes-lost-one.md): After a restore, a write that undid a lost one read as installed if its change also added something
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-repeat-applies-twice](in-parts-repeat-applies-twice.md): The advised repeat of `apply --in-parts` applied every part again
 - [interface-ids-with-one-mark](interface-ids-with-one-mark.md): Two ports could have interface ids that rules cannot tell apart
@@ -231,6 +236,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
+- [switch-registered-again-holds-lost-rules](switch-registered-again-holds-lost-rules.md): After a restore, a revocation read as installed while a switch that was registered again held lost rules
 - [switch-restart-darkens-shared-address](switch-restart-darkens-shared-address.md): A restart of the master's switch left a shared address dark
 - [switch-status-forgets-waiting-change](switch-status-forgets-waiting-change.md): After the chassis controllers had restarted, a switch's status named the wrong changes and tenants
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network

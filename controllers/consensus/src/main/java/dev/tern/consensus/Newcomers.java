@@ -3,7 +3,7 @@ package dev.tern.consensus;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.jraft.Internals;
-import dev.tern.consensus.net.Growth;
+import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.PeerNames;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.Fatal;
@@ -24,7 +24,7 @@ final class Newcomers {
   private final Peers peers;
 
   /** What will be left open once the disk has the log up to an index. */
-  private Growth left;
+  private Enlargement left;
 
   private long leftFromIndex;
 
@@ -37,20 +37,20 @@ final class Newcomers {
 
   /** On the leader: asks all members to save the name, and says whether they have. */
   boolean savedByAll(String newcomer, Collection<String> members) {
-    var growth = new Growth(folder.promises().term(), List.of(newcomer));
+    var growth = new Enlargement(folder.promises().term(), List.of(newcomer));
     add(growth);
     return members.stream().allMatch(member -> peers.hasSaved(member, growth));
   }
 
   boolean awaitedInThisTerm() {
-    return !left.equals(Growth.NONE) && left.term() == folder.promises().term();
+    return !left.equals(Enlargement.NONE) && left.term() == folder.promises().term();
   }
 
   void tick(@Nullable Leader leader, long appliedTerm) {
     if (leader != null) {
       add(stillOpen(peers.growthAt(leader.name()), appliedTerm));
     }
-    Growth open = stillOpen(left, appliedTerm);
+    Enlargement open = stillOpen(left, appliedTerm);
     if (!open.equals(left)) {
       left = open;
       leftFromIndex = node.getLastLogIndex();
@@ -61,20 +61,20 @@ final class Newcomers {
   }
 
   /** The entry that ends a change of members is written only once the change is committed. */
-  private Growth stillOpen(Growth growth, long appliedTerm) {
+  private Enlargement stillOpen(Enlargement growth, long appliedTerm) {
     if (appliedTerm > growth.term()) {
-      return Growth.NONE;
+      return Enlargement.NONE;
     }
     List<String> voters = PeerNames.names(node.getCurrentConf());
     return Internals.formerMembers(node).isEmpty() ? growth.without(voters) : growth;
   }
 
-  private void add(Growth growth) {
+  private void add(Enlargement growth) {
     left = left.and(growth);
     save(folder.growth().and(growth));
   }
 
-  private void save(Growth growth) {
+  private void save(Enlargement growth) {
     try {
       folder.saveGrowth(growth);
     } catch (IOException e) {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import dev.tern.consensus.disk.DataFolder;
 import dev.tern.consensus.net.Doubt;
-import dev.tern.consensus.net.Growth;
+import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.Peers;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
@@ -350,7 +350,7 @@ class ReplacementTest {
       members.await(
           name + " to save the name", () -> Files.exists(members.data(name).resolve("growth")));
       DataFolder folder = members.part(name, "folder", DataFolder.class);
-      members.await(name + " to see the outcome", () -> folder.growth().equals(Growth.NONE));
+      members.await(name + " to see the outcome", () -> folder.growth().equals(Enlargement.NONE));
     }
     members.log(leader).changeMembers(Set.of("a", "b", "c")).join();
     List.of("a", "b", "c").forEach(members::read);
@@ -361,13 +361,27 @@ class ReplacementTest {
   }
 
   @Test
-  void theClusterGrowsWithoutAMemberIfTheOthersFilesNameTheNewOnes() {
+  void theClusterGrowsWithoutAMemberIfTheOthersFilesNameTheNewOnes() throws IOException {
     members.stop("a", "b", "c");
+    var oldFile = members.cluster;
     members.describe("a", "b", "c", "d", "e");
+    var newFile = members.cluster;
     members.start("a", "b", "d", "e");
     members.read("a");
     members.log("a").changeMembers(Set.of("a", "b", "c", "d", "e")).join();
     assertThat(members.read("e")).containsExactly("before");
+    members.save("a", "saved by five");
+    members.read("d");
+    members.losePower();
+    members.wipe("a");
+    members.wipe("b");
+    members.cluster = oldFile;
+    members.start("c");
+    members.cluster = newFile;
+    members.start("a", "b");
+    members.awaitWaiting("c", "until it hears from d and e");
+    members.start("d", "e");
+    assertThat(members.read("c")).containsExactly("before", "saved by five");
   }
 
   @Test

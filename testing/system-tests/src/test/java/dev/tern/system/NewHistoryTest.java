@@ -324,9 +324,14 @@ class NewHistoryTest {
   private void saveUntilAllHaveSnapshots() {
     List<String> before = snapshots();
     for (int round = 0; snapshots().stream().anyMatch(before::contains); round++) {
-      String put = "{'op':'put','kind':'network','tenant':'shop','name':'n%d','description':'%s'}";
       String text = "x".repeat(200) + round;
-      var ops = IntStream.range(0, 1000).mapToObj(i -> put.formatted(i, text)).toList();
+      var ops =
+          IntStream.range(0, 1000)
+              .mapToObj(
+                  i ->
+                      "{'op':'put','kind':'network','tenant':'shop','name':'n%d','description':'%s'}"
+                          .formatted(i, text))
+              .toList();
       String body = ("{'ops':" + ops + "}").replace('\'', '"');
       client.send("POST", "/v1/changes", body, "filler-" + round).orThrow();
       Pause.sleep(Duration.ofMillis(250));

@@ -7,7 +7,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import dev.tern.consensus.net.Doubt;
-import dev.tern.consensus.net.Growth;
+import dev.tern.consensus.net.Enlargement;
 import dev.tern.consensus.net.PeerNames;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ record Recovery(
     Vote vote,
     Map<String, Long> lives,
     Doubt doubt,
-    Growth growth,
+    Enlargement growth,
     SnapshotMeta snapshot,
     @Nullable SnapshotFile state,
     LogScan log) {

@@ -93,7 +93,7 @@ public final class Peers {
   private Roster own;
   private @Nullable Lives lives;
   private volatile Doubt doubt = Doubt.NONE;
-  private Growth growth = Growth.NONE;
+  private Enlargement growth = Enlargement.NONE;
   private volatile List<Member> voters = List.of();
 
   /**
@@ -215,19 +215,19 @@ public final class Peers {
   }
 
   /** Takes the growth that this member's disk has, to tell the others. */
-  public void expect(Growth saved) {
+  public void expect(Enlargement saved) {
     growth = saved;
   }
 
-  public Growth growthAt(String member) {
+  public Enlargement growthAt(String member) {
     return saidBy(member)
         .map(Roster::growth)
         .filter(Objects::nonNull)
-        .reduce(Growth.NONE, Growth::and);
+        .reduce(Enlargement.NONE, Enlargement::and);
   }
 
   /** Whether it has said that its disk has this growth, or is of a release that cannot save one. */
-  public boolean hasSaved(String member, Growth wanted) {
+  public boolean hasSaved(String member, Enlargement wanted) {
     return saidBy(member)
         .map(Roster::growth)
         .anyMatch(saved -> saved == null || saved.and(wanted).equals(saved));

@@ -21,7 +21,7 @@ public record Roster(
     List<String> listed,
     Map<String, Long> lives,
     Doubt doubt,
-    @Nullable Growth growth) {
+    @Nullable Enlargement growth) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -48,7 +48,7 @@ public record Roster(
             Wire.readList(in, Wire::readString),
             readLives(in),
             new Doubt(in.readLong(), Wire.readString(in)),
-            in.isReadable() ? Growth.read(in) : null)
+            in.isReadable() ? Enlargement.read(in) : null)
         : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null);
   }
 

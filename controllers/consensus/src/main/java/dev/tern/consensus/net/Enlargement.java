@@ -7,20 +7,20 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Machines that the leader of a term, or of an earlier one, may have made voters. */
-public record Growth(long term, List<String> newcomers) {
-  public static final Growth NONE = new Growth(0, List.of());
+public record Enlargement(long term, List<String> newcomers) {
+  public static final Enlargement NONE = new Enlargement(0, List.of());
 
-  private static Growth of(long term, Stream<String> names) {
+  private static Enlargement of(long term, Stream<String> names) {
     List<String> newcomers = names.distinct().sorted().toList();
-    return newcomers.isEmpty() ? NONE : new Growth(term, newcomers);
+    return newcomers.isEmpty() ? NONE : new Enlargement(term, newcomers);
   }
 
-  public Growth and(Growth other) {
+  public Enlargement and(Enlargement other) {
     return of(
         Math.max(term, other.term), Stream.concat(newcomers.stream(), other.newcomers.stream()));
   }
 
-  public Growth without(Collection<String> names) {
+  public Enlargement without(Collection<String> names) {
     return of(term, newcomers.stream().filter(name -> !names.contains(name)));
   }
 
@@ -28,7 +28,7 @@ public record Growth(long term, List<String> newcomers) {
     Wire.writeList(out.writeLong(term), newcomers, Wire::writeString);
   }
 
-  public static Growth read(ByteBuf in) {
-    return new Growth(in.readLong(), Wire.readList(in, Wire::readString));
+  public static Enlargement read(ByteBuf in) {
+    return new Enlargement(in.readLong(), Wire.readList(in, Wire::readString));
   }
 }
