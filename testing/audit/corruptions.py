@@ -106,7 +106,9 @@ def answer_from_an_old_disk(history, arrivals):
 @breaks("bounded-delay", OF_RECORD)
 def arrive_late(history, arrivals):
     excuses = history.windows("outage") + history.windows("stalled")
-    change = middle(change for change in history.order["busy0"] if change.style == "insistent" and not any(
+    in_time = lambda change: change.acks and all(time < change.sends[0].start + 10 * SECOND for time in [
+        change.acks[0].end, *(arrivals[switch].get(change.group, float("inf")) for switch in change.affected)])
+    change = middle(change for change in history.order["busy0"] if change.style == "insistent" and in_time(change) and not any(
         window.start <= change.sends[0].start + 11 * SECOND and change.sends[0].start < window.end for window in excuses))
     arrivals[min(change.affected)][change.group] = change.sends[0].start + 10 * SECOND + 1
 
@@ -152,7 +154,9 @@ def skip_an_event(history, arrivals):
 
 
 def view_of(history, how):
-    return middle(view for view in history.lines["view"] if view.how == how and view.status == 200 and view.seen)
+    """A switch with nothing of a register looks the same after many changes, so such a view cannot be made stale."""
+    return middle(view for view in history.lines["view"] if view.how == how and view.status == 200 and view.change
+                  and ("a switch's" not in how or view.switch in registers.span(view.change.places)))
 
 
 def view_the_past(history, how):
@@ -227,8 +231,8 @@ def leave_a_ghost(history, arrivals):
 
 @breaks("dry-runs", OF_RECORD)
 def use_up_an_address(history, arrivals):
-    first, second = [line for line in history.lines["rehearsal"] if line.what == "real"][:2]
-    first.ports[0][1] = second.ports[0][1]
+    real = [line for line in history.lines["rehearsal"] if line.what == "real" and line.ports]
+    real[0].ports[0][1] = real[1].ports[0][1]
 
 
 @breaks("refusals", OF_RECORD)
