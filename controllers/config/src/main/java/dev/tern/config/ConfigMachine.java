@@ -283,6 +283,11 @@ public final class ConfigMachine {
         || !state.successions.open().isEmpty();
   }
 
+  /** For {@link HeldNumbers#fill}. */
+  public long unsettledNumbers() {
+    return state.numbers.ofports.unsettledCount() + state.numbers.seats.released.unsettledCount();
+  }
+
   /** The limit that the log has put into effect, or null if none yet. */
   public @Nullable Long rulesPerChange() {
     return state.rulesPerChange;

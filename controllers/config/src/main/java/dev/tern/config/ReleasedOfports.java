@@ -203,6 +203,11 @@ final class ReleasedOfports {
     return left;
   }
 
+  /** It counts a slot as often as it is kept, which may differ between members. */
+  long unsettledCount() {
+    return releases.end() - settledUntil + held.size();
+  }
+
   boolean awaitsSettling() {
     return settledUntil < releases.end() || held.size() > 0;
   }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.config.HeldNumbers;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
@@ -56,6 +57,8 @@ final class Monitor {
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
   private volatile boolean deaf = true;
+  private volatile boolean shardAway;
+  private volatile boolean numbersFull;
   private long ticks;
 
   /** A node that has just started is not ready while it may yet learn that the log went back. */
@@ -156,17 +159,29 @@ final class Monitor {
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
-    InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
+    int unserved = progress.unservedShards(chassisShards);
+    shardAway = unserved > 0;
+    InputMetrics.UNSERVED.set(unserved);
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installed.getAsLong());
     InputMetrics.SWITCHES.set(state.switches());
+  }
+
+  /** Whether changes that may take a port number must be refused. For any thread. */
+  boolean numbersFull() {
+    return numbersFull && shardAway;
+  }
+
+  private boolean awaitsSettling(ConfigMachine machine) {
+    numbersFull = HeldNumbers.fill(machine.unsettledNumbers(), Runtime.getRuntime().maxMemory());
+    return machine.awaitsSettling();
   }
 
   private void pulse(Loop loop) {
     if (!pulseUnderWay) {
       pulseUnderWay = true;
       configuration
-          .peek(ConfigMachine::awaitsSettling)
+          .peek(this::awaitsSettling)
           .thenAccept(
               unsettled -> {
                 pulseNanos = System.nanoTime();
