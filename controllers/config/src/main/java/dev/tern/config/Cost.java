@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ticket the one that it came with, or 0
  * @param rules weighted as for {@link Limits#RULES_PER_CHANGE}; 0 unless it was accepted
  * @param span how many switches its first tenant is on, if it was accepted
- * @param footprint null if the change is small
+ * @param footprint null if the change is small, and was not counted
  */
 public record Cost(
     String tenant,

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -34,9 +35,6 @@ final class RewriteEstimate {
 
   /** Each distinct rule is compiled, and one switch may need them all in a single bundle. */
   private static final int DISTINCT_WEIGHT = 30;
-
-  /** Up to this many rules for one switch are not worth keeping track of. */
-  private static final int FEW = 100;
 
   private static final int SHORT_LIST = 8;
 
@@ -93,6 +91,12 @@ final class RewriteEstimate {
   /** By tenant and group, the switches. Finding them takes time for all of a tenant's groups. */
   private @Nullable Map<Integer, Int2ObjectMap<IntList>> spans;
 
+  /** By switch, the parts of a few rules each, but for those that go wherever a spread lies. */
+  private final SmallMap few = new SmallMap();
+
+  /** All such parts together. */
+  private long fewInAll;
+
   private Int2LongMap bySwitch = Int2LongMaps.EMPTY_MAP;
   private long work;
 
@@ -145,6 +149,25 @@ final class RewriteEstimate {
   /** The rules for each switch that gets more than a few. */
   Int2LongMap bySwitch() {
     return bySwitch;
+  }
+
+  /** Adds the parts of {@link FewRules a few rules} to that. */
+  void countFew(long revision, IntSet watched) {
+    FewRules.count(revision, fewInAll, watched, this::fewBySwitch).forEach(this::enter);
+  }
+
+  private Int2LongMap fewBySwitch() {
+    var sums = new Int2LongOpenHashMap();
+    for (int i = 0; i < few.size(); i++) {
+      sums.put((int) few.key(i), few.value(i));
+    }
+    for (Spread spread : spreads) {
+      long rules = spread.rewritten - spread.unchanged;
+      if (rules > 0 && rules <= FewRules.MOST) {
+        switchesOf(spread.tenant, spread.group).forEach(at -> sums.addTo(at, rules));
+      }
+    }
+    return sums;
   }
 
   private void count(
@@ -245,7 +268,7 @@ final class RewriteEstimate {
   private void addLeases(Subnet subnet) {
     int ports = store.referrerIds(subnet).size();
     work += 2L * (1 + DISTINCT_WEIGHT) * ports;
-    if (2 * ports > FEW) {
+    if (ports > 0) {
       RuleEstimate tenant = store.holdings(subnet.tenant()).estimate();
       switchesOf(subnet.tenant(), RuleEstimate.ANY_GROUP)
           .forEach(at -> load(at, 2L * Math.min(ports, tenant.portsOn(at))));
@@ -304,16 +327,25 @@ final class RewriteEstimate {
 
   private void loadAll(Spread spread) {
     long rules = spread.rewritten - spread.unchanged;
-    if (rules > FEW) {
+    if (rules > FewRules.MOST) {
       switchesOf(spread.tenant, spread.group).forEach(switchKey -> load(switchKey, rules));
+    } else if (rules > 0) {
+      fewInAll += rules;
     }
   }
 
   private void load(int switchKey, long rules) {
-    if (rules > FEW) {
-      bySwitch = bySwitch.isEmpty() ? new Int2LongOpenHashMap() : bySwitch;
-      bySwitch.mergeLong(switchKey, rules, Long::sum);
+    if (rules > FewRules.MOST) {
+      enter(switchKey, rules);
+    } else if (rules > 0) {
+      few.addTo(switchKey, (int) rules);
+      fewInAll += rules;
     }
+  }
+
+  private void enter(int account, long rules) {
+    bySwitch = bySwitch.isEmpty() ? new Int2LongOpenHashMap() : bySwitch;
+    bySwitch.mergeLong(account, rules, Long::sum);
   }
 
   /**

@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts large changes against the latest {@link Budget}, and defers those that come when it is
- * used up. A change of any size goes while something is left. Small changes pay two comparisons.
- * Until a log has had a budget, nothing is counted or deferred.
+ * used up. A change of any size goes while something is left. Small changes have {@link FewRules
+ * accounts of their own}. Until a log has had a budget, nothing is counted or deferred.
  */
 final class Spending implements Section {
   /** A change that reaches more resources than this is large. It is frozen. */
@@ -39,6 +41,10 @@ final class Spending implements Section {
   private final List<Footprint> since = new ArrayList<>();
 
   private final Int2LongOpenHashMap owed = new Int2LongOpenHashMap();
+
+  /** The accounts of {@link FewRules} that are half full or reserved. */
+  private final IntSet watched = new IntOpenHashSet();
+
   private long owedInAll;
   private long reached;
 
@@ -49,6 +55,9 @@ final class Spending implements Section {
     owed.putAll(next.owed());
     owedInAll = next.owedInAll();
     reached = 0;
+    watched.clear();
+    next.reserved().intStream().filter(FewRules::isAccount).forEach(watched::add);
+    owed.keySet().forEach(this::watchIfFilling);
     since.forEach(this::count);
   }
 
@@ -56,7 +65,14 @@ final class Spending implements Section {
     reached += footprint.resources();
     for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(footprint.bySwitch())) {
       owed.addTo(at.getIntKey(), at.getLongValue());
-      owedInAll += at.getLongValue();
+      owedInAll += FewRules.isAccount(at.getIntKey()) ? 0 : at.getLongValue();
+      watchIfFilling(at.getIntKey());
+    }
+  }
+
+  private void watchIfFilling(int account) {
+    if (FewRules.isAccount(account) && budget != null && owed.get(account) >= budget.full() / 2) {
+      watched.add(account);
     }
   }
 
@@ -88,7 +104,12 @@ final class Spending implements Section {
       }
     }
 
-    /** Call last, with the switches that get many rules. It may throw a {@link Deferral}. */
+    /** Every change must count its rules for these accounts. */
+    IntSet watched() {
+      return watched;
+    }
+
+    /** Call last, with the rules for each account. It may throw a {@link Deferral}. */
     void write(Int2LongMap rules) {
       if (rules.isEmpty() || budget == null) {
         return;
@@ -103,9 +124,9 @@ final class Spending implements Section {
         if (owed.get(key) >= budget.full() || (!hasTicket && budget.reserved().contains(key))) {
           throw defer(rules);
         }
-        inAll += at.getLongValue();
+        inAll += FewRules.isAccount(key) ? 0 : at.getLongValue();
       }
-      if (owedInAll >= budget.full() && inAll > budget.mostInAll()) {
+      if (inAll > owedInAll && owedInAll >= budget.full() && inAll > budget.mostInAll()) {
         throw defer(rules);
       }
     }

@@ -157,6 +157,9 @@ final class Transaction {
       if (mustTakeAway && !onlyTakesAway()) {
         throw Answers.full();
       }
+      if (levels.current() >= FeatureLevel.MENDED) {
+        rewrites.countFew(revision, tab.watched());
+      }
       tab.write(rewrites.bySwitch());
       Notes.check(drafts.all(), store, levels.current());
       writing = true;

@@ -1,7 +1,9 @@
 package dev.tern.config;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The state machine's counting of large changes, without any resources. */
 public final class BudgetModel {
@@ -15,18 +17,25 @@ public final class BudgetModel {
 
   private final Spending spending = new Spending();
   private final Store store = new Store();
+  private long revision;
 
   public void follow(Budget budget) {
     spending.follow(budget);
   }
 
-  public Tried spend(int resources, Int2LongMap bySwitch, boolean hasTicket) {
+  /** The rules go to each of the switches. */
+  public Tried spend(int resources, long rules, int[] switches, boolean hasTicket) {
     Spending.Tab tab = spending.new Tab(store, List.of(), hasTicket ? 1 : 0);
+    var all = new Int2LongOpenHashMap();
+    IntStream.of(switches).forEach(key -> all.put(key, rules));
+    Int2LongMap bySwitch =
+        rules > FewRules.MOST ? all : FewRules.count(revision + 1, rules, tab.watched(), () -> all);
     boolean drafted = false;
     try {
       tab.reach(resources);
       drafted = true;
       tab.write(bySwitch);
+      revision++;
       return new Tried(true, false, tab.close());
     } catch (Spending.Deferral _) {
       return new Tried(drafted, true, tab.close());

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,40 @@ class CostTest {
         .matches(rules -> rules > 10_000);
     assertThat(cost(group(699)).footprint()).isNull();
     assertThat(cost(group(0)).footprint().bySwitch()).hasSize(1);
+  }
+
+  @Test
+  void aSampleOfSmallChangesStandsForThemAll() {
+    int account = FewRules.accountOf(switchKey("hv-1"));
+    List<Footprint> counted =
+        IntStream.range(0, 640)
+            .mapToObj(i -> cost("put port big/q%d {subnet: 's', switch: 'hv-0'}".formatted(i)))
+            .map(Cost::footprint)
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(counted).hasSizeLessThan(30).noneMatch(Footprint::large);
+    assertThat(counted.stream().mapToLong(it -> it.bySwitch().get(account)).sum())
+        .as("each port has two rules on its tenant's other switch")
+        .isBetween(1100L, 1500L);
+  }
+
+  @Test
+  void smallChangesWaitOnlyForASwitchThatOwesManyOfTheirKind() {
+    allow(0, false, Map.of(switchKey("hv-1"), 100_000L));
+    assertThat(deferred("patch port big/p0 {enabled: false}")).isFalse();
+    allow(0, false, Map.of(FewRules.accountOf(switchKey("hv-1")), 25_000L));
+    assertThat(deferred("patch port big/p2 {enabled: false}")).isTrue();
+    assertThat(deferred("put port small/p {subnet: 's', switch: 'hv-0'}")).isFalse();
+    assertThat(deferred("put port small/q {subnet: 's', switch: 'hv-1'}")).isTrue();
+  }
+
+  @Test
+  void manyPartsOfAFewRulesMakeALargeChange() {
+    List<String> names = IntStream.range(0, 10).mapToObj(i -> "g" + i).toList();
+    names.forEach(name -> driver.accept(group(2).replace("big/g", "big/" + name)));
+    String all = names.stream().collect(joining("', '", "['", "']"));
+    assertThat(cost("patch port big/p0 {security_groups: " + all + "}").footprint().rules())
+        .isGreaterThan(500);
   }
 
   @Test

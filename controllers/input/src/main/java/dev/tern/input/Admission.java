@@ -132,6 +132,7 @@ final class Admission {
   private final Unwritten backlog;
   private final Debts debts;
   private final Turns turns;
+  private final Shedding shedding;
   private final long burst;
   private final double fadeNanos;
   private final long floodHoldNanos;
@@ -145,9 +146,6 @@ final class Admission {
   private long untimedQueue = UNTIMED_QUEUE;
   private long crowdedFromNanos;
   private long timedFromNanos;
-  private long firstShedNanos;
-  private long lastShedNanos;
-  private long floodNanos;
   private long sweptNanos;
   private boolean deaf;
   private boolean hearsNobody = true;
@@ -167,7 +165,7 @@ final class Admission {
     this.loop = loop;
     this.nanoTime = nanoTime;
     now = crowdedFromNanos = timedFromNanos = sweptNanos = nanoTime.getAsLong();
-    firstShedNanos = lastShedNanos = floodNanos = now - 2 * Deadlines.AVERAGE;
+    shedding = new Shedding(now);
     backlog = new Unwritten(tuning.get(Tunable.BACKLOG_FLOOR), now);
     debts = new Debts(installs);
     turns = new Turns(self, debts, now);
@@ -373,7 +371,7 @@ final class Admission {
     hearsNobody = through == ChassisProgress.NOBODY;
     deaf = outOfDate || hearsNobody;
     backlog.heard(hearsNobody ? 0 : Math.min(through, newestGroup));
-    debts.update(installed, hearsNobody, now);
+    debts.update(backlog.written(), installed, hearsNobody, now);
     serve();
     return backlog.units();
   }
@@ -405,7 +403,7 @@ final class Admission {
     readMessages();
     // With no replica loaded there is nothing to wait for, but this controller may only be cut off.
     backlog.heard(hearsNobody && turns.allDeaf(now) ? newestGroup : 0);
-    backlog.update(overloaded(), deaf || debts.total() >= Debts.FULL, now);
+    backlog.update(shedding.overloaded(now), deaf || debts.total() >= Debts.FULL, now);
     written = backlog.written();
     List<Payer> order = new ArrayList<>(waiting);
     order.forEach(this::fade);
@@ -416,7 +414,7 @@ final class Admission {
     crowded = left <= 0;
     room.set(left);
     shed(order);
-    refusing = shedding() && !order.isEmpty();
+    refusing = shedding.goesOn(now) && !order.isEmpty();
     servedNanos = now;
     order.forEach(payer -> payer.hasLine = !payer.line.isEmpty());
     waiting.removeIf(payer -> !payer.hasLine);
@@ -426,7 +424,7 @@ final class Admission {
         turns.next(
             deaf,
             hearsNobody && backlog.units() > 0,
-            overloaded(),
+            shedding.overloaded(now),
             hearsNobody ? 0 : written,
             this::fade,
             now);
@@ -488,8 +486,7 @@ final class Admission {
     boolean stalled = backlog.stalled(now) && now - crowdedFromNanos < 2 * Deadlines.LASTING;
     timedFromNanos = !crowded || stalled ? now : timedFromNanos;
     boolean timed = now - timedFromNanos >= Deadlines.MEASURE;
-    floodNanos = lastShedNanos - firstShedNanos >= Deadlines.LASTING ? lastShedNanos : floodNanos;
-    boolean flood = now - floodNanos < Deadlines.AVERAGE;
+    boolean flood = shedding.flood(now);
     long excess =
         -Math.max(
             MOST_UNSAVED,
@@ -497,44 +494,34 @@ final class Admission {
                 ? backlog.own().growthIn(Deadlines.FLOOD)
                 : timed ? backlog.own().growthIn(Deadlines.BURST, timedFromNanos) : untimedQueue);
     // Whatever holds a change up in an overload may last, even if there is room at this moment.
-    boolean keeps = !overloaded();
+    boolean keeps = !shedding.overloaded(now);
     long verdictNanos = flood && crowded ? Deadlines.FLOOD_VERDICT : Deadlines.VERDICT;
     for (Payer payer : order) {
-      payer.line.removeIf(waiter -> !keeps(waiter, keeps, verdictNanos));
+      payer.line.removeIf(waiter -> !keeps(payer, waiter, keeps, verdictNanos));
       excess += queued(payer, flood);
     }
     if (crowded && excess > 0) {
-      noteShedding();
+      shedding.shed(now);
       for (int i = order.size() - 1; i >= 0 && excess > 0; i--) {
         excess -= shed(order.get(i), excess);
       }
     }
   }
 
-  private void noteShedding() {
-    firstShedNanos = shedding() ? firstShedNanos : now;
-    lastShedNanos = now;
-  }
-
-  private boolean shedding() {
-    return now - lastShedNanos < Deadlines.LASTING;
-  }
-
-  private boolean overloaded() {
-    return now - lastShedNanos < Deadlines.AVERAGE;
-  }
-
   /** Refuses a change that is too old to stay. */
-  private boolean keeps(Waiter waiter, boolean may, long verdictNanos) {
+  private boolean keeps(Payer payer, Waiter waiter, boolean may, long verdictNanos) {
     if (!waiter.kept && now - waiter.ask.sinceNanos > verdictNanos) {
       if (!may) {
         if (crowded) {
-          noteShedding();
+          shedding.shed(now);
         }
         refuse(waiter, BACKLOGGED, InputMetrics.BACKLOGGED);
         return false;
       }
       waiter.kept = true;
+      if (crowded && hasSeat(payer) && !bulk.restrains(waiter.ask.tenant)) {
+        shedding.kept(now);
+      }
     }
     return crowded
         ? !expire(waiter, BACKLOGGED, InputMetrics.BACKLOGGED)

@@ -1,5 +1,6 @@
 package dev.tern.input;
 
+import dev.tern.config.FewRules;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.Pending;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -13,8 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * The rules that each switch owes for changes that gave it many, and how fast it writes them. A
- * switch that cannot be reached owes nothing, and one that is only late owes no more for that.
+ * The rules that each switch owes, in either of its {@link FewRules accounts}, and how fast it
+ * writes them. A switch that cannot be reached owes nothing, and one that is only late owes no more
+ * for that.
  */
 final class Debts {
   /** A switch that owes this many takes no large change. A quick one needs a quarter second. */
@@ -43,6 +45,13 @@ final class Debts {
 
   private final Installing installs;
   private final ArrayDeque<Unpaid> recent = new ArrayDeque<>();
+
+  /**
+   * A few rules are owed only once the layers have passed them on. Until then {@link Unwritten}
+   * counts them, and the switch is not to blame.
+   */
+  private final ArrayDeque<Unpaid> onTheirWay = new ArrayDeque<>();
+
   private final Int2LongOpenHashMap owed = new Int2LongOpenHashMap();
   private final Int2ObjectMap<Speed> speeds = new Int2ObjectOpenHashMap<>();
   private long total;
@@ -58,10 +67,24 @@ final class Debts {
     if (nobodyBelow) {
       return;
     }
-    recent.add(new Unpaid(reach, bySwitch, now));
+    var many = new Int2LongOpenHashMap(0);
+    var few = new Int2LongOpenHashMap(0);
     for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(bySwitch)) {
+      (FewRules.isAccount(at.getIntKey()) ? few : many).put(at.getIntKey(), at.getLongValue());
+    }
+    if (!many.isEmpty()) {
+      owe(new Unpaid(reach, many, now), now);
+    }
+    if (!few.isEmpty()) {
+      onTheirWay.add(new Unpaid(reach, few, now));
+    }
+  }
+
+  private void owe(Unpaid change, long now) {
+    recent.add(change);
+    for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(change.bySwitch)) {
       long rules = at.getLongValue();
-      total += rules;
+      total += FewRules.isAccount(at.getIntKey()) ? 0 : rules;
       if (owed.addTo(at.getIntKey(), rules) + rules >= FULL / 2) {
         Speed speed = speeds.computeIfAbsent(at.getIntKey(), _ -> new Speed());
         speed.sinceNanos = speed.owed == 0 ? now : speed.sinceNanos;
@@ -73,11 +96,18 @@ final class Debts {
   /**
    * Nearly all changes are installed before anyone need ask about them one by one.
    *
+   * @param written the group that all but some slow switches have
    * @param installed the group that every live switch has
    */
-  void update(long installed, boolean nobody, long now) {
+  void update(long written, long installed, boolean nobody, long now) {
     nobodyBelow = nobody;
     nowNanos = now;
+    while (!onTheirWay.isEmpty() && onTheirWay.element().reach.group() <= written) {
+      Unpaid change = onTheirWay.remove();
+      if (change.reach.group() > installed) {
+        owe(change, now);
+      }
+    }
     recent.removeIf(
         change -> {
           if (change.reach.group() <= installed) {
@@ -123,10 +153,10 @@ final class Debts {
     for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(change.bySwitch)) {
       int key = at.getIntKey();
       long rules = at.getLongValue();
-      if (busy.test(key)) {
+      if (busy.test(FewRules.switchOf(key))) {
         rest.put(key, rules);
       } else {
-        total -= rules;
+        total -= FewRules.isAccount(key) ? 0 : rules;
         paid = true;
         if (owed.addTo(key, -rules) == rules) {
           owed.remove(key);
@@ -178,6 +208,7 @@ final class Debts {
     return large;
   }
 
+  /** For large changes. */
   long total() {
     return total;
   }

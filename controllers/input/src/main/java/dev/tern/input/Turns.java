@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class Turns {
   /** Tenants over their share get one part in this many of the apply thread for large changes. */
   private static final int APPLY_PARTS = 10;
 
+  /** A plan goes through all waiting changes, and the thread has other work. In nanoseconds. */
+  private static final long REST_FOR_EACH = 10_000;
+
   private record Deferred(Payer payer, Footprint needs, long rules, long sinceNanos) {
     /** The payer that has had the least goes first, and among equals the smaller change. */
     double rank() {
@@ -39,7 +43,7 @@ final class Turns {
 
   private final String self;
   private final Debts debts;
-  private final Map<Long, Deferred> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Long, Deferred> waiting = new LinkedHashMap<>();
 
   /** These have their turn, and are on their way to the log again. */
   private final Map<Long, Deferred> called = new LinkedHashMap<>();
@@ -48,6 +52,7 @@ final class Turns {
   private boolean sending;
   private long heardNanos;
   private long sentNanos;
+  private long plannedNanos;
   private long quietNanos;
   private long restUntilNanos;
   private long seen;
@@ -58,7 +63,7 @@ final class Turns {
   Turns(String self, Debts debts, long nowNanos) {
     this.self = self;
     this.debts = debts;
-    heardNanos = sentNanos = quietNanos = restUntilNanos = nowNanos;
+    heardNanos = sentNanos = plannedNanos = quietNanos = restUntilNanos = nowNanos;
     deafSinceNanos = nowNanos - Deadlines.LASTING;
   }
 
@@ -66,7 +71,7 @@ final class Turns {
   void tried(Payer payer, long ticket, @Nullable Footprint footprint, long nanos, long now) {
     called.remove(ticket);
     seen = footprint == null ? seen : footprint.number();
-    if (payer.overShare) {
+    if (payer.overShare && (footprint == null || footprint.large())) {
       long rest = Math.max(0, restUntilNanos - now) + (APPLY_PARTS - 1) * nanos;
       restUntilNanos = now + Math.min(rest, Deadlines.WAIT / 2);
     }
@@ -113,7 +118,10 @@ final class Turns {
       long written,
       Consumer<Payer> fade,
       long now) {
-    waiting.values().removeIf(change -> now - change.sinceNanos > Deadlines.WAIT);
+    while (!waiting.isEmpty()
+        && now - waiting.firstEntry().getValue().sinceNanos > Deadlines.WAIT) {
+      waiting.pollFirstEntry();
+    }
     called.values().removeIf(change -> now - change.sinceNanos > Deadlines.TURN);
     boolean news =
         last == null
@@ -136,9 +144,10 @@ final class Turns {
       return null;
     }
     boolean due = first || now - heardNanos >= Deadlines.BUDGET;
-    if (!due && waiting.isEmpty()) {
+    if (!due && (waiting.isEmpty() || now - plannedNanos < waiting.size() * REST_FOR_EACH)) {
       return null;
     }
+    plannedNanos = now;
     waiting.values().forEach(change -> fade.accept(change.payer));
     Budget budget = new Plan(overloaded, now).budget(deaf, written);
     if (!due && budget.notice().verdicts().isEmpty()) {
@@ -177,7 +186,10 @@ final class Turns {
       long start = 0;
       long end = 0;
       boolean first = true;
-      boolean room = rules < Debts.FULL || rules + change.rules <= Limits.RULES_PER_CHANGE;
+      boolean room =
+          !change.needs.large()
+              || rules < Debts.FULL
+              || rules + change.rules <= Limits.RULES_PER_CHANGE;
       for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(change.needs.bySwitch())) {
         int key = at.getIntKey();
         long before = ahead.get(key);

@@ -114,18 +114,36 @@ class AdmissionTest {
     assertThat(worst(near)).isLessThan(3 * SECOND);
   }
 
-  @Test
-  @KnownBug("small-changes-outrun-one-switch")
-  void norCanChangesThatAreTooSmallToCount() {
+  @ParameterizedTest
+  @CsvSource({"100, 1, 80", "100, 4, 20000", "25, 4, 80"})
+  void norCanChangesOfAFewRules(int rules, int eachMs, int tenants) {
     cluster.rulesPerMs = 25;
+    List<Sent> far = cluster.keepSending(2, Job.small("far", 1));
     List<Sent> load = new ArrayList<>();
-    for (int ms = 0; ms < 5000; ms++) {
-      load.add(cluster.send(ms % 3, new Job("/t" + ms % 80, false, 100, new int[] {0}, 0, true)));
-      cluster.run(1);
+    for (int i = 0; i < 5000 * eachMs; i++) {
+      load.add(
+          cluster.send(i % 3, new Job("/t" + i % tenants, false, rules, new int[] {0}, 0, true)));
+      cluster.run(i % eachMs == 0 ? 1 : 0);
     }
     cluster.run(20_000);
     assertThat(load).allMatch(it -> it.refused() || it.installed());
-    KnownBugs.demand(() -> assertThat(worst(load)).isLessThan(10 * SECOND));
+    assertThat(worst(load)).isLessThan(8 * SECOND);
+    assertThat(load.stream().filter(Sent::installed)).hasSizeGreaterThan(5000 * 25 / rules);
+    assertThat(far).noneMatch(Sent::refused);
+    assertThat(worst(far)).isLessThan(SECOND / 4);
+  }
+
+  @Test
+  void aQueueThatStandsIsCutThoughItsClientsAreTooFewToOverflowIt() {
+    cluster.changesSavedASecond = 2000;
+    List<List<Sent>> clients =
+        IntStream.range(0, 3000)
+            .mapToObj(i -> cluster.keepSending(i % 3, Job.small("/t" + i % 100, i % 50)))
+            .toList();
+    cluster.run(4000);
+    assertThat(clients.stream().flatMap(List::stream)).noneMatch(Sent::refused);
+    cluster.run(2500);
+    assertThat(clients.stream().flatMap(List::stream)).anyMatch(Sent::refused);
   }
 
   @ParameterizedTest

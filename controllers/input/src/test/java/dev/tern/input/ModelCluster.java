@@ -36,6 +36,11 @@ final class ModelCluster {
    * job reaches many resources.
    */
   record Job(String payer, boolean large, long rules, int[] switches, int applyMs, boolean valid) {
+    /** A test counts switches from 0, and keys begin at 1. */
+    int[] keys() {
+      return IntStream.of(switches).map(index -> index + 1).toArray();
+    }
+
     boolean byOperator() {
       return payer.startsWith("/");
     }
@@ -230,14 +235,10 @@ final class ModelCluster {
   }
 
   private Done judge(Job job, long ticket, Sent sent, CompletableFuture<Result> answer) {
-    var bySwitch = new Int2LongOpenHashMap();
-    IntStream.of(job.switches)
-        .filter(_ -> job.rules > 100)
-        .forEach(key -> bySwitch.put(key, job.rules));
-    Tried tried = spending.spend(job.large ? 5000 : 1, bySwitch, ticket != 0);
+    Tried tried = spending.spend(job.large ? 5000 : 1, job.rules, job.keys(), ticket != 0);
     sent.admitted = !tried.deferred();
     deferrals += tried.deferred() ? 1 : 0;
-    var hint = new Int2LongOpenHashMap(job.switches, new long[job.switches.length]);
+    var hint = new Int2LongOpenHashMap(job.keys(), new long[job.switches.length]);
     Footprint footprint =
         tried.drafted() ? tried.footprint() : new Footprint(tried.footprint().number(), 5000, hint);
     int applyMs = !tried.drafted() ? 0 : tried.deferred() ? 2 * job.applyMs : job.applyMs;
@@ -275,16 +276,14 @@ final class ModelCluster {
         bulkParts.add(new BulkPart(ms, laneFreeMs));
       }
       Map<Integer, Double> done = new HashMap<>();
-      for (int key : job.switches) {
+      for (int key : job.keys()) {
         double free =
             Math.max(
                 Math.max(layersFreeMs, (double) laneFreeMs), switchFreeMs.getOrDefault(key, 0.0));
-        done.put(key, key == deadSwitch ? 1e12 : free + (double) job.rules / rulesPerMs);
+        done.put(key, key == deadSwitch + 1 ? 1e12 : free + (double) job.rules / rulesPerMs);
       }
       switchFreeMs.putAll(done);
-      if (job.rules > 100) {
-        doneMs.put(group, done);
-      }
+      doneMs.put(group, done);
       at(
           done.values().stream().max(Double::compare).orElseThrow(),
           () -> sent.ended.complete(true));
@@ -308,7 +307,7 @@ final class ModelCluster {
   }
 
   private LaggingSwitch lagging(int key) {
-    Condition condition = key == deadSwitch ? Condition.DOUBTFUL : liveCondition;
+    Condition condition = key == deadSwitch + 1 ? Condition.DOUBTFUL : liveCondition;
     return new LaggingSwitch(key, "", "", List.of(), 0, false, true, List.of(), condition);
   }
 }
