@@ -14,7 +14,7 @@ This page adds what has no such test: limits that follow from the design, misses
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| While both chassis controllers of a shard are down, released numbers pile up in memory, at about 32 bytes and a table entry each | None may be used again until that shard confirms |
+| After both chassis controllers of a shard have been down for long, most changes are refused until one returns | [Released numbers](bugs/absent-shard-fills-heap.md) would fill the heap |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it | `up` is about the device |

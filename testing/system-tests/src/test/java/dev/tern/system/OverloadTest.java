@@ -6,8 +6,6 @@ import dev.tern.launcher.Fault;
 import dev.tern.load.Exchange;
 import dev.tern.load.RecordFolder;
 import dev.tern.node.Json;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +23,6 @@ class OverloadTest {
 
   @TempDir Path dir;
 
-  @KnownBug(value = "overload-refusals-come-late", sometimes = true)
   @ParameterizedTest
   @ValueSource(strings = {"logical:all", "chassis:all"})
   void theExcessIsRefusedQuicklyAndWhatIsSavedIsInstalledInTime(String slowed) throws IOException {
@@ -42,8 +39,7 @@ class OverloadTest {
           List.of(
               Map.of("op", "patch", "kind", "switch", "name", "hv-0", "tunnel_ip", "100.127.0.1"));
       assertThat(run.cluster.client().changeAndWait(after).path("installed").asBoolean()).isTrue();
-      KnownBugs.demand(
-          () -> assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000));
+      assertThat(refusalsUs[refusalsUs.length * 99 / 100]).isLessThan(1_000_000);
     }
   }
 
