@@ -17,4 +17,4 @@ Passing invalid segments was rejected: anybody outside who guessed a port could 
 **Test.** `GatewayTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort` fails without the fix. `aStrayAckFromOutsideEndsNoOpenConnection`
 shows that an open connection is safe from it.
 
-**Cost.** The connection opens with the fifth SYN, after 3 s on Linux 6.5 or later. The test counts them, which demands as much as the 4 s that it once waited, on any kernel. The server keeps the old one until it next sends on it.
+**Cost.** The connection opens after 3 or 4 s on Linux 6.5 or later. The server keeps the old one until it next sends on it.

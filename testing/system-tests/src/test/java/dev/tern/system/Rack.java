@@ -3,6 +3,7 @@ package dev.tern.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tern.launcher.Namespaces;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
 import dev.tern.system.Fabric.Frame;
 import dev.tern.system.Fabric.Plug;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -74,6 +76,22 @@ public final class Rack implements Fabric.Switches, AutoCloseable {
     requests = process.outputWriter(UTF_8);
     answers = process.inputReader(UTF_8);
     cluster.client().changeAndWait(SWITCHES.stream().map(this::attach).toList());
+    if (KERNEL) {
+      awaitAgents();
+    }
+  }
+
+  /** Under emulation an agent needs over a minute until it maps its first interface. */
+  private void awaitAgents() {
+    var fabric = new Fabric(this);
+    List<Plug> plugs = SWITCHES.stream().map(name -> new Plug(name, "vm-first")).toList();
+    plugs.forEach(plug -> fabric.plug(Map.of(plug, List.of(Fabric.labelled("first")))));
+    if (!Waiting.until(
+        Duration.ofMinutes(5),
+        () -> plugs.stream().allMatch(plug -> fabric.mapped(plug, "first")))) {
+      throw new IllegalStateException("the agents map no interface");
+    }
+    fabric.unplugAll();
   }
 
   private List<String> command() {

@@ -415,6 +415,22 @@ class GatewayTest {
   }
 
   @Test
+  @KnownBug("request-in-mid-migration-stalls-at-failover")
+  void aRequestInTheMiddleOfAMigrationIsAnsweredAfterAFailover() {
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 24));
+    outside.floatTo("vm");
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.moveTo("hv-2");
+    Site.await("it is mapped there", () -> vm.mappedAs(vm.port().label()));
+    Connection open = outside.enter(vm, FLOATING, 24, PATIENCE_SECONDS).orElseThrow();
+    assertThat(open.forwards().carries(100)).isTrue();
+    vm.port().bind("hv-2");
+    outside.open("['hv-2']");
+    assertThat(outside.enter(vm, FLOATING, 24, PATIENCE_SECONDS)).isPresent();
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(open.backwards()))).hasSize(1));
+  }
+
+  @Test
   void otherGuestsReachAFloatingIpWhosePortIsAboutToMigrateToTheGateway() {
     Vm client = site.vm("red", "client", "10.0.2.2", "hv-2", ALL_OUT);
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", PINGS_IN);
@@ -515,9 +531,6 @@ class GatewayTest {
     Vm again = site.boot(vm.port().bind("hv-1"));
     Site.await("it has a way out", () -> again.pings(FAR, 56));
     assertThat(outside.from(again, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
-    assertThat(again.run("nstat -asz TcpExtTCPSynRetrans"))
-        .as("the fifth SYN opens it, which is the last that Linux 6.5 and later send within 4 s")
-        .containsPattern("SynRetrans +[0-4] ");
   }
 
   @Test

@@ -151,7 +151,10 @@ public final class Site implements BeforeAllCallback, AfterEachCallback, AfterAl
     List<String> before = rules(switchName);
     rack.appctl(switchName, "dpctl/flush-conntrack");
     rack.restart(switchName);
-    await(switchName + " has its rules again", () -> rules(switchName).equals(before));
+    Waiting.until(Duration.ofMinutes(1), () -> rules(switchName).equals(before));
+    assertThat(rules(switchName))
+        .as("%s has its rules again", switchName)
+        .containsExactlyElementsOf(before);
     forgetCachedVerdicts();
   }
 
