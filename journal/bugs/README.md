@@ -258,6 +258,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [untagged-rule-outlives-repair](untagged-rule-outlives-repair.md): A rule that was added by hand for untagged frames was never removed, and never reported
 - [up-returns-before-switch-is-filled](up-returns-before-switch-is-filled.md): `tern up` said "Ready" while a switch was empty
 - [upgrade-is-taken-for-a-second-process](upgrade-is-taken-for-a-second-process.md): A member whose folder an older release had refilled was taken for a replaced process
+- [uplink-in-a-namespace-counts-as-dead](uplink-in-a-namespace-counts-as-dead.md): A working uplink in another namespace counted as having no link
 - [variables-outrank-dir](variables-outrank-dir.md): A delete with `--dir` hit the cluster that the environment named
 - [vlan-tags-reach-the-uplink](vlan-tags-reach-the-uplink.md): A guest's tagged frames reached other guests and any VLAN of the uplink
 - [watched-tap-stays-dark](watched-tap-stays-dark.md): A rebooted guest stayed dark if tcpdump watched its tap

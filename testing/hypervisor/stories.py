@@ -223,6 +223,7 @@ def interrupt_upgrade(host):
     for layer in "chassis", "logical":
         os.kill(int(sh(["pgrep", "--newest", "-f", f"{host.release}.*--name.{layer}-"])), signal.SIGKILL)
     time.sleep(3)
+    host.tern("up")  # As systemd would.
     host.attach()
 
 
@@ -354,5 +355,5 @@ with tempfile.TemporaryDirectory(prefix="tern-stories-", ignore_cleanup_errors=T
     try:
         sys.exit(play(home))
     except (AssertionError, RuntimeError):
-        print(sh(f"tail -n 15 {home}/tern-agent.log {home}/switch.log", check=False), file=sys.stderr)
+        print(sh(f"tail -n 15 {home}/tern-agent.log {home}/switch.log; {args.release}/bin/tern status", check=False), file=sys.stderr)
         raise

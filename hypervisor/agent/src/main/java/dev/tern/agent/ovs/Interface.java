@@ -33,18 +33,22 @@ public record Interface(
   static Interface read(String uuid, JsonNode row) {
     Map<String, String> ids = Datum.map(row.path("external_ids"));
     String label = ids.get("iface-id");
+    String type = Datum.text(row.path("type"));
+    int ifindex = Datum.number(row.path("ifindex"));
+    boolean outOfSight = isOwnDevice(type) && ifindex <= 0;
     boolean dead =
-        Datum.text(row.path("link_state")).equals("down") || Datum.number(row.path("ofport")) < 0;
+        (Datum.text(row.path("link_state")).equals("down") && !outOfSight)
+            || Datum.number(row.path("ofport")) < 0;
     return new Interface(
         uuid,
         Datum.text(row.path("name")),
-        Datum.text(row.path("type")),
+        type,
         Datum.map(row.path("options")),
         label == null ? Seat.UNMARKED : Seat.mark(label),
         ids.getOrDefault("attached-mac", ""),
         Datum.number(row.path("ofport")),
         Datum.number(row.path("ofport_request")),
-        Datum.number(row.path("ifindex")),
+        ifindex,
         Datum.text(row.path("error")),
         dead && label != null && label.startsWith("uplink/") ? label : "");
   }
@@ -59,6 +63,10 @@ public record Interface(
    * in another namespace, at the latest when it is renamed there.
    */
   public boolean inSight() {
-    return isDevice() || (ifindex > 0 && (type.equals("internal") || type.equals("tap")));
+    return isDevice() || (isOwnDevice(type) && ifindex > 0);
+  }
+
+  private static boolean isOwnDevice(String type) {
+    return type.equals("internal") || type.equals("tap");
   }
 }

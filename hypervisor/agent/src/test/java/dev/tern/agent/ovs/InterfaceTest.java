@@ -1,0 +1,26 @@
+package dev.tern.agent.ovs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.Json;
+import org.junit.jupiter.api.Test;
+
+class InterfaceTest {
+  private static String deadUplink(String type, int ifindex) {
+    String row =
+        """
+        {"name": "out", "type": "%s", "ifindex": %d, "ofport": 1, "link_state": "down",
+         "external_ids": ["map", [["iface-id", "uplink/public"]]]}
+        """
+            .formatted(type, ifindex);
+    return Interface.read("row", Json.MAPPER.readTree(row)).deadUplink();
+  }
+
+  @Test
+  void anUplinkHasNoLinkOnlyIfTheSwitchCanSeeThat() {
+    assertThat(deadUplink("", 0)).isEqualTo("uplink/public");
+    assertThat(deadUplink("tap", 7)).isEqualTo("uplink/public");
+    assertThat(deadUplink("tap", 0)).isEmpty();
+    assertThat(deadUplink("internal", 0)).isEmpty();
+  }
+}
