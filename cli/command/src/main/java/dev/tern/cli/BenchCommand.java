@@ -115,7 +115,9 @@ final class BenchCommand implements Callable<Integer> {
     load.surges |= scenario == Scenario.WIDE;
     if (scenario == Scenario.OVERLOAD) {
       load.rate = load.rate == 0 ? 10 * load.rate() : load.rate;
-      load.retryFor = Duration.ZERO;
+      // No bound holds for a client that stays with a node that is paused or cut off.
+      load.takesRefusals = fault != Fault.KILL;
+      load.retryFor = load.takesRefusals ? load.retryFor : Duration.ZERO;
       check.overloaded = true;
     }
     if (scenario == Scenario.RATE) {

@@ -47,6 +47,9 @@ final class Courier {
   /** Requests to send again, oldest first, as of the last sweep. They go before unsent ones. */
   private final ArrayDeque<PendingRequest> again = new ArrayDeque<>();
 
+  /** See {@link LoadOptions#takesRefusals}. */
+  boolean takesRefusals;
+
   private int turn;
 
   Courier(ApiAccess target, EventLoop loop, int connectionsPerNode, Consumer<Exchange> record) {
@@ -149,6 +152,8 @@ final class Courier {
       recordIfComplete(request);
     } else if (!failed && !attempt.turnedAway()) {
       decide(request, attempt);
+    } else if (takesRefusals && request.surelyRefused()) {
+      decide(request, null);
     } else if (attempt.answeredUs() < request.giveUpUs) {
       scheduleRetry(request, attempt);
     } else if (request.awaitedNodes.isEmpty()) {

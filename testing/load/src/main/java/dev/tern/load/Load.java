@@ -74,6 +74,7 @@ public final class Load implements AutoCloseable {
       int share = options.part + i * options.parts;
       var workload = new Workload(options, switches, share, laneCount * options.parts);
       var courier = new Courier(access, loop, connectionsPerNode / laneCount, recorder::add);
+      courier.takesRefusals = options.takesRefusals;
       lanes.add(
           new WorkloadPlayer(loop, options, workload, run + "-" + share, courier, recorder::add));
     }

@@ -88,6 +88,9 @@ public final class LoadOptions {
       description = "How long to retry a change; 0 never retries a refusal (default: 30s).")
   public Duration retryFor = Duration.ofSeconds(30);
 
+  /** Whether a 429 ends a change. A node that fails or falls silent is still left for another. */
+  public boolean takesRefusals;
+
   /** How many switches this scale is meant for. The load uses all that the cluster has. */
   public int switches() {
     return (int) Math.max(2, Math.round(4000 * scale));

@@ -42,6 +42,13 @@ final class PendingRequest {
     this.onOutcome = onOutcome;
   }
 
+  /** Whether it got a 429, and no sending of it can still be saved. */
+  boolean surelyRefused() {
+    return awaitedNodes.isEmpty()
+        && attempts.stream().noneMatch(Attempt::outcomeUnknown)
+        && attempts.stream().anyMatch(attempt -> attempt.status() == 429);
+  }
+
   Exchange exchange() {
     return new Exchange(path, key, body, tenant, scheduledUs, attempts);
   }
