@@ -14,7 +14,7 @@ its `ip` and a `revision`, or with its `ip` in the change that makes a deleted t
 still refused, since accepting it would leave an address dark with no word.
 
 That left an export that goes in parts. `StartingQuotas` makes its new tenant with a quota that just fits, and sets the real one last. And `--overwrite` gives such a floating IP
-a revision that is never stale, in place of none.
+a revision that is never stale, in place of none. That also brings back one that was deleted alone, which the next tester of clients found to be refused.
 
 Exempting from quotas whatever an operator writes with a `revision` was rejected: a service that copies what it has read would pass them unawares.
 The read-only `gateway_switch` was considered as the sign of an export, but a tenant's own export lacks it.

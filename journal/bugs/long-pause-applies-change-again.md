@@ -10,8 +10,8 @@ follower woke after the key had expired, and saved its copy as new.
 **Cause** Keys expire, and nothing bounded the age of a copy.
 
 **Fix** From feature level 6 a request with a key carries the time at which it came, by the clock that expires keys. If its key has no
-answer and it is over 30 s old, the log refuses it. A long body is
-allowed the time that a slow link needs for it. A check in the member alone would leave a gap, since a pause can come just after it.
+answer and it is over 30 s old, the log refuses it.
+A check in the member alone would leave a gap, since a pause can come just after it.
 
 **Test** `IdempotencyTest.aCopyThatOutlivesItsTwinsAnswerIsNotApplied`. It fails without the check.
 

@@ -143,8 +143,7 @@ final class FileChange {
     var parts = new Parts(ops);
     parts.requirePossible();
     PartKey first =
-        resumed.orElseGet(
-            () -> PartKey.of(key, parts.ops(), 0, parts.end(0, Limits.OPERATIONS_PER_CHANGE)));
+        resumed.orElseGet(() -> PartKey.of(key, parts.ops(), 0, parts.end(0, mostOperations())));
     if (!first.fits(parts.ops())) {
       throw new IllegalArgumentException(
           "the files differ from those whose first parts were saved under this key; apply them without it");
@@ -165,9 +164,17 @@ final class FileChange {
         answers);
     BiFunction<Integer, Integer, PartKey> afterAll =
         (_, _) -> PartKey.of(newKey(), parts.ops(), ops.size(), ops.size());
-    var rest = new Parts(Stream.concat(quotas.lowering().stream(), last.stream()).toList());
+    var rest =
+        new Parts(
+            Stream.concat(quotas.lowering().stream().filter(_ -> !change.dryRun), last.stream())
+                .toList());
     sendEach(rest, quotas, 0, 0, afterAll, afterAll, answers);
     return answers;
+  }
+
+  /** A dry run leaves room for what each part needs. */
+  private int mostOperations() {
+    return Limits.OPERATIONS_PER_CHANGE / (change.dryRun ? 4 : 1);
   }
 
   static String newKey() {
@@ -186,12 +193,18 @@ final class FileChange {
       BiFunction<Integer, Integer, PartKey> keys,
       BiFunction<Integer, Integer, PartKey> unused,
       List<JsonNode> answers) {
-    int most = Limits.OPERATIONS_PER_CHANGE;
+    int most = mostOperations();
     while (from < parts.ops().size()) {
       to = from < to && to <= parts.ops().size() ? to : parts.end(from, most);
       PartKey key = keys.apply(from, to);
       try {
-        answers.add(send(quotas.raisedIn(parts.ops().subList(from, to)), key.toString()));
+        answers.add(
+            send(
+                quotas.raisedIn(
+                    change.dryRun
+                        ? parts.withWhatItNeeds(from, to)
+                        : parts.ops().subList(from, to)),
+                key.toString()));
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
@@ -209,7 +222,8 @@ final class FileChange {
 
   private void sayStopped(PartKey next, List<JsonNode> answers) {
     if (change.dryRun && !answers.isEmpty()) {
-      output.warn("this takes several changes, and a dry run checks each without those before it");
+      output.warn(
+          "this takes several changes, and a dry run checks each with only what it refers to in those before");
     } else if (!change.dryRun && next.from() > 0) {
       answers.forEach(answer -> output.warn(change.outcome(answer)));
       output.warn(

@@ -2,6 +2,7 @@ package dev.tern.cli;
 
 import dev.tern.config.Limits;
 import dev.tern.config.ResourceName;
+import dev.tern.config.Schema;
 import dev.tern.model.Kind;
 import dev.tern.node.Json;
 import java.util.ArrayDeque;
@@ -15,6 +16,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -116,7 +119,13 @@ final class Parts {
     written.values().removeIf(some -> ResourceFinder.is("delete", some.getLast()));
     Map<ResourceName, Integer> starts = new HashMap<>();
     Set<ResourceName> seen = new HashSet<>();
-    for (ResourceName name : written.keySet().stream().sorted(order).toList()) {
+    for (ResourceName name :
+        written.keySet().stream()
+            .sorted(
+                order
+                    .thenComparing(it -> leavesOut(written, it, "ip", "external_ip"))
+                    .thenComparing(it -> leavesOut(written, it, "ofport")))
+            .toList()) {
       for (ResourceName next : afterItsGroups(name, written, seen)) {
         starts.put(next, ops.size());
         addTogether(stretch.getOrDefault(next, List.of()));
@@ -132,6 +141,47 @@ final class Parts {
         .filter(name -> !written.containsKey(name))
         .sorted(order.reversed())
         .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
+  }
+
+  /** Such a resource goes after its like, or it could be given the value that one of them names. */
+  private static boolean leavesOut(
+      Map<ResourceName, List<ObjectNode>> written, ResourceName name, String... fields) {
+    return written.getOrDefault(name, List.of()).stream()
+        .noneMatch(op -> Stream.of(fields).anyMatch(op::hasNonNull));
+  }
+
+  /**
+   * The part, after the earlier operations on all that it refers to. A dry run saves none of those.
+   */
+  List<ObjectNode> withWhatItNeeds(int from, int to) {
+    Map<ResourceName, List<ObjectNode>> earlier =
+        ops.subList(0, from).stream().collect(Collectors.groupingBy(ResourceFinder::nameOf));
+    Set<ResourceName> needed = new HashSet<>();
+    var open = new ArrayDeque<>(ops.subList(from, to));
+    while (!open.isEmpty()) {
+      referents(open.pop())
+          .filter(needed::add)
+          .forEach(name -> open.addAll(earlier.getOrDefault(name, List.of())));
+    }
+    return Stream.concat(
+            ops.subList(0, from).stream().filter(op -> needed.contains(ResourceFinder.nameOf(op))),
+            ops.subList(from, to).stream())
+        .toList();
+  }
+
+  private static Stream<ResourceName> referents(ObjectNode op) {
+    String tenant = ResourceFinder.composed(op.path("tenant"));
+    return Schema.of(ResourceFinder.nameOf(op).kind()).references().entrySet().stream()
+        .flatMap(
+            field ->
+                op.findValues(field.getKey()).stream()
+                    .flatMap(value -> value.isArray() ? value.valueStream() : Stream.of(value))
+                    .map(
+                        name ->
+                            new ResourceName(
+                                field.getValue(),
+                                field.getValue().inTenant() ? tenant : "",
+                                ResourceFinder.composed(name))));
   }
 
   private void addTogether(List<ObjectNode> some) {

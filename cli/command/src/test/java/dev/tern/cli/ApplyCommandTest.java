@@ -88,6 +88,13 @@ class ApplyCommandTest {
   }
 
   @Test
+  void noPartIsGivenAnAddressThatALaterOneNames() throws IOException {
+    String named = "- {kind: port, tenant: t, name: dns, subnet: s, ip: 10.0.0.53}\n";
+    assertThat(apply(ports(30_000) + named, "--in-parts")).isZero();
+    assertThat(steps()).hasSize(30_001).startsWith("put dns", "put p0");
+  }
+
+  @Test
   void aMistakeInTheLastPartIsFoundBeforeTheFirstIsSent() throws IOException {
     assertThat(apply(ports(30_000) + "- {kind: port, tenant: t, name: x}", "--in-parts"))
         .isEqualTo(ExitCode.USAGE);

@@ -4,6 +4,8 @@ import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -71,6 +73,23 @@ public abstract class Schema<R extends Resource> {
   /** The fields that a caller needs to see after a write. */
   public final List<String> echoed() {
     return fields.members().stream().filter(field -> field.echoed).map(Field::name).toList();
+  }
+
+  /** The kind that each field names, also inside a list of objects, and that of the tenant. */
+  public final Map<String, Kind> references() {
+    Map<String, Kind> found = new TreeMap<>(Map.of("tenant", Kind.TENANT));
+    addReferences(fields, found);
+    return found;
+  }
+
+  private static void addReferences(FieldSet<?> set, Map<String, Kind> found) {
+    for (Field<?> field : set.members()) {
+      if (field.target != null) {
+        found.put(field.name(), field.target);
+      } else if (field.inner != null) {
+        addReferences(field.inner, found);
+      }
+    }
   }
 
   final Fields ownFieldsOf(Resource resource, Resources others) {

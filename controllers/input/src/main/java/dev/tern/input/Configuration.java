@@ -21,7 +21,6 @@ import dev.tern.consensus.ReplicatedLog;
 import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
-import dev.tern.node.http.Request;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -162,21 +161,8 @@ final class Configuration {
       return command;
     }
     long clock = machine.answersClock();
-    Request request = call.request();
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(request.ageNanos());
-    return new Command.Dated(clock - Math.max(0, ageMillis - uploadMillis(request)), command);
-  }
-
-  /**
-   * What a slow link needs for the body, at 20 kB a second. It stays well below the life of a key.
-   */
-  private static long uploadMillis(Request request) {
-    String length = request.header("Content-Length");
-    long bytes =
-        length != null
-            ? Long.parseLong(length.strip())
-            : request.header("Transfer-Encoding") != null ? Long.MAX_VALUE : 0;
-    return Math.min(bytes / 20, TimeUnit.MINUTES.toMillis(7));
+    return new Command.Dated(
+        clock - TimeUnit.NANOSECONDS.toMillis(call.request().ageNanos()), command);
   }
 
   /**

@@ -20,7 +20,8 @@ import dev.tern.node.Tuning;
 import dev.tern.node.http.Conditions;
 import dev.tern.node.http.Request;
 import dev.tern.node.http.Response;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
@@ -40,6 +41,7 @@ class SubmitterTest {
   private final Workers workers = new Workers(new Tuning(Map.of()));
   private final Configuration configuration = new Configuration(machine, log());
   private Caller caller = Caller.OPERATOR;
+  private final HttpHeaders headers = new DefaultHttpHeaders();
   private long timeMillis;
   private Duration age = Duration.ZERO;
   private final CompletableFuture<Boolean> over = new CompletableFuture<>();
@@ -81,7 +83,7 @@ class SubmitterTest {
             "POST",
             "/",
             Map.of(),
-            EmptyHttpHeaders.INSTANCE,
+            headers,
             none,
             null,
             null,
@@ -195,6 +197,21 @@ class SubmitterTest {
     Throwable refusal = catchThrowable(() -> send("key", put("tenant", "t", "")));
     assertThat(machine.count(Kind.TENANT)).isZero();
     assertThat(Responses.failure(refusal).status()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Transfer-Encoding, chunked", "Content-Length, 8000000"})
+  void aRequestAgesWhateverItsBody(String header, String value) {
+    machine.found(1);
+    idle(100);
+    headers.add("Idempotency-Key", "key").add(header, value);
+    age = Duration.ofSeconds(40);
+    var submit = Submitter.command(call(), change("key", put("tenant", "t", "")));
+    Result result = configuration.submit(configuration.dated(call(), submit)).join();
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            Result.Refused.class,
+            it -> assertThat(it.problem().code()).isEqualTo(Problem.Code.LATE));
   }
 
   @Test

@@ -155,6 +155,8 @@ class ClientCommandsTest {
         "- {kind: floating_ip, tenant: over, name: f, revision: 1, external_network: far, ip: 192.0.2.9, port: vm}\n";
     String export =
         file(largeExport("over", ", quota: {ports: 0, networks: 5, routers: 1}", floatingIp));
+    assertThat(cluster.cli("apply", "-f", export, "--overwrite", "--diff").ok().out())
+        .contains("+ tenant over", "+ security_group over/g9997", "+ floating_ip over/f");
     assertThat(
             cluster.cli("apply", "-f", export, "--overwrite", "-o", "json").json().get("changes"))
         .hasSizeGreaterThan(1);
