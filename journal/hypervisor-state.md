@@ -19,6 +19,7 @@ The agent's files lie in Open vSwitch's run folder, so they end with a boot.
 | A next hop's MAC | table 243 | The neighbour: 30 s of silence, or an hour | deletes it, and asks again |
 | Packets that wait for a next hop | memory | Half a second | has none |
 | Outside addresses to announce | memory | Their rules in table 60 | announces all |
+| Uplinks that are out of service | the file `uplinks` | An interface with that label and a link, or the boot | reads it |
 | Who has a shared address | table 244, and owners in the file `claims` | The binding, since the rule matches its zone. Standing by ends 5 s after the last claim, and the rule 5 minutes after | adopts it |
 | What a guest has answered about a shared address | memory | The doubt: an announcement ends it, or 30 probes | asks again |
 | A standby port's announcements | a counter in table 244 | The standing, and one run of `ovs-vswitchd` | reads it |

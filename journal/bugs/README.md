@@ -126,6 +126,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [lower-layers-forget-new-inputs](lower-layers-forget-new-inputs.md): The lower layers forgot new input controllers, and did not follow one that had moved
 - [lower-layers-miss-new-input](lower-layers-miss-new-input.md): Saved changes were not installed once the logical controllers knew no living input controller
 - [many-headers-fill-heap](many-headers-fill-heap.md): 1,500 connections with no token ran an input controller out of memory
+- [many-uplinks-fail-over-only-in-part](many-uplinks-fail-over-only-in-part.md): Of a gateway's many external networks, only the first failed over
 - [member-misses-growth-to-four](member-misses-growth-to-four.md): A member that failed just as the cluster grew to four did not know the new one
 - [members-set-outlives-its-caller](members-set-outlives-its-caller.md): A change of members went on after its token was revoked, or after a later one that changed nothing
 - [migrated-server-stalls-in-fragments](migrated-server-stalls-in-fragments.md): After a migration, a server's large datagrams through a floating IP wait for its client
@@ -247,6 +248,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [tenant-learns-external-network](tenant-learns-external-network.md): A refusal told a tenant the pool of an external network
 - [tenant-prune-repeat-never-installed](tenant-prune-repeat-never-installed.md): With a tenant's token, the advised repeat of `apply --prune --wait` always exited with 5
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
+- [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
 - [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
 - [trace-misaddresses-frames](trace-misaddresses-frames.md): `trace` said `dropped` of VRRP, and of packets along a subnet's host routes
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings

@@ -8,13 +8,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges which gateways of one external network are down, from a review of them five times a
- * second. One is down once no chassis controller has reached it for a second, or its uplink has had
- * no link for that long. It must then be well for ten, so that one which comes and goes stays out,
- * unless no other is left.
+ * second. One is down once no chassis controller has reached it for a second, or its uplink has
+ * been missing or without a link for that long. It must then be well for ten, so that one which
+ * comes and goes stays out, unless no other is left.
  */
 final class GatewayHealth {
   static final int REVIEWS_UNTIL_DOWN = 5;
@@ -35,14 +36,13 @@ final class GatewayHealth {
     }
 
     /** Another cluster's switch says nothing: it runs as before, until it is adopted. */
-    void review(boolean heard, @Nullable LaggingSwitch entry, String noLink) {
+    void review(boolean heard, @Nullable LaggingSwitch entry, Predicate<String> noLink) {
       boolean known = heard && (entry == null || entry.foreignCluster() == 0);
       LaggingSwitch listed = known ? entry : null;
       String reason = listed == null ? "" : listed.reason();
       boolean lost =
           listed != null
-              && (listed.condition() == LaggingSwitch.Condition.DOUBTFUL
-                  || reason.contains(noLink));
+              && (listed.condition() == LaggingSwitch.Condition.DOUBTFUL || noLink.test(reason));
       agentless = reason.equals(AgentReport.MISSING);
       boolean well = known && !lost && !agentless && !reason.contains(AgentReport.NO_TUNNEL);
       lostFor = lost ? Math.min(lostFor + 1, REVIEWS_UNTIL_DOWN) : 0;
@@ -52,14 +52,14 @@ final class GatewayHealth {
     }
   }
 
-  private final String noLink;
+  private final Predicate<String> noLink;
   private Int2ObjectMap<Course> courses = new Int2ObjectOpenHashMap<>();
 
   /**
    * @param uplink the label of the network's uplinks
    */
   GatewayHealth(String uplink) {
-    noLink = AgentReport.noLink(uplink);
+    noLink = AgentReport.namesUplink(uplink);
   }
 
   /**

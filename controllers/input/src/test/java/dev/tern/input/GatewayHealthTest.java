@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.LaggingSwitch.Condition;
 import dev.tern.universal.AgentReport;
+import dev.tern.universal.Seat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,11 @@ class GatewayHealthTest {
 
   private static LaggingSwitch entry(String reason, Condition condition, long foreign) {
     return new LaggingSwitch(0, "", reason, List.of(), foreign, false, true, List.of(), condition);
+  }
+
+  private static LaggingSwitch without(String uplink) {
+    String note = AgentReport.outOfService(List.of(AgentReport.code(Seat.mark(uplink))));
+    return entry(AgentReport.reasonFor(note), Condition.SOUND, 0);
   }
 
   private List<Integer> downAfter(int millis) {
@@ -45,11 +51,9 @@ class GatewayHealthTest {
 
   @Test
   void aGatewayIsDownWhileItsUplinkToThisNetworkHasNoLink() {
-    entries.put(
-        1, entry(AgentReport.reasonFor(AgentReport.noLink("uplink/out2")), Condition.SOUND, 0));
+    entries.put(1, without("uplink/out2"));
     assertThat(downAfter(2000)).isEmpty();
-    entries.put(
-        1, entry(AgentReport.reasonFor(AgentReport.noLink("uplink/out")), Condition.SOUND, 0));
+    entries.put(1, without("uplink/out"));
     assertThat(downAfter(1000)).containsExactly(1);
     assertThat(downAfter(60_000)).containsExactly(1);
     entries.clear();

@@ -3,11 +3,13 @@ package dev.tern.agent;
 import dev.tern.agent.answer.Responder;
 import dev.tern.agent.map.Binder;
 import dev.tern.agent.map.Rollback;
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Complaints;
 import dev.tern.agent.ovs.Database;
 import dev.tern.agent.ovs.LocalSwitch;
 import dev.tern.agent.upkeep.TunnelProbe;
 import dev.tern.agent.upkeep.Upkeep;
+import dev.tern.agent.upkeep.Uplinks;
 import dev.tern.agent.upkeep.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,13 +44,14 @@ public final class Agent {
     var binder =
         new Binder(ovs, database, complaints, TunnelProbe.RULES, rollback, supervisor::alive);
     var zones = new Zones(ovs);
-    var upkeep = new Upkeep(ovs, database, zones, complaints);
+    var uplinks = new Uplinks(new Bequest(ovs.ownFile("uplinks")));
+    var upkeep = new Upkeep(ovs, database, zones, uplinks, complaints);
     start("database", database);
     start("map", binder);
     start("rollback", rollback);
     start("zones", zones);
     start("upkeep", upkeep);
-    start("answers", new Responder(ovs));
+    start("answers", new Responder(ovs, uplinks::needed));
     start("tunnel", new TunnelProbe(ovs, database, binder::called, complaints));
   }
 

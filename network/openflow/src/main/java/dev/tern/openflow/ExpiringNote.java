@@ -10,7 +10,9 @@ import io.netty.buffer.Unpooled;
 public final class ExpiringNote {
   private static final int NOTE = 8;
   private static final int TEXT_AT = EncodedRule.MATCH + 8 + 8 + 10;
-  private static final int MOST_BYTES = 1000;
+
+  /** Room for a code for each of a thousand uplinks, and some sentences. */
+  private static final int MOST_BYTES = 11_000;
 
   private ExpiringNote() {}
 

@@ -2,6 +2,8 @@ package dev.tern.universal;
 
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,29 @@ public record AgentReport(String complaints, List<String> unanswered) {
   private static final String PREFIX = "its agent reports: ";
   private static final String UNANSWERED = "its tunnel gets no answer from ";
   private static final String SEPARATOR = "; ";
+  private static final String OUT_OF_SERVICE = "uplinks out of service:";
+
+  /** From this number to its double, each has eight digits in base 36. */
+  private static final long CODES = 1L << 40;
+
+  /** Stands for the uplink with this mark, in a list that may have a thousand. */
+  public static String code(long mark) {
+    return "#" + Long.toString(CODES + Math.floorMod(mark >>> 1, CODES), Character.MAX_RADIX);
+  }
+
+  /**
+   * The first complaint of a note, if there are such uplinks. It is for the failover alone, since
+   * an uplink that is gone may be one that nobody wants any more.
+   */
+  public static String outOfService(Collection<String> codes) {
+    return OUT_OF_SERVICE + codes.stream().sorted().collect(Collectors.joining());
+  }
+
+  /** Tells whether a switch's reason says that the uplink with this label is out of service. */
+  public static Predicate<String> namesUplink(String label) {
+    String code = code(Seat.mark(label));
+    return reason -> reason.startsWith(PREFIX + OUT_OF_SERVICE) && reason.contains(code);
+  }
 
   /** The complaint about the uplink with this label. */
   public static String noLink(String label) {
@@ -40,6 +65,10 @@ public record AgentReport(String complaints, List<String> unanswered) {
       return null;
     }
     String note = reason.substring(PREFIX.length());
+    if (note.startsWith(OUT_OF_SERVICE)) {
+      int end = note.indexOf(SEPARATOR);
+      note = end < 0 ? "" : note.substring(end + SEPARATOR.length());
+    }
     int at = note.lastIndexOf(UNANSWERED);
     return at < 0
         ? new AgentReport(note, List.of())

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +35,14 @@ final class OutsideAddresses {
   private static final long ASKER_BIT = 1L << 44;
 
   private final Outbox out;
+  private final Consumer<Set<Long>> uplinks;
   private final Map<Address, Integer> callsLeft = new HashMap<>();
   private Set<Address> held = Set.of();
   private Map<Long, Address> byUplink = Map.of();
   private long calledAt;
 
-  OutsideAddresses(Outbox out) {
+  OutsideAddresses(Outbox out, Consumer<Set<Long>> uplinks) {
+    this.uplinks = uplinks;
     this.out = out;
   }
 
@@ -70,6 +73,7 @@ final class OutsideAddresses {
             .collect(Collectors.toSet());
     byUplink = new HashMap<>();
     held.forEach(address -> byUplink.put(address.mark, address));
+    uplinks.accept(byUplink.keySet());
     for (Address address : Stream.concat(before.stream(), held.stream()).toList()) {
       if (before.contains(address) != held.contains(address)) {
         call(address);

@@ -15,7 +15,9 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +31,13 @@ public final class Responder implements Runnable {
   private static final long IDLE_MILLIS = 60_000;
 
   private final LocalSwitch ovs;
+  private final Consumer<Set<Long>> uplinks;
   private final Bequest claims;
   private final Sharers sharers = new Sharers(System::currentTimeMillis);
 
-  public Responder(LocalSwitch ovs) {
+  /** The listener is told the marks of the uplinks that the switch has outside addresses on. */
+  public Responder(LocalSwitch ovs, Consumer<Set<Long>> uplinks) {
+    this.uplinks = uplinks;
     this.ovs = ovs;
     this.claims = new Bequest(ovs.ownFile("claims"));
     sharers.inherit(claims.lines(), Session.now());
@@ -42,7 +47,7 @@ public final class Responder implements Runnable {
   public void run() {
     while (true) {
       try (SwitchLink link = ovs.openFlow()) {
-        new Session(link.out(), sharers).serve(link, ovs, claims);
+        new Session(link.out(), sharers, uplinks).serve(link, ovs, claims);
       } catch (IOException _) {
         Pause.sleep(Duration.ofMillis(100));
       }
@@ -58,11 +63,11 @@ public final class Responder implements Runnable {
     private final Sharers sharers;
     private final List<TableWatch> tables;
 
-    Session(ByteBuf unsent, Sharers sharers) {
+    Session(ByteBuf unsent, Sharers sharers, Consumer<Set<Long>> uplinks) {
       this.sharers = sharers;
       out = new Outbox(unsent);
       allowances = new Allowances(out);
-      addresses = new OutsideAddresses(out);
+      addresses = new OutsideAddresses(out, uplinks);
       neighbours = new NextHops(out, addresses);
       tables =
           List.of(

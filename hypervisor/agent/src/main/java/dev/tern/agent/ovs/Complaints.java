@@ -9,6 +9,9 @@ import org.slf4j.LoggerFactory;
 
 /** What is wrong with this hypervisor, for {@code tern status}. Any thread may use it. */
 public final class Complaints {
+  /** The topic whose complaint comes before all others. */
+  public static final String FIRST = "";
+
   private static final Logger LOG = LoggerFactory.getLogger(Complaints.class);
 
   private final Map<String, String> byTopic = new TreeMap<>();

@@ -19,28 +19,37 @@ public final class Upkeep implements Runnable {
 
   private final Database database;
   private final Zones zones;
+  private final Uplinks uplinks;
   private final Complaints complaints;
   private final ConnectionTable connections;
   private final Map<String, Chore> chores;
 
-  public Upkeep(LocalSwitch ovs, Database database, Zones zones, Complaints complaints) {
+  public Upkeep(
+      LocalSwitch ovs, Database database, Zones zones, Uplinks uplinks, Complaints complaints) {
+    this.uplinks = uplinks;
     this.database = database;
     this.zones = zones;
     this.complaints = complaints;
     this.connections = new ConnectionTable(ovs, zones);
     this.chores =
         Map.of(
-            "bridge", new BridgeRepair(ovs),
-            "uplinks", new Uplinks(),
-            "certificate", new Renewal(),
-            "authorities", new Retirement(ovs),
-            "connection table", connections);
+            "bridge",
+            new BridgeRepair(ovs),
+            Complaints.FIRST,
+            uplinks,
+            "certificate",
+            new Renewal(),
+            "authorities",
+            new Retirement(ovs),
+            "connection table",
+            connections);
   }
 
   @Override
   public void run() {
     Thread self = Thread.currentThread();
     database.onNews(() -> LockSupport.unpark(self));
+    uplinks.onNews(() -> LockSupport.unpark(self));
     zones.onNews(() -> LockSupport.unpark(self));
     while (true) {
       Database.Reading reading = database.reading();

@@ -1,27 +1,86 @@
 package dev.tern.agent.upkeep;
 
+import dev.tern.agent.ovs.Bequest;
 import dev.tern.agent.ovs.Bridge;
 import dev.tern.agent.ovs.Interface;
 import dev.tern.universal.AgentReport;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Reports the uplinks that have no link, so that their tenants are moved to another gateway. */
-final class Uplinks implements Upkeep.Chore {
-  @Override
-  public @Nullable String tend(Bridge bridge) {
-    String complaints =
-        bridge.interfaces().stream()
-            .filter(each -> !each.deadUplink().isEmpty() && !replaced(each, bridge))
-            .map(each -> AgentReport.noLink(each.deadUplink()))
-            .distinct()
-            .collect(Collectors.joining("; "));
-    return complaints.isEmpty() ? null : complaints;
+/**
+ * Reports the uplinks that have no link, or that the rules need and the bridge lacks, so that their
+ * tenants are moved to another gateway. The rules stop naming one once its tenants have left, so it
+ * is remembered until it is there again.
+ */
+public final class Uplinks implements Upkeep.Chore {
+  private static final int MOST_NAMED = 3;
+
+  /** As many as there may be external networks. */
+  private static final int MOST_LISTED = 1000;
+
+  private final Bequest missing;
+  private volatile Set<Long> needed = Set.of();
+  private volatile Runnable listener = () -> {};
+
+  public Uplinks(Bequest missing) {
+    this.missing = missing;
   }
 
-  /** A former uplink may still be there beside its successor, or a spare beside the one in use. */
-  private static boolean replaced(Interface dead, Bridge bridge) {
-    return bridge.interfaces().stream()
-        .anyMatch(each -> each.mark() == dead.mark() && each.deadUplink().isEmpty());
+  void onNews(Runnable next) {
+    listener = next;
+  }
+
+  /** The marks of the uplinks on which the switch has outside addresses. Any thread may tell. */
+  public void needed(Set<Long> marks) {
+    needed = Set.copyOf(marks);
+    listener.run();
+  }
+
+  @Override
+  public @Nullable String tend(Bridge bridge) {
+    // A former uplink may still be there beside its successor, or a spare beside the one in use.
+    Set<String> working = codes(bridge.interfaces().stream().filter(each -> !isDead(each)));
+    List<Interface> dead =
+        bridge.interfaces().stream()
+            .filter(each -> isDead(each) && !working.contains(AgentReport.code(each.mark())))
+            .toList();
+    Set<String> wanted = needed.stream().map(AgentReport::code).collect(Collectors.toSet());
+    Set<String> out =
+        Stream.of(wanted, codes(dead.stream()), missing.lines())
+            .flatMap(Set::stream)
+            .filter(code -> !working.contains(code))
+            .distinct()
+            .limit(MOST_LISTED)
+            .collect(Collectors.toSet());
+    missing.keep(out);
+    if (out.isEmpty()) {
+      return null;
+    }
+    List<String> complaints = new ArrayList<>(List.of(AgentReport.outOfService(out)));
+    var labels = new TreeSet<>(dead.stream().map(Interface::deadUplink).toList());
+    labels.stream().limit(MOST_NAMED).map(AgentReport::noLink).forEach(complaints::add);
+    if (labels.size() > MOST_NAMED) {
+      complaints.add(labels.size() + " uplinks in all have no link");
+    }
+    Set<String> absent = new HashSet<>(wanted);
+    absent.removeAll(codes(bridge.interfaces().stream()));
+    if (!absent.isEmpty()) {
+      complaints.add("it is a gateway of an external network for which it has no uplink");
+    }
+    return String.join("; ", complaints);
+  }
+
+  private static boolean isDead(Interface row) {
+    return !row.deadUplink().isEmpty();
+  }
+
+  private static Set<String> codes(Stream<Interface> rows) {
+    return rows.map(row -> AgentReport.code(row.mark())).collect(Collectors.toSet());
   }
 }

@@ -17,7 +17,8 @@ class ResponderTest {
   private static final byte[] LEASE = new Lease(2, 24, 1, true, List.of(), List.of()).encode();
 
   private final ByteBuf out = Unpooled.buffer();
-  private final Responder.Session session = new Responder.Session(out, new Sharers(() -> 0));
+  private final Responder.Session session =
+      new Responder.Session(out, new Sharers(() -> 0), _ -> {});
   private long now;
 
   @Test

@@ -258,6 +258,19 @@ class GuestsTest {
   }
 
   @Test
+  void aGatewayWithNoUplinkIsReplaced() {
+    outside.open("['hv-1','hv-2']");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
+    String bare = outside.gateway();
+    site.shell(bare, "ovs-vsctl remove interface out external_ids iface-id");
+    try {
+      Site.await("another takes over", () -> !outside.gateway().equals(bare) && pings(vm, FAR));
+    } finally {
+      site.shell(bare, "ovs-vsctl set interface out external_ids:iface-id=uplink/public");
+    }
+  }
+
+  @Test
   void aLiveMigrationLosesNothingWhileTheSenderLags() {
     migrate(/* lagging= */ true);
   }

@@ -1,0 +1,70 @@
+package dev.tern.agent.upkeep;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.agent.ovs.Bequest;
+import dev.tern.agent.ovs.Bridge;
+import dev.tern.agent.ovs.Interface;
+import dev.tern.openflow.ExpiringNote;
+import dev.tern.universal.AgentReport;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Seat;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class UplinksTest {
+  private static final String LABEL = "uplink/public";
+
+  @TempDir Path folder;
+
+  private Uplinks agent() {
+    return new Uplinks(new Bequest(folder.resolve("uplinks")));
+  }
+
+  private static Interface row(String label, boolean dead) {
+    return new Interface(
+        label, "", "", Map.of(), Seat.mark(label), "", 1, 0, 1, "", dead ? label : "");
+  }
+
+  private static Bridge bridge(List<Interface> rows) {
+    return new Bridge("system", "secure", List.of(), Map.of(), rows, List.of(), null);
+  }
+
+  /** What a controller hears. */
+  private static String reason(Uplinks uplinks, List<Interface> rows) {
+    String text = requireNonNull(uplinks.tend(bridge(rows)));
+    return requireNonNull(
+        AgentReport.reasonFor(ExpiringNote.text(ExpiringNote.rule(InterfaceMap.PULSE, 1, text))));
+  }
+
+  @Test
+  void everyUplinkOfATrunkIsReported() {
+    List<String> labels = IntStream.range(0, 1000).mapToObj(n -> "uplink/vlan-" + n).toList();
+    String reason = reason(agent(), labels.stream().map(label -> row(label, true)).toList());
+    assertThat(labels).allMatch(label -> AgentReport.namesUplink(label).test(reason));
+    assertThat(AgentReport.namesUplink(LABEL).test(reason)).isFalse();
+    assertThat(requireNonNull(AgentReport.in(reason)).complaints())
+        .startsWith("its uplink/vlan-0 has no link")
+        .endsWith("1000 uplinks in all have no link");
+  }
+
+  @Test
+  void anUplinkThatIsMissingStaysOutOfServiceButIsTroubleOnlyWhileItIsNeeded() {
+    Uplinks first = agent();
+    first.needed(Set.of(Seat.mark(LABEL)));
+    assertThat(requireNonNull(AgentReport.in(reason(first, List.of()))).reason())
+        .contains("it has no uplink");
+
+    Uplinks next = agent();
+    String reason = reason(next, List.of());
+    assertThat(AgentReport.namesUplink(LABEL).test(reason)).isTrue();
+    assertThat(requireNonNull(AgentReport.in(reason)).reason()).isNull();
+    assertThat(next.tend(bridge(List.of(row(LABEL, false), row(LABEL, true))))).isNull();
+  }
+}
