@@ -12,4 +12,8 @@ So the agent ignored its state altogether.
 **Fix.** While the switch finds the device's index, it is in the switch's own namespace, and is mapped like any other device. Chassis controllers of 0.4.0 read such entries rightly too.
 Going by its MAC would not do: on the kernel datapath a renamed device keeps that, and would go dark.
 
+**Limit.** Inside another namespace the device is the guest's own end, whose state `up` does not follow for a VM either. With Open vSwitch 3.1 in user space, or renamed on the
+kernel datapath, its OpenFlow description and its row were the same whether it was up or down there. Following it by netlink events was considered and not built: it
+needs a listener on every hypervisor, which would still miss whatever moved while the agent was away.
+
 **Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, and `MapperTest`.

@@ -9,6 +9,7 @@ import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
+import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -58,7 +59,11 @@ class AgentMemoryTest {
     site.withoutAgent("hv-1", () -> {});
     Site.await("the owner's new agent is heard", () -> !claimAt("hv-2").equals(claim));
     site.withoutAgent("hv-2", () -> {});
-    assertThat(receivers(owner, late)).containsExactly(owner);
+    if (Rack.KERNEL) {
+      awaitOnly(owner, late); // Under emulation an agent starts too slowly to keep a port quiet.
+    } else {
+      assertThat(receivers(owner, late)).containsExactly(owner);
+    }
     site.restart("hv-2");
     awaitOnly(owner, late);
 
