@@ -105,6 +105,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
 - [idle-cluster-without-logical-layer-pages-nobody](idle-cluster-without-logical-layer-pages-nobody.md): With every logical controller dead in an idle cluster, `TernNotInstalling` was silent
 - [idle-connection-turns-round](idle-connection-turns-round.md): An idle TCP connection was turned round when both switches had forgotten it
+- [idle-gateway-goes-dark-with-its-agent](idle-gateway-goes-dark-with-its-agent.md): A gateway that had sent nothing yet went dark when its agent stopped
 - [idle-write-beside-addition-undoes-lost-one](idle-write-beside-addition-undoes-lost-one.md): After a restore, a write that undid a lost one read as installed if its change also added something
 - [in-parts-deletes-what-it-put](in-parts-deletes-what-it-put.md): `apply --in-parts` deleted a tenant and the ports that its file put, and exited with 0
 - [in-parts-gives-away-pinned-address](in-parts-gives-away-pinned-address.md): `apply --in-parts` gave one port the address that a later one named

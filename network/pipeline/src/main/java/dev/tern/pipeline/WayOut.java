@@ -177,13 +177,15 @@ final class WayOut {
     leave.addAll(Sizes.measure(outlet.mtu()));
     return new ArrayList<>(
         List.of(
-            Table.OUTSIDE.rule(
-                at.zone(),
-                Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
-                Register.choose(owner, at),
-                ROUTER.set(router),
-                Register.IDENTITY.set(OUTSIDE_MACS | ip),
-                Table.ENTRANCE.call()),
+            Table.OUTSIDE
+                .rule(
+                    at.zone(),
+                    Register.LABEL_MARK.is(mark).and(ADDRESS.is(ip)),
+                    Register.choose(owner, at),
+                    ROUTER.set(router),
+                    Register.IDENTITY.set(OUTSIDE_MACS | ip),
+                    Table.ENTRANCE.call())
+                .withCookie(unsigned(outlet.gatewayIp())),
             Translations.outward(zone(at), outlet.ip()),
             new Rule(
                 Table.TRANSLATED.id(),

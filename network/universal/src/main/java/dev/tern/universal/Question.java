@@ -40,7 +40,10 @@ public enum Question {
   /** With a shared address added, the MAC whose frames are copied to each port that lists it. */
   public static final long SHARED_MACS = 0x0e74_0000_0000L;
 
-  /** Has one rule for each outside address of the switch, which loads {@link #MAC}. */
+  /**
+   * Has one rule for each outside address of the switch, which loads {@link #MAC}. From rules 5 on,
+   * its cookie is the physical router's address.
+   */
   public static final int OUTSIDE = 60;
 
   /** Takes a packet back from the agent, with its registers. */

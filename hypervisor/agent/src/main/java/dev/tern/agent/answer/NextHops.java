@@ -18,7 +18,7 @@ import java.util.Set;
 /**
  * The MACs of the hosts behind uplinks. A packet for an unknown one waits here for the answer to an
  * ARP request. Known ones are asked again every few seconds. Their rules do not expire, so traffic
- * goes on without the agent.
+ * goes on without the agent. For that, the physical router is learned before any packet needs it.
  */
 final class NextHops {
   private record Key(long mark, int ip) {
@@ -62,7 +62,7 @@ final class NextHops {
   }
 
   boolean busy() {
-    return !wanted.isEmpty() || !known.isEmpty();
+    return !wanted.isEmpty() || !known.isEmpty() || !addresses.routers().isEmpty();
   }
 
   /**
@@ -111,7 +111,8 @@ final class NextHops {
         new Key(packet.fields().value(InterfaceMap.MARK), frame.getInt(Headers.ARP_SENDER_IP));
     long mac = Headers.mac(frame, Headers.ARP_SENDER_MAC);
     Known before = known.get(key);
-    if (mac == 0 || (before == null && !wanted.containsKey(key))) {
+    boolean router = Integer.valueOf(key.ip).equals(addresses.routers().get(key.mark));
+    if (mac == 0 || (before == null && !router && !wanted.containsKey(key))) {
       return;
     }
     known.put(key, new Known(mac, before == null ? now : before.since, now));
@@ -132,7 +133,21 @@ final class NextHops {
     if (Math.abs(now - refreshedAt) >= REFRESH_MILLIS) {
       refreshedAt = now;
       known.entrySet().removeIf(each -> !refresh(each.getKey(), each.getValue(), now));
+      askForRouters();
     }
+  }
+
+  /** Those that are not known. */
+  void askForRouters() {
+    addresses
+        .routers()
+        .forEach(
+            (mark, ip) -> {
+              OutsideAddresses.Address own = addresses.on(mark);
+              if (own != null && !known.containsKey(new Key(mark, ip))) {
+                out.toInterface(mark, own.ask(Headers.BROADCAST, ip));
+              }
+            });
   }
 
   /** Returns whether it is kept. One that missed the last request may have another MAC by now. */

@@ -39,6 +39,7 @@ final class OutsideAddresses {
   private final Map<Address, Integer> callsLeft = new HashMap<>();
   private Set<Address> held = Set.of();
   private Map<Long, Address> byUplink = Map.of();
+  private Map<Long, Integer> routers = Map.of();
   private long calledAt;
 
   OutsideAddresses(Outbox out, Consumer<Set<Long>> uplinks) {
@@ -49,6 +50,11 @@ final class OutsideAddresses {
   /** Any one of those on an uplink. */
   @Nullable Address on(long mark) {
     return byUplink.get(mark);
+  }
+
+  /** The physical router's address, by the mark of its uplink. */
+  Map<Long, Integer> routers() {
+    return routers;
   }
 
   boolean busy() {
@@ -66,11 +72,12 @@ final class OutsideAddresses {
 
   void tableHas(List<EncodedRule> rules, long now) {
     Set<Address> before = held;
-    held =
-        rules.stream()
-            .flatMap(rule -> rule.decode().stream())
-            .flatMap(OutsideAddresses::given)
-            .collect(Collectors.toSet());
+    List<Rule> known = rules.stream().flatMap(rule -> rule.decode().stream()).toList();
+    held = known.stream().flatMap(OutsideAddresses::given).collect(Collectors.toSet());
+    routers = new HashMap<>();
+    known.stream()
+        .filter(rule -> rule.cookie() != 0)
+        .forEach(rule -> routers.put(rule.match().value(InterfaceMap.MARK), (int) rule.cookie()));
     byUplink = new HashMap<>();
     held.forEach(address -> byUplink.put(address.mark, address));
     uplinks.accept(byUplink.keySet());

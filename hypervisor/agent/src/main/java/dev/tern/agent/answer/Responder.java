@@ -71,7 +71,13 @@ public final class Responder implements Runnable {
       neighbours = new NextHops(out, addresses);
       tables =
           List.of(
-              new TableWatch(unsent, Question.OUTSIDE, addresses::tableHas),
+              new TableWatch(
+                  unsent,
+                  Question.OUTSIDE,
+                  (rules, now) -> {
+                    addresses.tableHas(rules, now);
+                    neighbours.askForRouters();
+                  }),
               new TableWatch(unsent, Question.NEIGHBOURS, (rules, _) -> neighbours.tableHas(rules)),
               new TableWatch(
                   unsent, Question.STANDBY, (rules, now) -> sharers.tableHas(rules, now, out)));

@@ -277,6 +277,18 @@ class AgentMemoryTest {
   }
 
   @Test
+  void aGatewayThatHasSentNothingYetServesWithoutItsAgent() {
+    site.withoutAgent("hv-1", () -> site.shell("hv-1", "ovs-ofctl del-flows br-int table=243"));
+    outside.open("['hv-1']");
+    Site.await(
+        "it has asked for its next hop",
+        () ->
+            site.shell("hv-1", "ovs-ofctl -O OpenFlow15 dump-flows br-int table=243")
+                .contains("table=243"));
+    site.withoutAgent("hv-1", () -> assertThat(client.pings(Outside.FAR, 56)).isTrue());
+  }
+
+  @Test
   void aGatewayFollowsItsNextHopAfterSavedRulesWerePutBack() {
     outside.open("['hv-1']");
     assertThat(client.pings(Outside.FAR, 56)).isTrue();
