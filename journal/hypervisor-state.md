@@ -16,7 +16,7 @@ The agent's files lie in Open vSwitch's run folder, so they end with a boot.
 | Which device the user-space switch listens to | memory | The connection to the switch | asks the kernel |
 | The devices that the kernel's cached verdicts name | memory | The map | takes them from the map |
 | The flag `no-flood` | the switch's port | The port | sets it again |
-| A next hop's MAC | table 243 | The neighbour: 30 s of silence, or an hour | deletes it, and asks again |
+| A next hop's MAC | table 243 | The neighbour: 30 s of silence, or an hour | adopts it, and asks again |
 | Packets that wait for a next hop | memory | Half a second | has none |
 | Outside addresses to announce | memory | Their rules in table 60 | announces all |
 | Uplinks that are out of service | the file `uplinks` | An interface with that label and a link, or the boot | reads it |

@@ -140,6 +140,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [muted-port-reads-as-up](muted-port-reads-as-up.md): A port whose interface was set to `no-forward` by hand read as up
 - [name-outgrows-its-limit](name-outgrows-its-limit.md): A name grew past its limit, and could then not be deleted or finish a migration
 - [names-with-one-hash-stop-a-member](names-with-one-hash-stop-a-member.md): Two tenants or switches whose names had one hash stopped an input controller
+- [new-agent-forgets-next-hops](new-agent-forgets-next-hops.md): A new agent made its gateway ask for every next hop again
 - [new-datapath-id-calls-revocation-installed](new-datapath-id-calls-revocation-installed.md): A revocation was called installed when its switch got a new datapath id
 - [new-port-inherits-nat-connections](new-port-inherits-nat-connections.md): A new port got a deleted port's traffic through a closed group
 - [new-port-inherits-pairs-connections](new-port-inherits-pairs-connections.md): A new port got a deleted port's replies from outside, if the address was a pair

@@ -66,10 +66,22 @@ final class NextHops {
   }
 
   /**
-   * Removes the rules that an earlier agent learned, or that were put back after a restart. Nobody
-   * would ask for those hosts again.
+   * Takes over what an earlier agent learned, or was put back after a restart, so that no packet
+   * has to wait. Each counts as having missed a request, so the next goes to all.
    */
-  void tableHas(List<EncodedRule> rules) {
+  void tableHas(List<EncodedRule> rules, long now) {
+    for (EncodedRule encoded : rules) {
+      Rule rule = encoded.decode().orElse(null);
+      if (rule != null
+          && known.size() < MOST_KNOWN
+          && rule.actions().size() == 1
+          && rule.actions().getFirst() instanceof Action.SetField mac) {
+        Match match = rule.match();
+        var key =
+            new Key(match.value(InterfaceMap.MARK), (int) match.value(Question.ADDRESS.field()));
+        known.putIfAbsent(key, new Known(mac.value(), now, now - 2 * REFRESH_MILLIS));
+      }
+    }
     Set<EncodedRule> own = new HashSet<>();
     known.forEach((key, neighbour) -> own.add(key.rule(neighbour.mac)));
     rules.stream().filter(rule -> !own.contains(rule)).forEach(out::remove);

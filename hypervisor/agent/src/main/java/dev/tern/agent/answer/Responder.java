@@ -78,7 +78,7 @@ public final class Responder implements Runnable {
                     addresses.tableHas(rules, now);
                     neighbours.askForRouters();
                   }),
-              new TableWatch(unsent, Question.NEIGHBOURS, (rules, _) -> neighbours.tableHas(rules)),
+              new TableWatch(unsent, Question.NEIGHBOURS, neighbours::tableHas),
               new TableWatch(
                   unsent, Question.STANDBY, (rules, now) -> sharers.tableHas(rules, now, out)));
     }

@@ -1,0 +1,49 @@
+package dev.tern.agent.answer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.openflow.Action;
+import dev.tern.openflow.Match;
+import dev.tern.openflow.Rule;
+import dev.tern.universal.InterfaceMap;
+import dev.tern.universal.Question;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class NextHopsTest {
+  private static final int OWN_IP = 0x0a00_000a;
+  private static final int HOP = 0x0a00_0001;
+  private static final long OWN_MAC = 0x0a74_0a00_000aL;
+  private static final long NOW = 1_000_000;
+  private static final String BROADCAST_REQUEST =
+      ByteBufUtil.hexDump(Headers.arpRequest(Headers.BROADCAST, OWN_MAC, OWN_IP, HOP));
+
+  private final Outbox out = new Outbox(Unpooled.buffer());
+  private final OutsideAddresses addresses = new OutsideAddresses(out, _ -> {});
+  private final NextHops hops = new NextHops(out, addresses);
+
+  private static Rule giving(int table, int ip, long mac) {
+    Match match = Match.ANY.with(InterfaceMap.MARK, 1).with(Question.ADDRESS, ip);
+    return Rule.of(table, 0, match, Action.set(Question.MAC, mac));
+  }
+
+  @Test
+  void anEarlierAgentsNextHopStaysAndIsAskedForByBroadcast() {
+    addresses.tableHas(List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).encode()), NOW);
+    out.bytes().clear();
+    hops.tableHas(List.of(giving(Question.NEIGHBOURS, HOP, 0x52).encode()), NOW);
+    assertThat(out.bytes().readableBytes()).as("nothing is removed").isZero();
+    hops.tick(NOW);
+    assertThat(ByteBufUtil.hexDump(out.bytes())).endsWith(BROADCAST_REQUEST);
+  }
+
+  @Test
+  void theRouterIsAskedForThoughNoPacketWaits() {
+    addresses.tableHas(
+        List.of(giving(Question.OUTSIDE, OWN_IP, OWN_MAC).withCookie(HOP).encode()), NOW);
+    hops.tick(NOW);
+    assertThat(ByteBufUtil.hexDump(out.bytes())).endsWith(BROADCAST_REQUEST);
+  }
+}
