@@ -12,7 +12,7 @@ import tools.jackson.databind.JsonNode;
  * What a client knows of one change, cut down so that millions fit in memory.
  *
  * @param ops a hash of its operations
- * @param refusals each time that it was turned away before it was saved
+ * @param refusals each time that it was turned away before it was saved or finally rejected
  * @param group the group that acknowledged it, or 0
  * @param resources a hash of the resources in the acknowledgement
  * @param installedUs when an answer first said "installed", or {@link #NEVER}
@@ -75,9 +75,10 @@ record SentChange(
         waitRanOutUs = Math.max(waitRanOutUs, attempt.answeredUs() - attempt.sentUs());
       }
     }
+    long decidedUs = group != 0 ? answeredUs : firstRejectedUs(exchange);
     var refusals = new ArrayList<Refusal>();
     for (Attempt attempt : exchange.attempts()) {
-      if (attempt.turnedAway() && attempt.answeredUs() < answeredUs) {
+      if (attempt.turnedAway() && attempt.answeredUs() < decidedUs) {
         long atUs = attempt.answeredUs();
         refusals.add(new Refusal(attempt.status(), atUs, nextInCluster(exchange, atUs)));
       } else if (group != 0 && attempt.status() / 100 == 4 && !attempt.turnedAway()) {
@@ -97,6 +98,15 @@ record SentChange(
         installedUs,
         waitRanOutUs,
         mayBeApplied);
+  }
+
+  /** A client that has its 404 waits no more, whatever becomes of a copy at a paused node. */
+  private static long firstRejectedUs(Exchange exchange) {
+    return exchange.attempts().stream()
+        .filter(attempt -> attempt.status() / 100 == 4 && !attempt.turnedAway())
+        .mapToLong(Attempt::answeredUs)
+        .min()
+        .orElse(NEVER);
   }
 
   private static long nextInCluster(Exchange exchange, long fromUs) {
