@@ -25,9 +25,7 @@ This page adds what has no such test: limits that follow from the design, misses
 
 These have no test yet.
 
-- On badly starved cores, three of four short audits broke the 10 s, with up to 20.8 s. In one, both survivors answered 503 for 17 s. In another, the judge missed two of its planted corruptions.
-- When only large frames are dropped at the leader, 0.3.0 took 8.8 s for a change, and a client that stayed with one follower got 503 for good. It has not been reproduced.
-- On a slow line between input controllers, all changes wait behind a long one. Full-size upgrades took 15 and 30 s for some changes on a crowded machine, and were not repeated on a quiet one.
+- On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
 - `UpheavalsTest` has failed twice for no known cause: once on a busy machine, and once on the kernel datapath, where it has never passed whole.
 - On the kernel datapath, under emulation on a busy machine, `LabellingTest` and four of `ForwardingTest`'s cases lost allowed packets or timed out. That was not diagnosed.

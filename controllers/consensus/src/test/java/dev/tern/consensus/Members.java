@@ -25,6 +25,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.apache.commons.io.file.PathUtils;
 
 /** Real members in this process, on real sockets and files. */
@@ -79,6 +80,11 @@ final class Members implements AutoCloseable {
 
   /** Members started from now on dial each other over slow lines. */
   void slowDown(long bitsPerSecond) throws IOException {
+    slowDown(_ -> bitsPerSecond);
+  }
+
+  /** A line is as slow as the slower of its two members is just then. */
+  void slowDown(ToLongFunction<String> bitsPerSecond) throws IOException {
     for (Member from : cluster.inputs()) {
       for (Member to : cluster.inputs()) {
         int port = cluster.endpoint(to, Member.Service.RAFT).port();
@@ -87,7 +93,10 @@ final class Members implements AutoCloseable {
                 host,
                 port + lineOffset(from.name()),
                 port,
-                bitsPerSecond,
+                () ->
+                    Math.min(
+                        bitsPerSecond.applyAsLong(from.name()),
+                        bitsPerSecond.applyAsLong(to.name())),
                 () -> held.contains(List.of(from.name(), to.name())),
                 () -> held.contains(List.of(to.name(), from.name()))));
       }

@@ -6,15 +6,21 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Passes connections on to another port of the same host, at a limited rate each way. */
 final class SlowLine implements AutoCloseable {
   private final ServerSocket listener;
-  private final long bitsPerSecond;
+  private final LongSupplier bitsPerSecond;
 
   /** The two conditions hold up the bytes from the dialer, and those to it. */
   SlowLine(
-      String host, int from, int to, long bitsPerSecond, BooleanSupplier out, BooleanSupplier back)
+      String host,
+      int from,
+      int to,
+      LongSupplier bitsPerSecond,
+      BooleanSupplier out,
+      BooleanSupplier back)
       throws IOException {
     this.bitsPerSecond = bitsPerSecond;
     listener = new ServerSocket(from, 50, InetAddress.getByName(host));
@@ -50,7 +56,7 @@ final class SlowLine implements AutoCloseable {
           LockSupport.parkNanos(1_000_000);
         }
         to.getOutputStream().write(buffer, 0, count);
-        LockSupport.parkNanos(count * 8_000_000_000L / bitsPerSecond);
+        LockSupport.parkNanos(count * 8_000_000_000L / bitsPerSecond.getAsLong());
       }
     } catch (IOException _) {
       // One end has closed.
