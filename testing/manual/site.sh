@@ -52,9 +52,16 @@ ask() { curl -fsm 2 --cacert prod/tls/ca.pem "https://$(address "$1")/$2"; }
 ready() { ask "$1" readyz; }
 says() { ask "$1" status | grep "$2"; }
 leader() { for node in $(nodes .inputs); do ! says "$node" '"leader"[,}]' >/dev/null || echo "$node"; done; }
-leads() {
-  ready "$1" && healthy || return
-  [[ $(leader) == "$1" ]] || { units restart "$(leader)" && false; }
+# Of three members, one misses a change and another stops, so that only this one can be elected.
+make_leader() {
+  local others other
+  mapfile -t others < <(nodes .inputs | grep -vx "$1")
+  [[ ${#others[@]} == 2 && $(leader) != "$1" ]] || return 0
+  units stop "${others[0]}"
+  quietly tern apply -f - <<<"{kind: tenant, name: missed-$SECONDS}"
+  units stop "${others[1]}"
+  for other in "${others[@]}"; do units start "$other" && within ready "$other"; done
+  echo "$(leader) leads"
 }
 works() {
   within healthy

@@ -1,6 +1,7 @@
 package dev.tern.cli;
 
 import dev.tern.client.ApiAccess;
+import dev.tern.client.RefusedException;
 import dev.tern.client.TernClient;
 import dev.tern.client.UnavailableException;
 import dev.tern.daemon.Converters;
@@ -73,6 +74,12 @@ final class MembersCommand {
       return view.setAll(api.once(PATH).orThrow().json().asObject());
     } catch (UnavailableException e) {
       return view.put("role", "unreachable").put("waiting_for", e.getMessage());
+    } catch (RefusedException e) {
+      if (e.status() != 503) {
+        throw e;
+      }
+      // Until it has caught up, it may know no token but the cluster file's.
+      return view.put("role", "waiting").put("waiting_for", e.getMessage());
     }
   }
 
@@ -145,7 +152,7 @@ final class MembersCommand {
       int index =
           views(access).stream().map(view -> view.path("name").asString("")).toList().indexOf(name);
       if (index < 0) {
-        throw new IllegalStateException("no input controller answers to the name " + name);
+        throw new IllegalStateException("no input controller answers to the name " + name + "; this takes the cluster file's own token");
       }
       try (var api = client.connect(access.only(index), Duration.ZERO)) {
         JsonNode done =

@@ -60,6 +60,12 @@ class ProceduresTest {
   }
 
   @Test
+  void aMemberThatCannotCheckTheTokenYetIsListedAsWaiting() throws IOException {
+    assertThat(run(_ -> "{'status': 503, 'detail': 'it cannot tell'}", "members", "list")).isZero();
+    assertThat(out.toString()).contains("waiting", "it cannot tell");
+  }
+
+  @Test
   void aDrainLeavesAMigratingPortAndSaysSo() throws IOException {
     String port = "{'kind': 'port', 'tenant': 't', 'switch': 'hv-0', 'name': ";
     UnaryOperator<String> reads =
@@ -109,7 +115,7 @@ class ProceduresTest {
             written.addAll(
                 Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsString("name"));
           }
-          exchange.sendResponseHeaders(200, body.length());
+          exchange.sendResponseHeaders(Json.MAPPER.readTree(body).path("status").asInt(200), body.length());
           exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();
         });

@@ -225,6 +225,13 @@ final class Membership {
         return;
       }
     }
+    if (!added.isEmpty() && peers.cannotGetProof(added.getFirst(), next)) {
+      done.run(
+          invalid(
+              "the cluster file of %s lists too few running members for it to join; replace one member at a time, and first any that is down"
+                  .formatted(added.getFirst())));
+      return;
+    }
     if (!peers.hearsMajority(wanted)) {
       done.run(invalid("a majority of the new members must be running"));
       return;

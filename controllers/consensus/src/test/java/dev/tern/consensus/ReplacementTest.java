@@ -172,6 +172,22 @@ class ReplacementTest {
   }
 
   @Test
+  void replacingMostMembersAtOnceIsRefusedAndOneAtATimeWorks() {
+    String kept = members.leader();
+    String second = members.followers().getFirst();
+    members.describe(kept, "d", "e");
+    members.start("d", "e");
+    assertThatThrownBy(members.log(kept).changeMembers(Set.of(kept, "d", "e"))::join)
+        .hasMessageContaining("one member at a time");
+    members.stop("d");
+    members.describe(kept, second, "d");
+    members.start("d");
+    members.log(kept).changeMembers(Set.of(kept, second, "d")).join();
+    members.log(kept).changeMembers(Set.of(kept, "d", "e")).join();
+    assertThat(members.read("e")).containsExactly("before");
+  }
+
+  @Test
   void aChangeAtAPausedMemberDoesNotUndoALaterOne() throws Exception {
     String leader = members.leader();
     String paused = members.followers().getFirst();

@@ -107,6 +107,7 @@ public final class InputController implements AutoCloseable {
       installs.historyBeganAt(machine::historyBegan);
       var marks =
           new PendingMarks(data.resolve("marks"), installs::mark, Thread::startVirtualThread);
+      closers.push(marks::close);
       installs.recallMarksFrom(stamp -> marks.mark(stamp.cluster(), stamp.group()));
       var sampler = new InstallSampler(installs, timeline, this::logReady);
       admission =

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +32,7 @@ final class PendingMarks {
   private final Path folder;
   private final LongToIntFunction recent;
   private final Executor writer;
-  private final AtomicBoolean writing = new AtomicBoolean();
+  private final Semaphore writing = new Semaphore(1);
   private long lastHead;
   private long written;
   private long firstFile = -1;
@@ -63,7 +63,7 @@ final class PendingMarks {
     boolean behind = installedOnAll < lastHead && written < head;
     lastHead = head;
     long needed = installedOnAll / GROUPS_PER_FILE;
-    if ((!behind && needed == firstFile) || writing.getAndSet(true)) {
+    if ((!behind && needed == firstFile) || !writing.tryAcquire()) {
       return;
     }
     long from = Math.max(Math.max(written, installedOnAll), head - GROUPS_PER_FILE) + 1;
@@ -78,9 +78,14 @@ final class PendingMarks {
           } catch (IOException e) {
             LOG.debug("cannot keep the marks of pending groups", e);
           } finally {
-            writing.set(false);
+            writing.release();
           }
         });
+  }
+
+  /** Waits for a write that is under way. None follows. */
+  void close() {
+    writing.acquireUninterruptibly();
   }
 
   /** A group whose mark is not known, as one from before a restart, keeps what the file has. */
@@ -132,7 +137,7 @@ final class PendingMarks {
   }
 
   private static long placeOf(long group) {
-    return group % GROUPS_PER_FILE * Long.BYTES;
+    return (long) Math.floorMod(group, GROUPS_PER_FILE) * Long.BYTES;
   }
 
   private static long entry(long cluster, long group, int mark) {

@@ -58,7 +58,11 @@ public final class Lives {
 
   /** The life whose place this process means to take; its own, once it has proof. */
   public long succeeds() {
-    return gate.state() == Gate.State.SHUT ? lifeOfFolder : of(self);
+    return lacksProof() ? lifeOfFolder : of(self);
+  }
+
+  public boolean lacksProof() {
+    return gate.state() == Gate.State.SHUT;
   }
 
   /** Whether a later process has this one's name. It must then take no part. For any thread. */

@@ -24,7 +24,7 @@ public record Voters(List<String> current, List<String> former) {
     return majority(current, chosen) || majority(former, chosen);
   }
 
-  static boolean majority(Collection<String> members, Predicate<String> chosen) {
+  public static boolean majority(Collection<String> members, Predicate<String> chosen) {
     return members.stream().filter(chosen).count() > members.size() / 2;
   }
 }

@@ -145,6 +145,11 @@ public final class PeerLink implements LinkHandler {
     }
   }
 
+  /** The peer's latest, which is only its own word. */
+  @Nullable Roster claimed() {
+    return heard;
+  }
+
   /** The peer's latest, if it has a say. */
   @Nullable Roster roster() {
     return hasSay ? heard : null;

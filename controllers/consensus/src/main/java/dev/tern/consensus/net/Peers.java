@@ -2,6 +2,7 @@ package dev.tern.consensus.net;
 
 import com.google.protobuf.Message;
 import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.Voters;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
 import dev.tern.node.Links;
@@ -105,7 +106,7 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
-    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth);
+    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false);
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -169,7 +170,7 @@ public final class Peers {
 
   private Roster roster(List<String> voterNames) {
     List<String> onFile = listed.stream().map(Member::name).toList();
-    return new Roster(self, voterNames, onFile, lives().known(), doubt, growth);
+    return new Roster(self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof());
   }
 
   Lives lives() {
@@ -212,6 +213,19 @@ public final class Peers {
   /** Whether it has said that its cluster file lists them all. */
   public boolean hasOnFile(String member, Collection<String> names) {
     return saidBy(member).anyMatch(roster -> roster.listed().containsAll(names));
+  }
+
+  /** Whether its gate is shut, and too few of these members run and are listed with it to end that. */
+  public boolean cannotGetProof(String newcomer, Collection<String> members) {
+    PeerLink link = link(newcomer);
+    Roster said = link == null ? null : link.claimed();
+    return said != null
+        && said.lacksProof()
+        && !Voters.majority(
+            members,
+            member ->
+                hears(member)
+                    && (said.listed().contains(member) || hasOnFile(member, List.of(newcomer))));
   }
 
   /** Takes the growth that this member's disk has, to tell the others. */

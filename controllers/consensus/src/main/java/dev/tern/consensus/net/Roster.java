@@ -21,7 +21,8 @@ public record Roster(
     List<String> listed,
     Map<String, Long> lives,
     Doubt doubt,
-    @Nullable Enlargement growth) {
+    @Nullable Enlargement growth,
+ boolean lacksProof) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -30,6 +31,7 @@ public record Roster(
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
     if (growth != null) {
       growth.write(out);
+      out.writeBoolean(lacksProof);
     }
   }
 
@@ -48,8 +50,9 @@ public record Roster(
             Wire.readList(in, Wire::readString),
             readLives(in),
             new Doubt(in.readLong(), Wire.readString(in)),
-            in.isReadable() ? Enlargement.read(in) : null)
-        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null);
+            in.isReadable() ? Enlargement.read(in) : null,
+ in.isReadable() && in.readBoolean())
+        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false);
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {
