@@ -14,6 +14,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link holds up all changes
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
+- [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
@@ -155,6 +156,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-copy-of-a-change-is-proposed](old-copy-of-a-change-is-proposed.md): A member that woke from a long pause proposed changes that had been retried elsewhere long before
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
+- [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay

@@ -152,7 +152,10 @@ final class MembersCommand {
       int index =
           views(access).stream().map(view -> view.path("name").asString("")).toList().indexOf(name);
       if (index < 0) {
-        throw new IllegalStateException("no input controller answers to the name " + name + "; this takes the cluster file's own token");
+        throw new IllegalStateException(
+            "no input controller answers to the name "
+                + name
+                + "; this takes the cluster file's own token");
       }
       try (var api = client.connect(access.only(index), Duration.ZERO)) {
         JsonNode done =

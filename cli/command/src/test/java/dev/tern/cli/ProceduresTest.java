@@ -115,7 +115,8 @@ class ProceduresTest {
             written.addAll(
                 Json.MAPPER.readTree(exchange.getRequestBody()).findValuesAsString("name"));
           }
-          exchange.sendResponseHeaders(Json.MAPPER.readTree(body).path("status").asInt(200), body.length());
+          exchange.sendResponseHeaders(
+              Json.MAPPER.readTree(body).path("status").asInt(200), body.length());
           exchange.getResponseBody().write(body.getBytes(UTF_8));
           exchange.close();
         });

@@ -21,10 +21,12 @@ import dev.tern.consensus.jraft.RaftNodes;
 import dev.tern.consensus.jraft.Replies;
 import dev.tern.consensus.net.Doubt;
 import dev.tern.consensus.net.FrameType;
+import dev.tern.consensus.net.LaterVoters;
 import dev.tern.consensus.net.PeerLink;
 import dev.tern.consensus.net.Peers;
 import dev.tern.consensus.net.Pong;
 import dev.tern.node.ClusterFile;
+import dev.tern.node.Endpoint;
 import dev.tern.node.Fatal;
 import dev.tern.node.Host;
 import dev.tern.node.Loop;
@@ -36,6 +38,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +113,9 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     long process = UniqueIds.next();
     electionTimeout = new ElectionTimeout(self, settings.electionTimeoutMillis());
     loop = host.newLoop("raft");
+    if (folder.soleAndUnproven()) {
+      refuseIfGrown(cluster.endpoint(member, Member.Service.RAFT));
+    }
     loop.execute(built::join);
     pace = GroupPace.of(cluster, loop.nanoTime());
     roundTrips = new RoundTrips(self);
@@ -163,6 +169,16 @@ final class RaftMember<R> implements ReplicatedLog<R> {
         });
   }
 
+  private void refuseIfGrown(Endpoint own) throws IOException {
+    Optional<String> voter = LaterVoters.await(loop, own, folder.promises());
+    if (voter.isPresent()) {
+      folder.close();
+      throw new IOException(
+          "the data folder %s has %s as the only member, but %s has a later log; move it away, and start with the present cluster file"
+              .formatted(folder.path(), self, voter.get()));
+    }
+  }
+
   /** Until then, the state has numbers and tokens that a new history is about to end. */
   private boolean historyStarted() {
     LogEnd applied = applier.applied();
@@ -191,6 +207,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     List<String> members = doorkeeper.members();
     newcomers.tick(leader, applier.applied().term());
     peers.noteVoters(members, availability.joined());
+    peers.noteLog(folder.promises().log());
     membership.tick(members);
     roundTrips.tick(members, peers.congested());
     int timeoutMillis =

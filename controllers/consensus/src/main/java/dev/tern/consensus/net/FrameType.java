@@ -4,11 +4,7 @@ import dev.tern.node.ProtocolException;
 
 /** What a frame between input controllers holds. */
 public enum FrameType {
-  /**
-   * First on every link: protocol version, name, process id, cluster id, and from 0.3.0 on a byte
-   * that asks for pongs. Releases after 0.4.0 add the lives that the sender knows, and the one that
-   * it succeeds.
-   */
+  /** See {@link Hello}. */
   HELLO(1),
   /** A sign of life, with the cluster id. */
   PING(2),

@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * its timeout, or by the link's closing.
  */
 public final class PeerLink implements LinkHandler {
-  private static final int VERSION = 1;
-
   /** With more than this unanswered, a late answer may only mean a slow line. */
   private static final int CONGESTED_BYTES = 256 << 10;
 
@@ -218,23 +216,30 @@ public final class PeerLink implements LinkHandler {
       close("a later process has this member's name");
       return;
     }
-    send(
-        FrameType.HELLO,
-        out -> {
-          Wire.writeString(out.writeByte(VERSION), peers.self.name());
-          out.writeLong(peers.process).writeLong(peers.clusterId.getAsLong()).writeBoolean(true);
-          Roster.writeLives(out, toldLives);
-          out.writeLong(peers.lives().succeeds());
-        });
+    var hello =
+        new Hello(
+            peers.self.name(),
+            peers.process,
+            peers.clusterId.getAsLong(),
+            true,
+            toldLives,
+            peers.lives().succeeds(),
+            peers.logAsVoter);
+    send(FrameType.HELLO, hello::write);
   }
 
-  @Override
-  public void frame(ByteBuf frame) {
+  /** Checks a frame, and leaves its body to be read. */
+  static FrameType open(ByteBuf frame) {
     int end = frame.writerIndex() - Integer.BYTES;
     if (frame.getInt(end) != checksum(frame, frame.readerIndex(), end)) {
       throw new ProtocolException("a frame's checksum is wrong");
     }
-    FrameType type = FrameType.of(frame.writerIndex(end).readUnsignedByte());
+    return FrameType.of(frame.writerIndex(end).readUnsignedByte());
+  }
+
+  @Override
+  public void frame(ByteBuf frame) {
+    FrameType type = open(frame);
     if (name.isEmpty() != (type == FrameType.HELLO)) {
       throw new ProtocolException("a link must begin with one hello");
     }
@@ -242,7 +247,7 @@ public final class PeerLink implements LinkHandler {
     frameAtTick = peers.ticks;
     reviewSay();
     switch (type) {
-      case HELLO -> hello(frame);
+      case HELLO -> hello(Hello.read(frame));
       case PING -> {
         if (peers.sameCluster(this, frame.readLong())) {
           pingedAtTick = peers.ticks;
@@ -317,28 +322,22 @@ public final class PeerLink implements LinkHandler {
     }
   }
 
-  private void hello(ByteBuf in) {
-    int version = in.readUnsignedByte();
-    if (version != VERSION) {
-      throw new ProtocolException("the peer speaks version " + version + ", not " + VERSION);
-    }
-    String claimed = Wire.readString(in);
+  private void hello(Hello hello) {
     Identity holder = link == null ? null : link.peer();
-    if (holder != null && !peers.admits(holder, claimed)) {
+    if (holder != null && !peers.admits(holder, hello.name())) {
       close("not an input controller's certificate");
       return;
     }
-    name = claimed;
-    process = in.readLong();
-    long cluster = in.readLong();
-    pongs = in.isReadable() && in.readBoolean();
-    if (!peers.sameCluster(this, cluster)) {
+    name = hello.name();
+    process = hello.process();
+    pongs = hello.pongs();
+    if (!peers.sameCluster(this, hello.cluster())) {
       return;
     }
-    if (in.isReadable() && !name.equals(peers.self.name())) {
-      Map<String, Long> theirs = Roster.readLives(in);
+    Map<String, Long> theirs = hello.lives();
+    if (theirs != null && !name.equals(peers.self.name())) {
       life = theirs.getOrDefault(name, 0L);
-      long succeeds = in.isReadable() ? in.readLong() : life;
+      long succeeds = hello.succeeds();
       long known = peers.lives().of(name);
       boolean otherFolder = succeeds != known && succeeds != life;
       if (life > known && peers.nameIsInUse(this, otherFolder)) {

@@ -2,6 +2,7 @@ package dev.tern.consensus.net;
 
 import com.google.protobuf.Message;
 import dev.tern.consensus.gate.Lives;
+import dev.tern.consensus.gate.LogEnd;
 import dev.tern.consensus.gate.Voters;
 import dev.tern.node.ClusterFile;
 import dev.tern.node.Identity;
@@ -72,6 +73,7 @@ public final class Peers {
   final LongSupplier clusterId;
   final Listener listener;
   long ticks;
+  LogEnd logAsVoter = LogEnd.EMPTY;
   private long silentTicks;
   private long ticksWithoutMajority;
   private long waitingProcess;
@@ -168,9 +170,15 @@ public final class Peers {
     voters = 2 * inTouch.size() > names.size() ? inTouch : List.of();
   }
 
+  /** Takes the log's end, after {@link #noteVoters}. */
+  public void noteLog(LogEnd end) {
+    logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
+  }
+
   private Roster roster(List<String> voterNames) {
     List<String> onFile = listed.stream().map(Member::name).toList();
-    return new Roster(self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof());
+    return new Roster(
+        self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof());
   }
 
   Lives lives() {
@@ -179,8 +187,9 @@ public final class Peers {
 
   /** Takes the roster of a peer that has a say. */
   void learn(Roster theirs) {
-    // Without an id, the peer may be of another cluster.
-    if (clusterId.getAsLong() != 0) {
+    // Without an id, the peer may be of another cluster. One that leads alone has its own log.
+    boolean alone = theirs.voters().equals(List.of(theirs.speaker().name()));
+    if (clusterId.getAsLong() != 0 && !alone) {
       doubt = doubt.orLater(theirs.doubt());
     }
     lives().learn(theirs.lives());
@@ -215,7 +224,9 @@ public final class Peers {
     return saidBy(member).anyMatch(roster -> roster.listed().containsAll(names));
   }
 
-  /** Whether its gate is shut, and too few of these members run and are listed with it to end that. */
+  /**
+   * Whether its gate is shut, and too few of these members run and are listed with it to end that.
+   */
   public boolean cannotGetProof(String newcomer, Collection<String> members) {
     PeerLink link = link(newcomer);
     Roster said = link == null ? null : link.claimed();

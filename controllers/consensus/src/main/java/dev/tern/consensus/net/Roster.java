@@ -22,7 +22,7 @@ public record Roster(
     Map<String, Long> lives,
     Doubt doubt,
     @Nullable Enlargement growth,
- boolean lacksProof) {
+    boolean lacksProof) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -51,7 +51,7 @@ public record Roster(
             readLives(in),
             new Doubt(in.readLong(), Wire.readString(in)),
             in.isReadable() ? Enlargement.read(in) : null,
- in.isReadable() && in.readBoolean())
+            in.isReadable() && in.readBoolean())
         : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false);
   }
 

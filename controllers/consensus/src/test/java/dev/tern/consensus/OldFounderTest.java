@@ -1,0 +1,84 @@
+package dev.tern.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
+import dev.tern.node.Pause;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster has grown from one member, whose machine is put back from an image of before. */
+class OldFounderTest {
+  @TempDir Path root;
+  private Members members;
+  private ClusterFile newFile;
+
+  @BeforeEach
+  void growAndPutBack() throws IOException {
+    members = new Members(root, Map.of(), "a").found();
+    members.save("a", "before");
+    members.stop("a");
+    PathUtils.copyDirectory(members.data("a"), root.resolve("image"));
+    members.start("a");
+    members.describe("a", "b", "c");
+    newFile = members.cluster;
+    members.start("b", "c");
+    members.read("a");
+    members.log("a").changeMembers(Set.of("a", "b", "c")).join();
+    members.stop("a");
+    members.save("b", "after");
+    members.wipe("a");
+    members.loseNote("a");
+    Files.move(root.resolve("image"), members.data("a"));
+    members.describe("a");
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    members.close();
+  }
+
+  @Test
+  void itDoesNotStartWhileAnotherMemberReachesIt() {
+    assertThatThrownBy(() -> members.start("a")).hasMessageContaining("has a later log");
+    assertThat(members.read("c")).containsExactly("before", "after");
+  }
+
+  @Test
+  void aDoubtAboutItsLogDoesNotStopTheOthers() {
+    members.stop("b", "c");
+    members.start("a");
+    members.read("a");
+    members.log("a").doubt(0, "a switch knows more", true);
+    members.awaitWaiting("a", "a switch knows more");
+    members.cluster = newFile;
+    members.start("b");
+    Pause.sleep(Duration.ofMillis(500));
+    members.stop("a");
+    members.start("c");
+    assertThat(members.log("b").inDoubt()).isFalse();
+    assertThat(members.read("b")).containsExactly("before", "after");
+  }
+
+  @Test
+  @KnownBug("old-founder-leads-alone")
+  void itSavesNothingWhileTheOthersAreAway() {
+    members.stop("b", "c");
+    members.start("a");
+    assertThat(members.read("a")).startsWith("before");
+    var outcome = members.propose("a", "alone").join();
+    KnownBugs.demand(() -> assertThat(outcome).isInstanceOf(Outcome.Refused.class));
+  }
+}

@@ -1,0 +1,14 @@
+# An image of a cluster's first and only member leads alone if no later member reaches it
+
+Status: open
+
+**Found by** reading [the fix](old-founder-stops-the-cluster.md) for the case in which they do.
+
+**How it showed.** A cluster grew from one member to three. The first machine booted from an image of before, with its old cluster file, while the other two were down. It saved a change by itself.
+
+**Cause.** Nothing on that machine names another member. Members of 0.4.0 or earlier do not say enough either.
+
+**Fix.** None is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
+chassis layer's evidence it stops, and the others go on without it. A cluster that was founded with three members has no such image.
+
+**Test.** `OldFounderTest.itSavesNothingWhileTheOthersAreAway`, which is expected to fail.
