@@ -30,9 +30,9 @@ deploy() {
   for n in 1 2 3; do on ctl$n "$(block operations TERN_FOUND $n '/^rm/!d')"; done
   tern switches --count 4 --host 192.0.2.100 --plaintext --register >logs/switches.log 2>&1 &
   within tern get switch hv-3
-  PATH=$WORK/first/bin:$PATH attach 17
+  pages=first PATH=$WORK/first/bin:$PATH attach 17
   quietly tern apply -f first/examples/three-tier.yaml
-  as_operator operations 'token issue'
+  [[ $installed != "$archive" ]] || as_operator operations 'token issue'
   works deploy
 }
 
@@ -110,5 +110,6 @@ upgrade() {
   upgrade_agent
   installed=$archive
   within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
+  as_operator operations 'token issue'
   works upgrade
 }

@@ -75,7 +75,7 @@ works() {
 block() {
   local n=${3:-1}
   awk -v words="$2" '/^ *```/ { if (open && index(text, words)) { printf "%s", text; exit } open = !open; text = ""; next }
-    open { text = text $0 "\n" }' "release/docs/$1.md" |
+    open { text = text $0 "\n" }' "${pages:-release}/docs/$1.md" |
     sed -E "s/(input|logical|chassis)-0/\1-$((n - 1))/g; ${4:-}" | grep .
 }
 
