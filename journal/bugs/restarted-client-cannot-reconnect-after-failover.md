@@ -14,7 +14,11 @@ connection's. It then calls the client's reset invalid, and all that follows. Th
 another. The guest's switch has the same wrong numbers, so a SYN-ACK for which the gateway vouches now makes it forget them, as an ACK did already.
 Passing invalid segments was rejected: anybody outside who guessed a port could then have spoiled the entry on the guest's switch.
 
+**A mistake on the way.** That took 3 or 4 s, and the test was given 10 s where it had waited 4. It also left the server's old connection, at which the next restart of
+the client failed again. Now the client's reset leaves although both trackers call it invalid, if the egress rules allow the connection. An invalid SYN-ACK ends the
+gateway's entry too, and the test waits 4 s again.
+
 **Test.** `GatewayTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort` fails without the fix. `aStrayAckFromOutsideEndsNoOpenConnection`
 shows that an open connection is safe from it.
 
-**Cost.** The connection opens after 3 or 4 s on Linux 6.5 or later. The server keeps the old one until it next sends on it.
+**Cost.** The connection opens with the fourth SYN, after 2 s on Linux 6.5 or later.

@@ -116,18 +116,17 @@ final class Connections {
   /**
    * A client that has crashed opens a connection that its server still has. The server answers the
    * SYN with the old connection's ACK, and the client resets that. The SYN is out of the window of
-   * a tracker that knows the old connection, and the ACK of one that knows only the new.
+   * a tracker that knows the old connection, and the ACK or the reset of one that knows only the
+   * new.
    */
   private static List<Rule> reopening() {
     Match in = NOT_VALID.and(INBOUND.is(1));
     Match out = NOT_VALID.and(INBOUND.is(0));
     // The old connection's ACK leaves its numbers in the entry, so the SYN-ACK may not fit either.
-    Match vouchedAck =
-        Packets.WHOLE_TCP
-            .with(MatchField.TCP_FLAGS, Packets.ACK, Packets.ACK | Packets.FIN | Packets.RST)
-            .and(VouchedRole.REPLY.made());
+    Match vouchedAck = Packets.TCP_ANSWER.and(VouchedRole.REPLY.made());
     return List.of(
         byHeaders(out.and(Packets.TCP_SYN), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
+        byHeaders(out.and(Packets.TCP_RESET), 0, IP_DST, TCP_DST, VouchedRole.OPENER),
         byHeaders(in.and(Packets.TCP_SYN), 1, IP_SRC, TCP_DST, VouchedRole.OPENER),
         Table.CONNECTION.rule(
             3,

@@ -51,6 +51,11 @@ public final class Packets {
 
   static final Match WHOLE_TCP = IP.with(MatchField.IP_PROTO, TCP).with(Fragment.NO);
   static final Match TCP_SYN = segment(SYN);
+  static final Match TCP_RESET = segment(RST);
+
+  /** What may answer a SYN: an ACK, with or without a SYN of its own. */
+  static final Match TCP_ANSWER = WHOLE_TCP.with(MatchField.TCP_FLAGS, ACK, ACK | FIN | RST);
+
   static final Match TCP_SYN_ACK = WHOLE_TCP.with(MatchField.TCP_FLAGS, SYN | ACK, SYN | ACK);
 
   static final Match FROM_TUNNEL = Match.ANY.with(MatchField.IN_PORT, TUNNEL_OFPORT);

@@ -151,9 +151,10 @@ final class Translations {
 
   /**
    * A server that still has a connection from this port answers a SYN with that connection's ACK.
-   * The user-space tracker then calls the client's reset invalid, and the next such ACK too. Nobody
-   * vouches for that, so it is not let in. It only ends the entry and takes up the outside port, so
-   * that the next SYN leaves from another.
+   * The user-space tracker then calls the client's reset invalid, which leaves all the same, and
+   * the server's next answer too. Nobody vouches for that, so it is not let in. It only ends the
+   * entry. If it is the old ACK again, it also takes up the outside port, so that the next SYN
+   * leaves from another.
    */
   private static List<Rule> reopening() {
     return List.of(
@@ -164,11 +165,13 @@ final class Translations {
         Table.CONNECTION.rule(
             8,
             Connections.NOT_VALID
-                .and(Packets.segment(Packets.ACK))
+                .and(Packets.TCP_ANSWER)
                 .and(Register.TRANSLATING.is(1))
                 .and(LEAVING.is(0))
                 .with(OPENING, 1),
             Table.FORGET.call()),
+        Table.CONNECTION.rule(
+            8, Connections.NOT_VALID.and(Packets.TCP_RESET).and(OUT), Table.TRANSLATED.call()),
         Table.FORGET.rule(
             1, IP.and(Register.TRANSLATING.is(1)), Connections.forget(Action.Ct.NO_TABLE)));
   }

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -530,7 +531,11 @@ class GatewayTest {
     outside.open("['hv-2']");
     Vm again = site.boot(vm.port().bind("hv-1"));
     Site.await("it has a way out", () -> again.pings(FAR, 56));
-    assertThat(outside.from(again, "tcp", seenAs).ways()).allMatch(way -> way.carries(100));
+    double seconds = Rack.KERNEL ? PATIENCE_SECONDS : 4;
+    var opened =
+        outside.connection(
+            "tcp", again.device(), seenAs, 40_000, Outside.MACHINE, FAR, 443, seconds);
+    assertThat(opened.orElseThrow().ways()).allMatch(way -> way.carries(100));
   }
 
   @Test
