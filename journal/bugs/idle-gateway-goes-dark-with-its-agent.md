@@ -4,7 +4,7 @@ Status: fixed
 
 **Found by** following a tester's lead: a gateway whose agent was killed right after its set-up stayed dark.
 
-**How it showed.** Running guests had no way out, and nothing failed over.
+**How it showed.** Running guests had no way out, and nothing failed over. On 0.4.0, 0 of 10 pings got out; with the fix, 10.
 
 **Cause.** Only the agent learns a next hop's MAC, and it did so when the first packet needed it. It also forgot each one after an hour.
 

@@ -77,6 +77,9 @@ class SavedRulesTest {
     site.startControllers();
     near.port().awaitUp();
     server.port().awaitUp();
+    Site.await(
+        "both are mapped again",
+        () -> near.mappedAs(near.port().label()) && server.mappedAs(server.port().label()));
     assertThat(reached(server)).isZero();
     server.port().allow(ALL_IN);
     near.connect("tcp", server, 25);
