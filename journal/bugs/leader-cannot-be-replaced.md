@@ -9,5 +9,6 @@ Status: fixed
 **Cause.** Each is missing from the other's cluster file, so neither dials, and only the leader can catch a newcomer up.
 
 **Fix.** A leader that is to be removed, and does not hear a newcomer, first hands over to a member that stays.
+A leader of an earlier release still fails in this way, as `testing/manual/run` showed in the middle of an upgrade. The manual has such a member stopped first.
 
 **Test.** `ReplacementTest.theLeaderIsReplacedByAMachineThatDoesNotKnowIt`, which fails without it (`tools/mutants 1 leaving-the-lead`).

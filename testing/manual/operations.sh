@@ -98,7 +98,7 @@ begin_upgrade() {
   on ctl1 'echo TERN_HOME=/opt/tern >>/etc/tern/input-0.env; systemctl restart tern-input@input-0'
   works 'going back'
   upgrade_input input-0
-  installed=$archive
+  installed=$archive upgrading=yes
 }
 
 upgrade() {
@@ -108,7 +108,7 @@ upgrade() {
   for each in $(hosts); do unpack_beside "$each"; done
   resize
   upgrade_agent
-  installed=$archive
+  installed=$archive upgrading=''
   within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
   as_operator operations 'token issue'
   works upgrade

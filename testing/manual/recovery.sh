@@ -24,6 +24,7 @@ replace() {
   local old old_host
   old=$(input_at 3) old_host=$(host "$old")
   start_newcomer 2
+  [[ -z ${upgrading:-} ]] || on "$old_host" "systemctl stop tern-input@$old"
   set_members
   on "$old_host" "systemctl disable --now tern-input@$old"
   works "replace $old"
