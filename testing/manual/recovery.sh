@@ -63,6 +63,7 @@ tokens_are_revoked() {
   curl -so /dev/null -w '%{http_code}' --cacert prod/tls/ca.pem -H "Authorization: Bearer $token" "https://$(address "$(input_at 1)")/v1/tenants" | grep 401
 }
 new_history() {
+  jumped=yes
   within tokens_are_revoked
   as_operator operations 'token issue'
   works "$1"
