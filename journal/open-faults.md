@@ -27,7 +27,7 @@ These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
-- `UpheavalsTest` has failed twice for no known cause: once on a busy machine, and once on the kernel datapath, where it has never passed whole.
+- `UpheavalsTest` has failed twice and left no evidence: once on a busy machine, and once on the kernel datapath. Two causes that would fit are mended: [a former owner's claim](bugs/moved-owner-misses-shared-packets.md), which the test did not excuse at a live migration's end, and [forgotten next hops](bugs/new-agent-forgets-next-hops.md). Six seeds have passed since, in user space. It has never passed whole on the kernel datapath.
 - On the kernel datapath, under emulation on a busy machine, `LabellingTest` and four of `ForwardingTest`'s cases lost allowed packets or timed out. That was not diagnosed.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
