@@ -101,6 +101,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [gateway-with-dead-uplink-is-not-replaced](gateway-with-dead-uplink-is-not-replaced.md): A gateway whose uplink had lost its link kept its tenants
 - [gateway-without-agent-takes-tenants-back](gateway-without-agent-takes-tenants-back.md): Tenants were moved back to a gateway that had no agent
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
+- [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
@@ -157,6 +158,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-disks-say-installed](old-disks-say-installed.md): With old copies of the disks, a disabled port was called installed and still got traffic
 - [old-files-drop-new-members](old-files-drop-new-members.md): Two lost disks of five lost a saved change, just after the cluster had grown
 - [old-founder-stops-the-cluster](old-founder-stops-the-cluster.md): One old disk lost a saved change and stopped the majority, in a cluster that had grown from one member
+- [old-founder-takes-lower-layers-away](old-founder-takes-lower-layers-away.md): After an old image of the first member had led alone, nothing was installed any more
 - [old-table-hides-tenant-that-left](old-table-hides-tenant-that-left.md): A tenant's leaving counted as installed while its switch was known to have an old table back
 - [one-frame-crashes-the-agent](one-frame-crashes-the-agent.md): One frame from any guest ended its hypervisor's agent
 - [one-request-holds-up-every-member](one-request-holds-up-every-member.md): One change within all limits froze every input controller, and again on replay

@@ -188,6 +188,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
           Wire.writeList(out, report.listed(), Wire::writeString);
           out.writeBoolean(report.forgetful());
           Wire.writeList(out, report.newcomers(), Wire::writeString);
+          out.writeLong(report.growthTerm());
         });
   }
 
@@ -215,7 +216,10 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
     var voters = new Voters(names(in), names(in));
     List<String> listed = names(in);
     boolean forgetful = in.isReadable() ? in.readBoolean() : log.equals(LogEnd.EMPTY);
-    return new Report(cluster, term, log, standing, voters, listed, names(in), forgetful);
+    List<String> newcomers = names(in);
+    long growthTerm = in.isReadable() ? in.readLong() : 0;
+    return new Report(
+        cluster, term, log, standing, voters, listed, newcomers, growthTerm, forgetful);
   }
 
   private static List<String> names(ByteBuf in) {
@@ -249,6 +253,7 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
         voters(),
         listed,
         folder.growth().newcomers(),
+        folder.growth().term(),
         folder.forgetful());
   }
 

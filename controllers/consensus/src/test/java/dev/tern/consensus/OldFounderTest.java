@@ -61,6 +61,7 @@ class OldFounderTest {
     members.stop("b", "c");
     members.start("a");
     members.read("a");
+    assertThat(members.log("a").voters()).as("for the lower layers to dial").isEmpty();
     members.log("a").doubt(0, "a switch knows more", true);
     members.awaitWaiting("a", "a switch knows more");
     members.cluster = newFile;

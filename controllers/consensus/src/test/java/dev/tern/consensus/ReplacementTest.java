@@ -330,6 +330,24 @@ class ReplacementTest {
     assertThat(members.read(failed)).containsExactly("before", "saved by four");
   }
 
+  /** One member has saved the name, and was down when the others saw the growth given up. */
+  @Test
+  void aNewcomerThatOnlyAnEarlierTermAwaitsDoesNotHoldUpAStart() throws IOException {
+    members.read("c");
+    long term = members.log("c").status().term();
+    members.stop("c");
+    try (var folder =
+        new DataFolder(members.data("c"), members.cluster.member("c"), false, 1 << 20)) {
+      folder.saveGrowth(new Enlargement(term, List.of("d")));
+    }
+    members.stop("a", "b");
+    members.start("a", "b");
+    members.save("a", "in a later term");
+    members.losePower();
+    members.start("a", "b", "c");
+    assertThat(members.read("c")).containsExactly("before", "in a later term");
+  }
+
   /** Starts again if a file is replaced meanwhile. */
   private void copyFolder(Path from, Path to) {
     members.await(

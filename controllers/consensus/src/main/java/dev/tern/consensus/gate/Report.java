@@ -9,6 +9,7 @@ import java.util.List;
  * @param log on a leader, this includes entries that are not yet on its own disk
  * @param listed the input controllers in its cluster file
  * @param newcomers those that may have become voters in entries that its log lacks
+ * @param growthTerm the last term in which they may have
  * @param forgetful whether its disk was found empty, damaged or old, and has not made up for that
  */
 public record Report(
@@ -19,6 +20,7 @@ public record Report(
     Voters voters,
     List<String> listed,
     List<String> newcomers,
+    long growthTerm,
     boolean forgetful) {
   /** How far the reporter can be believed. */
   public enum Standing {

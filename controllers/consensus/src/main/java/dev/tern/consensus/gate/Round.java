@@ -24,10 +24,26 @@ final class Round {
   /** Any disk may be old, so no one list of members is believed. */
   private Stream<String> named() {
     return reports.values().stream()
-        .flatMap(each -> Stream.of(each.voters().all(), each.newcomers().stream(), listed(each)))
+        .flatMap(each -> Stream.of(each.voters().all(), awaited(each), listed(each)))
         .flatMap(names -> names)
         .distinct()
         .sorted();
+  }
+
+  /**
+   * Every member saves a newcomer's name before it votes. So a whole disk that has reached a later
+   * term, and does not await it, has seen the outcome: its voters tell.
+   */
+  private Stream<String> awaited(Report report) {
+    return report.newcomers().stream()
+        .filter(
+            name ->
+                reports.values().stream()
+                    .noneMatch(
+                        other ->
+                            !other.forgetful()
+                                && other.log().term() > report.growthTerm()
+                                && !other.newcomers().contains(name)));
   }
 
   /** A member that is whole may have run for long, with a file that names machines long gone. */

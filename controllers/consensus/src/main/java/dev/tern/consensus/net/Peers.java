@@ -167,7 +167,7 @@ public final class Peers {
             .filter(member -> names.contains(member.name()))
             .distinct()
             .toList();
-    voters = 2 * inTouch.size() > names.size() ? inTouch : List.of();
+    voters = names.size() > 1 && 2 * inTouch.size() > names.size() ? inTouch : List.of();
   }
 
   /** Takes the log's end, after {@link #noteVoters}. */
@@ -265,8 +265,8 @@ public final class Peers {
 
   /**
    * The voters that are in touch, with the addresses that they gave, or none if they are no
-   * majority. So whoever keeps the last list knows a member of every later majority. For any
-   * thread.
+   * majority. So whoever keeps the last list knows a member of every later majority. A sole voter
+   * gives none either, since it may be an old image. For any thread.
    */
   public List<Member> voters() {
     return voters;

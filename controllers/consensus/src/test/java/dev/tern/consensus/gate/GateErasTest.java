@@ -17,7 +17,7 @@ class GateErasTest implements Gate.Effects {
 
   @Override
   public Report report() {
-    return new Report(0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), true);
+    return new Report(0, term, LogEnd.EMPTY, Standing.UNPROVEN, THREE, listed, List.of(), 0, true);
   }
 
   @Override
@@ -38,7 +38,15 @@ class GateErasTest implements Gate.Effects {
 
   private static Report disk(long term, long index, Voters voters, boolean forgetful) {
     return new Report(
-        1, term, new LogEnd(1, index), Standing.UNPROVEN, voters, List.of(), List.of(), forgetful);
+        1,
+        term,
+        new LogEnd(1, index),
+        Standing.UNPROVEN,
+        voters,
+        List.of(),
+        List.of(),
+        0,
+        forgetful);
   }
 
   private void hear(Report b, Report c) {

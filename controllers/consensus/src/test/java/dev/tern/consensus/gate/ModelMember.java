@@ -209,7 +209,7 @@ final class ModelMember implements Gate.Effects, Lives.Effects {
     boolean unsynced = leader && world.weakness != Weakness.REPORTS_ONLY_DISK;
     LogEnd end = unsynced ? Entry.end(log) : saved.log();
     return new Report(
-        saved.cluster(), term(), end, standing, voters(), listed, List.of(), disk.forgetful());
+        saved.cluster(), term(), end, standing, voters(), listed, List.of(), 0, disk.forgetful());
   }
 
   @Override
