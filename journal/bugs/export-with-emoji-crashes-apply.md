@@ -11,4 +11,4 @@ export unreadable.
 
 **Fix.** One buffer holds the whole text, and those characters are escaped before JSON is read.
 
-**Test.** `OperationFilesTest.anyCharacterThatJsonMayHoldIsReadAnywhereInALongFile`, which fails without the fix.
+**Test.** `OperationFilesTest.anyCharacterThatJsonMayHoldIsReadAnywhereInALongFile`, which fails without the fix. `PrintedTextTest` prints and reads back all of Unicode.

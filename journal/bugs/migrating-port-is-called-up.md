@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix** The log also knows whether the seat at the destination is taken. So the port runs if either is. The first fix only changed the message and the manual, and both checks went on failing.
 
-**Test** `SparingTest.oneThatIsPluggedInNowhereDoesNotRun`, which fails without the fix.
+The second changed what the existing commands do. A tester of it replayed a log from earlier in level 6, where a refused delete then took effect. So the new rule has command types of its own, and the old ones apply as they did.
+
+**Test** `SparingTest.oneThatIsPluggedInNowhereDoesNotRun`, which fails without the fix, and `entriesFromBeforeTheDestinationCountedAreAppliedAsTheyWere`.

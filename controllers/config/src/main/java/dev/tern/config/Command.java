@@ -55,8 +55,13 @@ public sealed interface Command {
    * @param onlyEnabled a port that it leaves disabled is not spared
    */
   record Sparing(Command change, boolean onlyEnabled) implements Command {
-    static final byte TYPE = 51;
-    static final byte ENABLED_TYPE = 53;
+    static final byte TYPE = 54;
+    static final byte ENABLED_TYPE = 55;
+
+    /** Logs may hold these, which go by {@code migrating_to} alone: see {@link Cutoff#reason}. */
+    static final byte BLIND_TYPE = 51;
+
+    static final byte BLIND_ENABLED_TYPE = 53;
 
     @Override
     public void require(Levels levels) {
@@ -349,8 +354,10 @@ public sealed interface Command {
               Objects.requireNonNull(readSubmitter(in)),
               AnswerCodec.optional(in),
               decode(ByteBufUtil.getBytes(in)));
-      case Sparing.TYPE, Sparing.ENABLED_TYPE ->
-          new Sparing(decode(ByteBufUtil.getBytes(in)), type == Sparing.ENABLED_TYPE);
+      case Sparing.TYPE, Sparing.ENABLED_TYPE, Sparing.BLIND_TYPE, Sparing.BLIND_ENABLED_TYPE ->
+          new Sparing(
+              decode(ByteBufUtil.getBytes(in)),
+              type == Sparing.ENABLED_TYPE || type == Sparing.BLIND_ENABLED_TYPE);
       case Dated.TYPE -> new Dated(in.readLong(), decode(ByteBufUtil.getBytes(in)));
       case Forget.TYPE -> new Forget(Wire.readString(in));
       case RaiseLevel.TYPE -> new RaiseLevel(in.readInt());

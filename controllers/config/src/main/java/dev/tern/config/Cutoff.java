@@ -20,11 +20,14 @@ public record Cutoff(String tenant, String name, String reason) {
    *
    * @param now null if it is deleted
    * @param store holds the change's end state
+   * @param blind takes every migrating port to be plugged in at both ends, as old entries did
    */
-  static @Nullable String reason(Port old, @Nullable Port now, Store store, UpPorts up) {
+  static @Nullable String reason(
+      Port old, @Nullable Port now, Store store, UpPorts up, boolean blind) {
     Binding was = old.binding();
     Binding to = old.migratingTo();
-    if (was == null || !(up.isTaken(was) || up.isTaken(to))) {
+    boolean arrived = blind ? to != null : up.isTaken(to);
+    if (was == null || !(up.isTaken(was) || arrived)) {
       return null;
     }
     if (now == null) {
@@ -33,12 +36,12 @@ public record Cutoff(String tenant, String name, String reason) {
     Binding is = now.binding();
     if (is == null) {
       return "would be unbound";
-    } else if (!now.enabled()) {
+    } else if (!now.enabled() && (old.enabled() || to == null)) {
       return "would be disabled";
     } else if (is.switchKey() != was.switchKey()
         && !(to != null && to.switchKey() == is.switchKey())) {
       return "would move to another switch";
-    } else if (is.switchKey() != was.switchKey() && !up.isTaken(to)) {
+    } else if (is.switchKey() != was.switchKey() && !arrived) {
       return "would end its migration before it is plugged in at the destination";
     } else if (to != null
         && now.bindings().stream().noneMatch(at -> at.switchKey() == to.switchKey())

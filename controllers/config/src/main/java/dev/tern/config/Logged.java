@@ -33,6 +33,9 @@ final class Logged {
   /** See {@link Command.Sparing#onlyEnabled}. */
   final boolean sparesOnlyEnabled;
 
+  /** See {@link Command.Sparing#BLIND_TYPE}. */
+  final boolean sparesBlindly;
+
   /** Its caller has no room even for a refusal. */
   boolean reserveIsFull;
 
@@ -53,8 +56,12 @@ final class Logged {
     ticket = bytes[0] == Command.Resubmit.TYPE ? in.skipBytes(1).readLong() : 0;
     cameAt =
         bytes[in.readerIndex()] == Command.Dated.TYPE ? in.skipBytes(1).readLong() : Long.MAX_VALUE;
-    sparesOnlyEnabled = bytes[in.readerIndex()] == Command.Sparing.ENABLED_TYPE;
-    sparing = sparesOnlyEnabled || bytes[in.readerIndex()] == Command.Sparing.TYPE;
+    byte type = bytes[in.readerIndex()];
+    sparesBlindly =
+        type == Command.Sparing.BLIND_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
+    sparesOnlyEnabled =
+        type == Command.Sparing.ENABLED_TYPE || type == Command.Sparing.BLIND_ENABLED_TYPE;
+    sparing = sparesBlindly || sparesOnlyEnabled || type == Command.Sparing.TYPE;
     int from = in.skipBytes(sparing ? 1 : 0).readerIndex();
     precondition =
         bytes[from] == Command.Conditional.TYPE ? Precondition.read(in.skipBytes(1)) : null;

@@ -71,6 +71,9 @@ final class Transaction {
   /** That does not hold for a port that it leaves disabled. */
   boolean sparesOnlyEnabled;
 
+  /** See {@link Command.Sparing#BLIND_TYPE}. */
+  boolean sparesBlindly;
+
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
 
@@ -340,7 +343,7 @@ final class Transaction {
   }
 
   private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
-    String reason = Cutoff.reason((Port) old, (Port) now, store, upPorts);
+    String reason = Cutoff.reason((Port) old, (Port) now, store, upPorts, sparesBlindly);
     if (reason != null && !(sparesOnlyEnabled && now instanceof Port port && !port.enabled())) {
       found.add(new Cutoff(tenant, old.name(), reason));
     }
