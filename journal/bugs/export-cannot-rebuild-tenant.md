@@ -21,4 +21,7 @@ The read-only `gateway_switch` was considered as the sign of an export, but a te
 
 **Test** `RebuildFromExportTest`, and `ClientCommandsTest.aLargeExportRebuildsATenantThatIsOverItsQuotaAndHasLostItsWayOut`, which fails without the fix.
 
-**Cost** If such an `apply` stops halfway, the tenant has the higher quota until the command is run again with the key that it gave.
+The first version lowered a quota only if it was just what the file needed. A tester of it mended the file between two runs, and the higher quota stayed. Its `--diff` showed that one too.
+`aTenantEndsWithItsOwnQuotaThoughTheFileWasMendedHalfway` tries that.
+
+**Cost** If such an `apply` stops halfway, it says that the tenant has a higher quota until it is run again. The rerun ends with the file's quota, also if someone has raised it meanwhile.

@@ -152,7 +152,13 @@ final class FileChange {
       output.warn(
           "the first " + first.from() + " of " + ops.size() + " operations are saved already");
     }
-    var quotas = new StartingQuotas(ops, new ResourceFinder(client), resumed.isPresent());
+    // Each part of a dry run makes its tenant anew, and so meets no quota.
+    var quotas =
+        new StartingQuotas(
+            change.dryRun ? List.of() : parts.ops(),
+            new ResourceFinder(client),
+            first.from(),
+            resumed.map(PartKey::to).orElse(0));
     List<JsonNode> answers = new ArrayList<>();
     sendEach(
         parts,
@@ -164,10 +170,7 @@ final class FileChange {
         answers);
     BiFunction<Integer, Integer, PartKey> afterAll =
         (_, _) -> PartKey.of(newKey(), parts.ops(), ops.size(), ops.size());
-    var rest =
-        new Parts(
-            Stream.concat(quotas.lowering().stream().filter(_ -> !change.dryRun), last.stream())
-                .toList());
+    var rest = new Parts(Stream.concat(quotas.lowering().stream(), last.stream()).toList());
     sendEach(rest, quotas, 0, 0, afterAll, afterAll, answers);
     return answers;
   }
@@ -208,24 +211,31 @@ final class FileChange {
         from = to;
       } catch (RefusedException refused) {
         if (!advisesSplitting(refused) || to <= parts.soonestEnd(from)) {
-          sayStopped(unused.apply(from, from), answers);
+          sayStopped(unused.apply(from, from), quotas, answers);
           throw refused;
         }
         most = (to - from) / 2;
         to = from;
       } catch (UnavailableException | IllegalStateException stop) {
-        sayStopped(key, answers);
+        sayStopped(key, quotas, answers);
         throw stop;
       }
     }
   }
 
-  private void sayStopped(PartKey next, List<JsonNode> answers) {
+  private void sayStopped(PartKey next, StartingQuotas quotas, List<JsonNode> answers) {
     if (change.dryRun && !answers.isEmpty()) {
       output.warn(
           "this takes several changes, and a dry run checks each with only what it refers to in those before");
     } else if (!change.dryRun && next.from() > 0) {
       answers.forEach(answer -> output.warn(change.outcome(answer)));
+      quotas
+          .lowering()
+          .forEach(
+              op ->
+                  output.warn(
+                      ResourceFinder.nameOf(op)
+                          + " may have a higher quota until the rest is saved"));
       output.warn(
           "saved "
               + next.from()

@@ -12,34 +12,50 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * A quota does not hold for the change that makes its tenant, but would for later {@link Parts}. So
- * such a tenant starts with a quota that just holds what the files put, and gets its own last.
+ * such a tenant starts with a quota that just holds what the files put, and gets its own last. A
+ * command that finds such a higher quota, as after one that stopped halfway, does the same.
  */
 final class StartingQuotas {
   private final Map<ObjectNode, ObjectNode> raised = new HashMap<>();
   private final List<ObjectNode> lowering = new ArrayList<>();
 
   /**
-   * @param resumed whether an earlier command may have made some of the tenants
+   * @param saved how many of the operations an earlier command has saved
+   * @param sent the same, with those whose outcome is unknown
    */
-  StartingQuotas(List<ObjectNode> ops, ResourceFinder finder, boolean resumed) {
+  StartingQuotas(List<ObjectNode> ops, ResourceFinder finder, int saved, int sent) {
     Map<String, List<ObjectNode>> byOwner =
         ops.stream().collect(Collectors.groupingBy(op -> ResourceFinder.nameOf(op).owner()));
-    for (ObjectNode op : ops) {
+    for (int i = 0; i < ops.size(); i++) {
+      ObjectNode op = ops.get(i);
       ResourceName name = ResourceFinder.nameOf(op);
+      List<ObjectNode> owned = byOwner.getOrDefault(name.owner(), List.of());
       if (name.kind() == Kind.TENANT
           && op.get("quota") instanceof ObjectNode quota
-          && ResourceFinder.is("put", op)) {
-        List<ObjectNode> owned = byOwner.getOrDefault(name.owner(), List.of());
-        ObjectNode enough = holding(quota, owned);
-        if (!enough.equals(quota)
-            && isLastOnItsName(op, owned)
-            && ResourceFinder.ifThere(() -> List.of(finder.get(name))).stream()
-                .allMatch(saved -> resumed && enough.equals(saved.get("quota")))) {
-          raised.put(op, op.deepCopy().set("quota", enough));
+          && ResourceFinder.is("put", op)
+          && isLastOnItsName(op, owned)) {
+        JsonNode start = holding(quota, owned);
+        if (i < saved || !start.equals(quota)) {
+          // A tenant that exists is never raised, and a stale put must meet its check.
+          boolean mayWait = i < sent || !(op.has("revision") || op.has("if_revision"));
+          for (JsonNode tenant : ResourceFinder.ifThere(() -> List.of(finder.get(name)))) {
+            start = mayWait && isAbove(tenant.path("quota"), quota) ? tenant.get("quota") : quota;
+          }
+        }
+        if (!start.equals(quota)) {
+          raised.put(op, op.deepCopy().set("quota", start));
           lowering.add(ResourceFinder.op("patch", name).set("quota", quota));
         }
       }
     }
+  }
+
+  private static boolean isAbove(JsonNode saved, JsonNode quota) {
+    return saved.isObject()
+        && saved.size() == quota.size()
+        && quota
+            .propertyStream()
+            .allMatch(most -> saved.path(most.getKey()).asLong(-1) >= most.getValue().asLong(0));
   }
 
   private static boolean isLastOnItsName(ObjectNode tenant, List<ObjectNode> owned) {

@@ -156,7 +156,8 @@ class ClientCommandsTest {
     String export =
         file(largeExport("over", ", quota: {ports: 0, networks: 5, routers: 1}", floatingIp));
     assertThat(cluster.cli("apply", "-f", export, "--overwrite", "--diff").ok().out())
-        .contains("+ tenant over", "+ security_group over/g9997", "+ floating_ip over/f");
+        .contains(
+            "+ tenant over", "+ security_group over/g9997", "+ floating_ip over/f", "ports=0");
     assertThat(
             cluster.cli("apply", "-f", export, "--overwrite", "-o", "json").json().get("changes"))
         .hasSizeGreaterThan(1);
@@ -172,6 +173,34 @@ class ClientCommandsTest {
         .contains("its quota is 0");
     cluster.cli("delete", "tenant", "over", "--cascade").ok();
     cluster.cli("delete", "external_network", "far").ok();
+  }
+
+  @Test
+  void aTenantEndsWithItsOwnQuotaThoughTheFileWasMendedHalfway() throws IOException {
+    for (String tenant : List.of("keyed", "plain")) {
+      String quota = ", quota: {ports: 0}";
+      String bad =
+          "- {kind: port, tenant: %s, name: bad, revision: 1, subnet: none}\n".formatted(tenant);
+      String err =
+          cluster.cli("apply", "-f", file(largeExport(tenant, quota, bad)), "--overwrite").err();
+      assertThat(err).contains("higher quota", "run the command again");
+      String key =
+          tenant.equals("keyed")
+              ? err.replaceFirst("(?s).*--idempotency-key (\\S+).*", "$1")
+              : "another";
+      cluster
+          .cli(
+              "apply",
+              "-f",
+              file(largeExport(tenant, quota, "")),
+              "--overwrite",
+              "--idempotency-key",
+              key)
+          .ok();
+      assertThat(cluster.client().get("/v1/tenants/" + tenant).at("/quota/ports").asInt()).isZero();
+      cluster.cli("get", "port", tenant + "/vm").ok();
+      cluster.cli("delete", "tenant", tenant, "--cascade").ok();
+    }
   }
 
   /** It has too many operations for one change. Its port comes last, and group a names group z. */
