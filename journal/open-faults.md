@@ -27,8 +27,9 @@ These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
-- `UpheavalsTest` has failed twice and left no evidence: once on a busy machine, and once on the kernel datapath. Two causes that would fit are mended: [a former owner's claim](bugs/moved-owner-misses-shared-packets.md), which the test did not excuse at a live migration's end, and [forgotten next hops](bugs/new-agent-forgets-next-hops.md). Six seeds have passed since, in user space. It has never passed whole on the kernel datapath.
-- On the kernel datapath, under emulation on a busy machine, `LabellingTest` and four of `ForwardingTest`'s cases lost allowed packets or timed out. That was not diagnosed.
+- `UpheavalsTest` once failed on a busy machine for no known cause, and has never passed whole on the kernel datapath. There it last failed at step 35 of 40, just after its gateway's
+  agent had restarted: an allowed SYN-ACK came out one batch late, or twice. The emulated agent may have held it for its next hop.
+- Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
 ## Speed
@@ -48,6 +49,7 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 
 - Guests were namespaces and taps, never libvirt or QEMU. Nor were vhost-user, or Open vSwitch before 3.0, tried.
 - The controllers' units have never run under systemd.
-- `tools/kernel-test` has not run whole on 0.5.0, and its last rules for fragments not at all. Nor was keepalived judged on the kernel datapath.
+- `tools/kernel-test` ran whole once, before 0.5.0's last fixes, and 5 of 211 tests failed. Three outran an emulated agent, which needs a minute to start, and now wait for it.
+  One expected a bug that the kernel does not have, and one is `UpheavalsTest`. Since then only `GatewayTest` and the tests of packet sizes have run there, and not on the last rules. Nor was keepalived judged on the kernel datapath.
 - 0.5.0 has run on one machine only.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.

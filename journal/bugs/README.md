@@ -8,6 +8,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
+- [errors-miss-servers-with-narrow-rules](errors-miss-servers-with-narrow-rules.md): ICMP errors do not reach a server whose ingress rule names a protocol or a port
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
@@ -228,6 +229,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [second-process-gets-in-by-a-restarted-peer](second-process-gets-in-by-a-restarted-peer.md): A second process took a working member's name by way of a peer that restarted
 - [second-process-votes-away-change](second-process-votes-away-change.md): A member that was replaced while it hung woke, and voted saved changes away
 - [sender-two-migrations-behind-loses-packets](sender-two-migrations-behind-loses-packets.md): A sender that lags past the end of a second migration loses packets
+- [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change

@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** Only a gateway measures packets.
 
 **Fix.** The sender's switch compares the two MTUs as it routes. Towards a smaller one it measures what the egress rules have allowed, as a gateway does.
-The agent cuts the packet up, or makes an error. That is routed as if from the receiver, and passes the sender's filter like any error of an open connection.
+The agent cuts the packet up, or makes an error. That is routed as if from the receiver, and passes the sender's filter if it belongs to a tracked connection.
 
 **Rejected.** Measuring every routed packet would have cut off guests that use more than their network's `mtu` on a roomy underlay. Measuring wherever the MTUs
 differ would have sent fragments for a wider network through the agent.

@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "28fd802cd88a94cb");
+          "3c910fb756359b11");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

@@ -9,6 +9,7 @@ import static dev.tern.pipeline.Register.RIGHT;
 
 import dev.tern.model.Network;
 import dev.tern.openflow.Action;
+import dev.tern.openflow.CtState;
 import dev.tern.openflow.Fragment;
 import dev.tern.openflow.Match;
 import dev.tern.openflow.MatchField;
@@ -51,13 +52,22 @@ final class Sizes {
                 Register.MEASURED_IN.copyFrom(Register.ZONE),
                 Table.LOCATE.call()),
             Asking.resume(Question.TOO_LARGE, out, Register.TOO_LARGE.set(0), Table.SIZED.call()),
-            // It is routed as if from the receiver, and judged where it arrives like any error.
+            // It is routed as if from the receiver.
             Asking.resume(
                 Question.ERROR,
                 IP.and(NARROWING.is(1)),
                 Register.skipFiltering(),
                 VouchedRole.EITHER.make(),
-                Table.ROUTE.call()));
+                Table.ROUTE.call()),
+            // The groups have just allowed what it quotes. They could not judge one for a server:
+            // no action can read the connection of an error that goes the opener's way.
+            Table.ROLE.rule(
+                12,
+                INBOUND
+                    .is(1)
+                    .and(Register.QUESTION.is(Question.ERROR.code()))
+                    .withCtState(CtState.RELATED, 0),
+                Table.PASSED.call()));
     return Stream.of(rules, comparison(), fragmentsKeptTogether()).flatMap(List::stream).toList();
   }
 

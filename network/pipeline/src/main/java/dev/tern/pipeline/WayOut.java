@@ -86,7 +86,11 @@ final class WayOut {
                     Register.beginTranslating(/* leaving= */ true),
                     Table.DEPART.call()),
                 Asking.resume(
-                    Question.ERROR, IP.and(LEAVING.is(1)), destination, Table.OUTSIDE.call())));
+                    Question.ERROR,
+                    IP.and(LEAVING.is(1)),
+                    VouchedRole.EITHER.make(),
+                    destination,
+                    Table.OUTSIDE.call())));
     LOCAL.forEach(
         range -> rules.add(Table.NEXT_HOP.rule(2, Packets.within(exit, MatchField.IP_DST, range))));
     rules.addAll(tunnelsBarred());

@@ -160,6 +160,25 @@ class GatewayTest {
   }
 
   @Test
+  void aServerThatAnswersWithTooMuchForTheExternalNetworkIsTold() {
+    assertThat(answersWithTooMuch(ALL_IN, 25).carries(8_000)).isTrue();
+  }
+
+  @Test
+  @KnownBug("errors-miss-servers-with-narrow-rules")
+  void aServerThatIsLetInByPortIsToldToo() {
+    Connection.Way answer = answersWithTooMuch(in("tcp", 26), 26);
+    KnownBugs.demand(() -> assertThat(answer.carries(8_000)).isTrue());
+  }
+
+  private static Connection.Way answersWithTooMuch(String rule, int service) {
+    outside.open("['hv-1'],'mtu':1300");
+    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", rule);
+    outside.floatTo("vm");
+    return outside.enter(vm, FLOATING, service, PATIENCE_SECONDS).orElseThrow().backwards();
+  }
+
+  @Test
   void anAnswerLeavesThroughTheRouterOnlyIfItCouldOpenTheFlow() {
     Vm vm = reachingOut("hv-0", in("udp", 53), ALL_OUT);
     End client = Outside.as("198.51.100.8", 9_000);

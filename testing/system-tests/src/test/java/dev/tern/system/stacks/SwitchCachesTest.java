@@ -272,6 +272,14 @@ class SwitchCachesTest {
   }
 
   @Test
+  void aServerThatAnswersWithTooMuchForAnotherNetworkIsTold() {
+    Vm wide = site.vm("blue", "wide", "10.0.1.4", "hv-0", Rules.in("udp", 53));
+    Connection flow = narrow("hv-1", ALL_OUT).connect("udp", wide, 53);
+    flow.backwards().say(1_400);
+    Site.await("it is told", () -> wide.run("ip route get 10.0.2.2").contains("mtu 1300"));
+  }
+
+  @Test
   void whatIsCutUpForAnotherNetworkMeetsBothPortsGroups() {
     Vm narrow = narrow("hv-0", Rules.in("udp", 53));
     client.run("sysctl -w net.ipv4.ip_no_pmtu_disc=1");
