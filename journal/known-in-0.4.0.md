@@ -53,7 +53,7 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K63, K64, K76, K96, K97, K119, K121 | Fragments, cached verdicts, a stopped database, lying lengths | [Limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
 | K66 | A tenant sees group numbers | No bug: they name nobody |
 | K69 | A member on a slow link never caught up | [Fixed](bugs/slow-link-never-catches-up.md) |
-| K74 | A very old change waited for a stranger's switch | The guarantee has lost that exception; see [one fix](bugs/gone-heir-holds-up-changes.md) |
+| K74 | A very old change waited for a stranger's switch | [Open](bugs/old-change-waits-for-strangers-switch.md) |
 | K75, K87 | Stray rules outlived the repair | Fixed, [in the version's table](bugs/stray-in-version-table-blocks-changes.md) and [elsewhere](bugs/untagged-rule-outlives-repair.md). Open vSwitch before 3.0 still has only routine audits |
 | K86, K93, K98 | A large failover, a subnet's move and ports known only by number cost guests time | Limits in the manual. The move's 40 s [now hold](bugs/subnet-move-outlasts-40-seconds.md) |
 | K94, K95, K106 | Connections stall when their trackers forget | Open, [at a failover](bugs/failover-forgets-source-nat.md) and [at both ends](bugs/connection-stalls-when-both-ends-forget.md) |

@@ -14,6 +14,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [narrow-leader-holds-up-changes](narrow-leader-holds-up-changes.md): Behind a long change, a leader with a narrow link holds up all changes
+- [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change can hang on a dead switch that never carried its tenant
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
