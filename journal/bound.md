@@ -18,11 +18,20 @@ The first column is of `0c051ba7`, and the others of `70550a8d`. Each cell is on
 | `cut` | 266 ms | 336 ms | 279 ms |
 | `cut-in`; `cut-out`; `cut-switches` | 270 ms | 412 ms | 195 ms |
 
-Only the pauses drew 429s: 35, 129 and 107. They took 12 s, so they came from the controller that woke, for requests that others had long since served.
+Only the pauses drew 429s: 35, 129 and 107. They [came from the controller that woke](bugs/woken-controller-says-overloaded.md).
+
+After that fix, at `d8bfb5af`, ten runs of 20 s drew no 429. Every change was saved, and the checker passed. `cut-switches` was not run again.
+
+| `--scenario` | Seeds | Slowest change, ms |
+| --- | --- | --- |
+| `kill` | 63, 69, 75 | 257, 221, 274 |
+| `pause` | 64, 70; and 44, for 30 s at `a7c314e6` | 240, 230; 249 |
+| `cut` | 65, 71, 76 | 263, 258, 289 |
+| `cut-in`; `cut-out` | 66; 72 | 298; 282 |
 
 ## A minute of overload
 
-`--scenario overload --targets leader,logical,chassis`. The checker passed each time. Pauses and cuts were not tried under overload.
+`--scenario overload --targets leader,logical,chassis`. The checker passed each time.
 
 | Code | Offered a second | Seed | Saved a second | Worst, from the accepted sending | 429s | Their p99; worst |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -32,11 +41,44 @@ Only the pauses drew 429s: 35, 129 and 107. They took 12 s, so they came from th
 | `0c051ba7` | 30,000 | 13 | 17,500 | 4.4 s | 570,186 | 0.43; 0.76 s |
 | 0.4.0 | 30,000 | 14 | 13,400 | 6.9 s | 785,981 | 0.67; 4.7 s |
 | `70550a8d` | 30,000 | 14 | 18,000 | 5.6 s | 568,040 | 0.60; 4.6 s |
+| `a7c314e6` | 30,000 | 43 | 20,400 | under 10 s | 433,253 | 0.64; 0.86 s |
 
-The host was busier in 0.4.0's second run, so it shows no gain. One refusal or more passed the stated 4.5 s by 0.1 s. In each run at 30,000, about 6,200 sendings got no answer; the kill cuts connections, but they were not traced.
+The host was busier in 0.4.0's second run, so it shows no gain. One refusal or more passed the stated 4.5 s by 0.1 s. In each run at 30,000, about 6,200 sendings got no answer. In the last, all were to the killed leader: its 5,500 open connections, and 741 tries while it was down.
 
 On five starved cores, the tester's story with 2,500 clients took 8.7, 8.9 and 11.2 s before [the fix](bugs/overload-with-three-kills.md), and 7.8, 7.8 and 7.4 s after it.
 It saved 14,000 to 32,000 changes before and 10,000 to 13,000 after, on a machine that was about twice as busy by then.
+
+### With pauses and cuts
+
+The same with `--fault`, at 30,000 a second. Clients leave a silent node for another, and take a 429 as final.
+
+| `--fault` | Seed | Worst, from the accepted sending | 429s at p99 | The checker |
+| --- | --- | --- | --- | --- |
+| `pause` | 61 | 2.4 s | 0.44 s | passed |
+| `pause` | 67 | 3.4 s | 0.72 s | passed |
+| `pause` | 73 | 6.7 s | 0.74 s | **failed**, 6 times |
+| `cut` | 62 | 2.0 s | 0.65 s | **failed**, 19 times |
+| `cut` | 68 | 3.7 s | 0.72 s | **failed**, 51 times |
+| `cut` | 74 | 2.5 s | 0.54 s | passed |
+
+All findings were of `bounded-delay`. Those that were read were waits that ended after 13 s with `installed: false`, for a few groups. By their length they lay at the controller that was hit; that was not traced.
+Four earlier runs failed too. With seeds 41 and 42 the clients stayed with the silent node, and a cut delivered changes 15 s late. With 51 and 52 the checker counted a spare copy's 503 against changes that had apparently long had their 404.
+Partial cuts were not tried under overload.
+
+### `OverloadTest`
+
+Before [its fix](bugs/overload-refusals-come-late.md), its cases took 0.70 and 4.51 s at p99. With the first part of it, five took 0.55 to 0.80 s, and one drew no refusal. With both, four took 0.51 to 0.71 s. It needs a free machine: on five cores it takes 2 to 3 s.
+
+## Faults that had been seen once
+
+| What | Tried | Verdict |
+| --- | --- | --- |
+| Only large frames are dropped at the leader | packets over 800 bytes, both ways and inward only | Not reproduced. Another member led at once. A client that stayed with a follower waited 0.8 s, and a roving one 2.2 s |
+| Bindings and an import on starved cores | both stories on five cores | 1,200 bindings of 1,900 rules took up to 5.3 s from their accepted sending. Each part of the import that was seen took up to 6.3 s |
+| A full-size upgrade | from 0.4.0, on a free machine | No break. It took 52 s, and the slowest change 1.8 s |
+| A change near the limit of 23 million rules | a move of 9,800 ports on 1,000 switches, on a free machine | No break: 1.9 s in calm, and 1.5 s with a controller of each layer killed or paused. Large changes of a single resource were not tried |
+| A long change on a slow line | 7.8 MB at 10 Mbit/s | [Reproduced](bugs/narrow-leader-holds-up-changes.md) at the leader, and open |
+| The audit's gaps | short audits only | Still not run: a whole audit at full size, and three times the capacity |
 
 ## Impatient clients
 
@@ -47,8 +89,11 @@ The load generator, patched to hang up after 0.3 s, saved every change in two su
 
 - `BusyTwinsTest`'s busy survivor has a second more to say that it has handed back. 0.4.0 fails the earlier form in 4 seeds of 20, and this release in 8. The twin must still serve all at once, and the bounds on delay and on reads now cover that second.
 - The audit took any deletion of a base rule for a flush. A repair may now delete a table and write it again in one bundle, so on a switch that has been edited it asks whether the rule is there after the bundle.
+- The checker no longer counts a refusal that comes after a change's final 4xx.
+- Three of the audit's corruptions now choose evidence that they can spoil. The judge had "missed" a stale view of a switch that looked the same after every change, so nothing was wrong with it.
 
 ## The audit on starved cores
 
 Four short audits ran from a 16-digit group, on five cores that other work shared. One held the bound, with 7.6 s. Three broke it, with up to 20.8 s, and nothing else.
-In the one that was traced, the two input controllers that were left answered 503 for 17 s after the leader's death. Elections that run out of time are a guess. None ran on free cores.
+In the one that was traced, the two input controllers that were left answered 503 for 17 s after the leader's death. Elections were a guess: [a later audit](bugs/wide-change-starves-on-unsettled.md) had 11 s of 503s with no fault. None ran on free cores.
+With that cause removed, `--scale 0.005 --duration 25 --only 'each_layer kill'` held the bound five times of five on five cores, with 3.2 to 9.5 s.

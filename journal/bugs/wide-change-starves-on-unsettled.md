@@ -12,4 +12,4 @@ if the switch had yet to confirm the release. Each retry met newer releases.
 
 **Fix.** From feature level 6 each choice of an ofport may pass over 16. So a resting number is never taken along.
 
-**Test.** `NumberReuseTest.aChangeThatMovesManyPortsWaitsForNoSwitch`, which failed without the fix. Later audits drew no such 503.
+**Test.** `NumberReuseTest.aChangeThatMovesManyPortsWaitsForNoSwitch`, which failed without the fix. Five later audits held the bound.
