@@ -189,6 +189,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [relay-ends-while-sender-lags](relay-ends-while-sender-lags.md): A sender that lagged for over a minute after a migration lost all its packets
 - [removed-certificate-drives-switch](removed-certificate-drives-switch.md): A removed input controller's certificate could read and write any switch
 - [removed-member-keeps-its-say](removed-member-keeps-its-say.md): A removed input controller kept its say in the log until the others restarted
+- [removed-newcomer-stops-power-on](removed-newcomer-stops-power-on.md): A member kept the name of a newcomer that was removed again, and the next loss of power stopped the cluster
 - [repeat-skips-former-datapath-with-no-port](repeat-skips-former-datapath-with-no-port.md): A repeated change of `datapath_id` said installed before a former machine with no port had been emptied
 - [repeated-merge-key-drops-rule](repeated-merge-key-drops-rule.md): A forgotten `-` between two `<<` lines saved one mixed rule
 - [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one

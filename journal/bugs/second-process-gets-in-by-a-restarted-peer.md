@@ -15,6 +15,7 @@ changes were then refused.
 
 **Fix.** A hello says which life the process's folder last had. If that is not the one that the peer knows, the holder may still run elsewhere, and
 gets ten election timeouts to link before the new life is taken. A member that reboots on its own folder does not wait, so a start after a power loss is no slower.
+The tester of this fix got past it in a cluster that was upgraded with no reboot, whose members have no life. An empty folder under a voter's name now always waits.
 To the gate the wait is a lost link, so its proofs are as they were.
 
 A life that is passed on must still be believed, since its process may have its proof by then: spin loses an entry otherwise. So a member that is

@@ -33,6 +33,7 @@ final class Newcomers {
     this.folder = folder;
     this.peers = peers;
     left = folder.growth();
+    peers.expect(left);
   }
 
   /** On the leader: asks all members to save the name, and says whether they have. */
@@ -51,6 +52,10 @@ final class Newcomers {
       add(stillOpen(peers.growthAt(leader.name()), appliedTerm));
     }
     Enlargement open = stillOpen(left, appliedTerm);
+    if (leader != null && leader.term() == open.term() && !node.isLeader(false)) {
+      // It was added and removed again, in entries that this member passed between two ticks.
+      open = open.without(peers.droppedBy(leader.name(), open.newcomers()));
+    }
     if (!open.equals(left)) {
       left = open;
       leftFromIndex = node.getLastLogIndex();

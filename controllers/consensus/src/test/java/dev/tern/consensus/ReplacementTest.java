@@ -27,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real members that are replaced or added. */
@@ -107,8 +108,17 @@ class ReplacementTest {
 
   /** The peer meets the second process first, since the one that serves is held up meanwhile. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes(boolean restarts) {
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes(boolean restarts, boolean upgraded)
+      throws IOException {
+    if (upgraded) {
+      members.stop("a", "b", "c");
+      for (String name : List.of("a", "b", "c")) {
+        Files.delete(members.data(name).resolve("lives"));
+      }
+      members.start("a", "b", "c");
+      members.awaitReady();
+    }
     var woken = new CompletableFuture<Void>();
     Loop first = members.part("b", "loop", Loop.class);
     members.stop("c");
@@ -346,6 +356,22 @@ class ReplacementTest {
     members.losePower();
     members.start("a", "b", "c");
     assertThat(members.read("c")).containsExactly("before", "in a later term");
+  }
+
+  /** As if it had been down while the newcomer was added and removed, in the present term. */
+  @Test
+  void aFollowerDropsANewcomerThatItsLeaderHasDropped() throws IOException {
+    String follower = members.followers().getFirst();
+    members.read(follower);
+    long term = members.log(follower).status().term();
+    members.stop(follower);
+    try (var folder =
+        new DataFolder(members.data(follower), members.cluster.member(follower), false, 1 << 20)) {
+      folder.saveGrowth(new Enlargement(term, List.of("d")));
+    }
+    members.start(follower);
+    DataFolder folder = members.part(follower, "folder", DataFolder.class);
+    members.await("the name to go", () -> folder.growth().equals(Enlargement.NONE));
   }
 
   /** Starts again if a file is replaced meanwhile. */

@@ -340,6 +340,8 @@ public final class PeerLink implements LinkHandler {
       long succeeds = hello.succeeds();
       long known = peers.lives().of(name);
       boolean otherFolder = succeeds != known && succeeds != life;
+      // A voter that was upgraded with no reboot has no life, just like an empty folder.
+      otherFolder |= hello.cluster() == 0 && succeeds != life && peers.isVoter(name);
       if (life > known && peers.nameIsInUse(this, otherFolder)) {
         close("another process has the name");
         return;

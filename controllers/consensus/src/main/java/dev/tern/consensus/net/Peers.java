@@ -239,6 +239,19 @@ public final class Peers {
                     && (said.listed().contains(member) || hasOnFile(member, List.of(newcomer))));
   }
 
+  /** Those of the names that this peer has neither for voters nor for newcomers. */
+  public List<String> droppedBy(String peer, List<String> names) {
+    return names.stream()
+        .filter(_ -> !peer.equals(self.name()))
+        .filter(name -> saidBy(peer).anyMatch(roster -> !roster.names(name)))
+        .toList();
+  }
+
+  /** Whether the name is a voter's in a log that this member has. */
+  boolean isVoter(String name) {
+    return clusterId.getAsLong() != 0 && own.voters().contains(name);
+  }
+
   /** Takes the growth that this member's disk has, to tell the others. */
   public void expect(Enlargement saved) {
     growth = saved;
