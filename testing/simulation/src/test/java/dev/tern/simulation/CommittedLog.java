@@ -29,6 +29,11 @@ final class CommittedLog {
 
   /** What one datapath holds after one group. Tenant 0 has the base rules. */
   record Table(int switchKey, Map<Integer, Set<EncodedRule>> byTenant) {
+    /** Any other switch has an entry for the base rules, also if it carries no tenant. */
+    boolean deleted() {
+      return !byTenant.containsKey(0);
+    }
+
     Set<EncodedRule> rules() {
       var all = new HashSet<EncodedRule>();
       byTenant.values().forEach(all::addAll);

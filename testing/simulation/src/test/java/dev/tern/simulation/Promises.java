@@ -54,9 +54,7 @@ final class Promises {
                 assertThat(reached(datapath))
                     .as("Installed: datapath %d, when group %d was", datapath, change.group())
                     .isGreaterThanOrEqualTo(
-                        after.byTenant().isEmpty()
-                            ? since(datapath, change.group())
-                            : change.group());
+                        after.deleted() ? since(datapath, change.group()) : change.group());
               }
             });
   }

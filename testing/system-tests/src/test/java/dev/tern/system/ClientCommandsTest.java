@@ -2,6 +2,8 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -201,6 +203,35 @@ class ClientCommandsTest {
       cluster.cli("get", "port", tenant + "/vm").ok();
       cluster.cli("delete", "tenant", tenant, "--cascade").ok();
     }
+  }
+
+  /** The first tenant is given one of 64 addresses, and the second names all but the last. */
+  @Test
+  @KnownBug(value = "parts-give-away-outside-address", sometimes = true)
+  void noPartIsGivenAnOutsideAddressThatALaterTenantNames() throws IOException {
+    cluster
+        .cli(
+            "apply",
+            "-f",
+            file(
+                "{kind: external_network, name: few, cidr: 198.51.100.0/24, pool: 198.51.100.64/26, switches: [hv-0]}"))
+        .ok();
+    var more = new StringBuilder("- {kind: tenant, name: early}\n");
+    more.append("- {kind: floating_ip, tenant: early, name: f, external_network: few}\n");
+    for (int i = 64; i < 127; i++) {
+      more.append(
+          "- {kind: floating_ip, tenant: late, name: f%d, external_network: few, ip: 198.51.100.%1$d}\n"
+              .formatted(i));
+    }
+    Cli.Result result =
+        cluster.cli("apply", "-f", file(largeExport("late", "", more.toString())), "--in-parts");
+    cluster.cli("delete", "tenant", "early", "--cascade").ok();
+    cluster.cli("delete", "tenant", "late", "--cascade").ok();
+    cluster.cli("delete", "external_network", "few").ok();
+    assertThat(result.exitCode() == 0 || result.err().contains("is taken by"))
+        .as(result.err())
+        .isTrue();
+    KnownBugs.demand(result::ok);
   }
 
   /** It has too many operations for one change. Its port comes last, and group a names group z. */
