@@ -11,4 +11,7 @@ The error [between networks](large-packets-vanish-between-networks.md) met the s
 
 **Fix.** The first claims nothing. The second is made on the server's own switch, about a packet that the groups have just allowed, so it need only belong to a tracked connection.
 
+**A mistake on the way.** At first that held for any port of the switch, so an appliance that posed as a closed port got errors through to it. The same tester found that.
+Only the port that sent the large packet is spared now: see `SwitchCachesTest.anErrorThatAnApplianceCausesMeetsItsReceiversGroups`.
+
 **Test.** `GatewayTest.aServerThatAnswersWithTooMuchForTheExternalNetworkIsTold` and `SwitchCachesTest.aServerThatAnswersWithTooMuchForAnotherNetworkIsTold`.

@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "3c910fb756359b11");
+          "86e11f9d589fc70e");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

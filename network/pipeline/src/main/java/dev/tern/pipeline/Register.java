@@ -67,6 +67,7 @@ public enum Register {
       MatchField.REG9.slice(14, 1), "A guest sent it as a reply, which the gateway has forgotten"),
   DIGIT(MatchField.REG9.slice(4, 4), "One hexadecimal digit of the port number"),
   TALLY(MatchField.REG9.slice(16, 16), "That digit in unary"),
+  ERROR_FOR(MatchField.REG9.slice(16, 16), "The zone of the port whose packet an error quotes"),
   TALLIES(MatchField.XREG5.all(), "All four digits in unary"),
   LABEL_MARK(
       InterfaceMap.MARK.all(), "The hash of an interface's label, as a packet enters or leaves"),

@@ -57,17 +57,27 @@ final class Sizes {
                 Question.ERROR,
                 IP.and(NARROWING.is(1)),
                 Register.skipFiltering(),
+                Register.ERROR_FOR.copyFrom(Register.ZONE),
                 VouchedRole.EITHER.make(),
                 Table.ROUTE.call()),
-            // The groups have just allowed what it quotes. They could not judge one for a server:
-            // no action can read the connection of an error that goes the opener's way.
+            // The sender's groups have just allowed what it quotes. They could not judge one for a
+            // server: no action can read the connection of an error that goes the opener's way.
             Table.ROLE.rule(
                 12,
                 INBOUND
                     .is(1)
                     .and(Register.QUESTION.is(Question.ERROR.code()))
                     .withCtState(CtState.RELATED, 0),
-                Table.PASSED.call()));
+                LEFT.set(0),
+                RIGHT.set(0),
+                LEFT.copyFrom(Register.ZONE),
+                RIGHT.copyFrom(Register.ERROR_FOR),
+                Register.DIFFERENT.set(0),
+                Table.COMPARE.call(),
+                Table.OWN_ERROR.call()),
+            Table.OWN_ERROR.rule(Register.DIFFERENT.is(0), Table.PASSED.call()),
+            Table.OWN_ERROR.rule(
+                Register.DIFFERENT.is(1), Register.QUESTION.set(0), Table.ROLE.call()));
     return Stream.of(rules, comparison(), fragmentsKeptTogether()).flatMap(List::stream).toList();
   }
 

@@ -4,6 +4,7 @@ import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
@@ -277,6 +278,31 @@ class SwitchCachesTest {
     Connection flow = narrow("hv-1", ALL_OUT).connect("udp", wide, 53);
     flow.backwards().say(1_400);
     Site.await("it is told", () -> wide.run("ip route get 10.0.2.2").contains("mtu 1300"));
+  }
+
+  @Test
+  void anErrorThatAnApplianceCausesMeetsItsReceiversGroups() {
+    Vm appliance = site.vm("blue", "appliance", "10.0.1.9", "hv-0", ALL_OUT);
+    appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    Vm narrow = narrow("hv-1", ALL_IN);
+    client.connect("udp", 4_000, narrow, 53);
+    client.port().allow();
+    var large =
+        new Datagram(
+            Kind.UDP,
+            client.port().end(4_000).withMac(appliance.port().mac()),
+            narrow.port().end(53).withMac("02:74:72:00:00:00"),
+            Datagram.TTL);
+    client.overheard();
+    appliance.inject(Frames.unsplittable(large, 1_400));
+    assertThat(
+            Waiting.until(
+                Duration.ofSeconds(1), () -> client.overheard().stream().anyMatch(Frames::isIp)))
+        .isFalse();
+
+    client.port().allow(ALL_OUT);
+    appliance.inject(Frames.unsplittable(large, 1_400));
+    Site.await("an allowed one comes", () -> client.overheard().stream().anyMatch(Frames::isIp));
   }
 
   @Test
