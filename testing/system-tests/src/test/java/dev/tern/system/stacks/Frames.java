@@ -24,16 +24,18 @@ final class Frames {
     frame.putShort(IP_AT + 2, (short) (UDP_AT - IP_AT + payload));
     frame.putShort(IP_AT + 6, (short) ((index < count - 1 ? 0x2000 : 0) | index * payload / 8));
     frame.putShort(IP_AT + 10, (short) 0).putInt(UDP_AT + 4, (count * payload) << 16);
-    return sealed(frame);
+    return sealed(frame.array());
   }
 
   /** A whole one, which may not be cut up. */
   static byte[] unsplittable(Datagram udp, int payload) {
     var frame = ByteBuffer.wrap(fragment(udp, 0, 1, payload));
-    return sealed(frame.putShort(IP_AT + 6, (short) 0x4000).putShort(IP_AT + 10, (short) 0));
+    frame.putShort(IP_AT + 6, (short) 0x4000).putShort(IP_AT + 10, (short) 0);
+    return sealed(frame.array());
   }
 
-  private static byte[] sealed(ByteBuffer frame) {
+  private static byte[] sealed(byte[] bytes) {
+    var frame = ByteBuffer.wrap(bytes);
     int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();
     return frame.putShort(IP_AT + 10, (short) ~(sum % 0xffff)).array();
   }
