@@ -10,7 +10,8 @@ import java.util.random.RandomGenerator;
  * ConfigMachine#startHistory} does its whole job at any level and with any clock. Every release
  * since 0.3.0 applies such an entry alike.
  *
- * @param timeMillis the clock, or a later time if the jump from that would not clear what is lost
+ * @param timeMillis what the numbers jump by: the clock, or a later time if that would not clear
+ *     what is lost. At level 5 it may be a tenth of that
  * @param level the one for a restored cluster to begin at
  * @param skips false if the level is too low for numbers to skip. The commands then raise it, and
  *     another history must follow
@@ -24,6 +25,12 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
 
   /** In the year 2109. Numbers from then still fit a double, and at level 4 a version rule. */
   private static final long LAST_BELIEVED_MILLIS = 1L << 42;
+
+  /** A chassis controller of 0.4.0 disowns a switch that was registered in a later group. */
+  private static final long NARROW_LIMIT = 1L << 48;
+
+  /** Level 5 may have such controllers. A tenth of the clock keeps under their limit until 2059. */
+  private static final int NARROW_SLOWDOWN = 10;
 
   static HistoryOpening of(
       State state, boolean restored, long nowMillis, long witnessed, RandomGenerator random) {
@@ -42,18 +49,22 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
     if (witnessed / numbersPerMilli(level) < LAST_BELIEVED_MILLIS) {
       highest = Math.max(highest, witnessed);
     }
-    long reached = highest / numbersPerMilli(level);
+    // A forced recovery that has heard no lower layer has only the clock to clear 16 lost digits.
+    boolean narrow =
+        level == FeatureLevel.GUESTS && highest < NARROW_LIMIT && (restored || witnessed != 0);
+    int slowdown = narrow ? NARROW_SLOWDOWN : 1;
+    long reached = highest / (numbersPerMilli(level) / slowdown);
     // The stride has a random part, since a lost history may have begun from the same state.
     long timeMillis =
         nowMillis > reached - BEHIND_MILLIS
             ? Math.max(nowMillis, reached + MARGIN_MILLIS)
             : reached + strideMillis(level) + random.nextLong(strideMillis(level));
-    return new HistoryOpening(timeMillis, level, commands, skips);
+    return new HistoryOpening(timeMillis / slowdown, level, commands, skips);
   }
 
   /**
-   * Makes room for the numbers that were lost unseen: a thousand million of them. Level 4 gets only
-   * a minute's worth, since its log cannot take an earlier time afterwards.
+   * Makes room for the numbers that were lost unseen: 17 minutes' worth. Level 4 gets only a
+   * minute's worth, since its log cannot take an earlier time afterwards.
    */
   private static long strideMillis(int level) {
     return level < FeatureLevel.GUESTS ? 1 << 16 : 1 << 20;

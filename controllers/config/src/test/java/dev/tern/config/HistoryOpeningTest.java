@@ -114,6 +114,31 @@ class HistoryOpeningTest {
     assertThat(recover(driver, NOW + 5000, 0)).isEqualTo(1000 * (NOW + 5000));
   }
 
+  /** The lower layers may be 0.4.0's, which keep the group that created a switch in 48 bits. */
+  @Test
+  void atLevel5TheNumbersFitTheOlderVersionRule() {
+    Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    HistoryOpening restore = driver.machine.openHistory(true, NOW, 0, random);
+    assertThat(driver.machine.startHistory(restore.timeMillis(), true)).isTrue();
+    long last = driver.machine.position().group();
+    assertThat(last).isEqualTo(100 * NOW);
+    for (long clock : new long[] {NOW + 1, NOW + 5000, 0}) {
+      long seen = last + 50_000;
+      last = recover(driver, clock, seen);
+      assertThat(last).isStrictlyBetween(seen, 1L << 48);
+    }
+  }
+
+  @Test
+  void atLevel5TheNumbersStillPassAnEarlierRecoveryOfRelease040() {
+    long lost = 1000 * (NOW - 60_000);
+    for (long witnessed : new long[] {0, lost}) {
+      Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+      assertThat(recover(driver, NOW, witnessed)).isEqualTo(1000 * NOW);
+      assertThat(recover(driver, NOW + 5000, 1)).isEqualTo(1000 * (NOW + 5000));
+    }
+  }
+
   @Test
   void aRestoreKeepsTheBackupsLevelIfThatCanSkip() {
     for (int level = FeatureLevel.FIRST; level <= FeatureLevel.TOP; level++) {
