@@ -9,7 +9,6 @@ This page adds what has no such test: limits that follow from the design, misses
 | --- | --- |
 | When most disks are lost, the cluster goes on from the best one, in a new history | Nothing else remembers more |
 | With three members, one that has rebooted waits while another is down. About 3 simulated runs in 100,000 ask for `trust-disk` though nothing was lost | It cannot know what its disk has forgotten: see [restart-gate](restart-gate.md) |
-| If all members lose power in the term in which a machine was being added, one that has not seen the outcome makes them wait for that machine, or an empty controller under its name | It may have voted: see [removed-newcomer-stops-power-on](bugs/removed-newcomer-stops-power-on.md) |
 | An exception halfway through a write to the store, or a failed write of the log, ends an input controller | Its state could differ from the others' |
 | The audit trail is each member's own, and is not in backups | It lists its gaps, and `tern audit` merges the members' |
 | The cluster file's token ends only with its hash in that file | It must work with no log |

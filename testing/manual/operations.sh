@@ -9,7 +9,8 @@ attach() {
   edits="s/17/$1/g; s/0000000000000011/$(printf %016x "$1")/; s#tern-VERSION[^ ]*#$installed#"
   boot "hv$1"
   on "hv$1" 'mkdir -p /run/openvswitch /var/lib/openvswitch; rm -f /etc/openvswitch/{,.}conf.db*; ovsdb-tool create
-    ovsdb-server --remote=punix:/run/openvswitch/db.sock --pidfile --detach
+    ovsdb-server --remote=punix:/run/openvswitch/db.sock --remote=db:Open_vSwitch,Open_vSwitch,manager_options --pidfile --detach \
+      --private-key=db:Open_vSwitch,SSL,private_key --certificate=db:Open_vSwitch,SSL,certificate --ca-cert=db:Open_vSwitch,SSL,ca_cert
     ovs-vsctl --no-wait init
     ovs-vswitchd --enable-dummy=override --disable-system --disable-system-route --pidfile --detach' >>"logs/hv-$1.log" 2>&1
   as_operator switches '--switch hv-17' 1 "$edits"
@@ -98,7 +99,7 @@ begin_upgrade() {
   on ctl1 'echo TERN_HOME=/opt/tern >>/etc/tern/input-0.env; systemctl restart tern-input@input-0'
   works 'going back'
   upgrade_input input-0
-  installed=$archive upgrading=yes
+  installed=$archive
 }
 
 upgrade() {
@@ -108,7 +109,7 @@ upgrade() {
   for each in $(hosts); do unpack_beside "$each"; done
   resize
   upgrade_agent
-  installed=$archive upgrading=''
+  installed=$archive
   within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
   as_operator operations 'token issue'
   works upgrade

@@ -24,7 +24,6 @@ replace() {
   local old old_host
   old=$(input_at 3) old_host=$(host "$old")
   start_newcomer 2
-  [[ -z ${upgrading:-} ]] || on "$old_host" "systemctl stop tern-input@$old"
   set_members
   on "$old_host" "systemctl disable --now tern-input@$old"
   works "replace $old"
@@ -63,7 +62,6 @@ tokens_are_revoked() {
   curl -so /dev/null -w '%{http_code}' --cacert prod/tls/ca.pem -H "Authorization: Bearer $token" "https://$(address "$(input_at 1)")/v1/tenants" | grep 401
 }
 new_history() {
-  jumped=yes
   within tokens_are_revoked
   as_operator operations 'token issue'
   works "$1"

@@ -13,7 +13,9 @@ import dev.tern.consensus.net.Peers;
 import dev.tern.node.Loop;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,6 +39,9 @@ final class Membership {
   /** Tries in a row, 3 s in all, for which a member that was just started may stay unheard. */
   private static final int MOST_OBJECTIONS = 60;
 
+  /** For so long a member that has fallen silent may be restarting, and no objection counts. */
+  private static final long RESTART_NANOS = 10_000_000_000L;
+
   private static final long RETRY_NANOS = 50_000_000;
 
   /** A member that was stopped for so long may not know yet that its caller has gone. */
@@ -55,9 +60,11 @@ final class Membership {
   private final Supplier<@Nullable Leader> leader;
   private final Consumer<String> handOver;
   private final Moves moves = new Moves();
-  private boolean changing;
+  private final Map<String, Long> heardNanos = new HashMap<>();
+  private @Nullable Change underWay;
   private long nextHandOverNanos;
   private int handOvers;
+  private int reliefs;
   private long awakeNanos;
   private int pauses;
 
@@ -87,25 +94,37 @@ final class Membership {
   }
 
   void change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
-    if (changing) {
+    if (underWay != null) {
       done.completeExceptionally(
           new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
-    changing = true;
-    new Change(wanted, beforeEachStep, done).ask();
+    underWay = new Change(wanted, beforeEachStep, done);
+    underWay.ask();
   }
 
   /** Takes the voters as this member's log has them. */
   void tick(List<String> voters) {
     noteVoters(voters);
+    heardNanos.values().removeIf(then -> loop.nanoTime() - then > RESTART_NANOS);
+    peers.links().stream()
+        .map(PeerLink::name)
+        .filter(this::running)
+        .forEach(name -> heardNanos.put(name, loop.nanoTime()));
+    if (underWay != null) {
+      underWay.tick();
+    }
     if (newcomers.awaitedInThisTerm()
         && stepsUnderWay == 0
         && loop.nanoTime() - lastStepNanos > GIVEN_UP_NANOS
         && node.isLeader(false)) {
       // Only a later term shows the members that the newcomer never got its vote.
-      handOverToOneOf(voters.stream().filter(name -> !name.equals(self) && running(name)).toList());
+      endTerm(voters);
     }
+  }
+
+  private void endTerm(Collection<String> voters) {
+    handOverToOneOf(voters.stream().filter(name -> !name.equals(self) && running(name)).toList());
   }
 
   private void noteVoters(Collection<String> voters) {
@@ -131,6 +150,9 @@ final class Membership {
     private int asked;
     private int objections;
 
+    /** Whose answer is awaited. */
+    private @Nullable String awaited;
+
     Change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
       this.beforeEachStep = beforeEachStep;
       this.done = done;
@@ -153,15 +175,17 @@ final class Membership {
         }
         beforeEachStep.run();
       } catch (RuntimeException e) {
-        changing = false;
+        underWay = null;
         done.completeExceptionally(e);
         return;
       }
-      Closure next = status -> loop.execute(() -> answered(status));
       Leader current = leader.get();
       // A member that was just removed follows no one, and asks the others in turn.
       String guess = request.getNewPeers(asked++ % request.getNewPeersCount());
+      int turn = asked;
+      Closure next = status -> loop.execute(() -> answered(turn, status));
       PeerLink link = peers.link(current == null ? guess : current.name());
+      awaited = link == null ? self : link.name();
       if (link == null) {
         step(request, next);
       } else {
@@ -169,8 +193,23 @@ final class Membership {
       }
     }
 
-    private void answered(Status status) {
-      objections = status.getRaftError() == RaftError.EINVAL ? objections + 1 : 0;
+    /** The link to a member that hangs stays open, so only its silence tells. */
+    void tick() {
+      Leader current = leader.get();
+      if (awaited != null
+          && !running(awaited)
+          && (current == null || !current.name().equals(awaited))) {
+        answered(asked, statusOf(null));
+      }
+    }
+
+    private void answered(int turn, Status status) {
+      if (turn != asked || awaited == null) {
+        return;
+      }
+      awaited = null;
+      boolean restarting = !heardNanos.keySet().stream().allMatch(Membership.this::running);
+      objections = status.getRaftError() == RaftError.EINVAL && !restarting ? objections + 1 : 0;
       if (!status.isOk()
           && status.getRaftError() != RaftError.ESTALE
           && objections < MOST_OBJECTIONS
@@ -178,7 +217,7 @@ final class Membership {
         loop.schedule(RETRY_NANOS, this::ask);
         return;
       }
-      changing = false;
+      underWay = null;
       if (status.isOk()) {
         done.complete(null);
       } else {
@@ -250,6 +289,12 @@ final class Membership {
             .filter(name -> !wanted.contains(name))
             .min(Comparator.comparing(this::running).thenComparing(self::equals));
     boolean finished = added.isEmpty() && removed.isEmpty();
+    if (added.isEmpty() && removed.filter(newcomers::namedInThisTerm).isPresent()) {
+      // A member that has missed both steps would wait for it after a loss of power.
+      endTerm(next);
+      done.run(new Status(RaftError.EAGAIN, "the term of the growth has yet to end"));
+      return;
+    }
     if (added.isEmpty()) {
       removed.ifPresent(next::remove);
     } else {
@@ -271,6 +316,15 @@ final class Membership {
             done.run(status);
           }
         });
+  }
+
+  /** Whether to depose this leader now. Each try makes the rest before the next one longer. */
+  boolean mayRelieve(String current) {
+    if (loop.nanoTime() - nextHandOverNanos < 0 || !peers.newcomerMisses(current)) {
+      return false;
+    }
+    nextHandOverNanos = loop.nanoTime() + ++reliefs * HAND_OVER_REST_NANOS;
+    return true;
   }
 
   private void handOverToOneOf(List<String> heirs) {

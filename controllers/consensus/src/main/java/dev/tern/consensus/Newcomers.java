@@ -28,6 +28,9 @@ final class Newcomers {
 
   private long leftFromIndex;
 
+  /** All whose names this member has had saved, in the last term in which it did so. */
+  private Enlargement named = Enlargement.NONE;
+
   Newcomers(NodeImpl node, DataFolder folder, Peers peers) {
     this.node = node;
     this.folder = folder;
@@ -39,8 +42,14 @@ final class Newcomers {
   /** On the leader: asks all members to save the name, and says whether they have. */
   boolean savedByAll(String newcomer, Collection<String> members) {
     var growth = new Enlargement(folder.promises().term(), List.of(newcomer));
+    named = named.term() == growth.term() ? named.and(growth) : growth;
     add(growth);
     return members.stream().allMatch(member -> peers.hasSaved(member, growth));
+  }
+
+  /** On the leader: whether only a later term can show every disk that this one has left again. */
+  boolean namedInThisTerm(String name) {
+    return named.term() == folder.promises().term() && named.newcomers().contains(name);
   }
 
   boolean awaitedInThisTerm() {
@@ -52,10 +61,6 @@ final class Newcomers {
       add(stillOpen(peers.growthAt(leader.name()), appliedTerm));
     }
     Enlargement open = stillOpen(left, appliedTerm);
-    if (leader != null && leader.term() == open.term() && !node.isLeader(false)) {
-      // It was added and removed again, in entries that this member passed between two ticks.
-      open = open.without(peers.droppedBy(leader.name(), open.newcomers()));
-    }
     if (!open.equals(left)) {
       left = open;
       leftFromIndex = node.getLastLogIndex();

@@ -239,6 +239,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     proposer.expire(loop.nanoTime());
     barriers.tick(loop.nanoTime());
     handOverIfSlow();
+    relieveOlderLeader(members);
     if (sequencer != null) {
       DroppedOffers.renew(node);
     }
@@ -259,6 +260,18 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       LOG.warn(
           "{} is far slower or farther from the rest than {}, and asks it to lead", self, heir);
       handOver(heir);
+    }
+  }
+
+  /** Only the leader can catch a newcomer up, and up to 0.4.0 it never makes way for that. */
+  private void relieveOlderLeader(List<String> members) {
+    Leader current = leader;
+    if (current != null
+        && availability.joined()
+        && members.contains(self)
+        && membership.mayRelieve(current.name())) {
+      LOG.info("{} cannot reach a newcomer, so {} stands for election", current.name(), self);
+      calls.stand(self, current.term());
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -181,6 +182,19 @@ class ReplacementTest {
     assertThat(members.read("d")).containsExactly("before");
   }
 
+  /** Such a leader never hands over, so nothing here asks it to. */
+  @Test
+  void aLeaderOfAnOlderReleaseIsRelievedForAMachineThatDoesNotKnowIt() {
+    String leader = members.leader();
+    List<String> rest = members.followers();
+    members.hideGrowth(leader);
+    members.describe(rest.getFirst(), rest.getLast(), "d");
+    members.start("d");
+    members.await("another leader", () -> rest.contains(members.leader()));
+    members.log(leader).changeMembers(Set.of(rest.getFirst(), rest.getLast(), "d")).join();
+    assertThat(members.read("d")).containsExactly("before");
+  }
+
   @Test
   void replacingMostMembersAtOnceIsRefusedAndOneAtATimeWorks() {
     String kept = members.leader();
@@ -236,6 +250,42 @@ class ReplacementTest {
     }
     assertThatThrownBy(change::join).hasMessageContaining("was paused");
     assertThat(members.log(leader).status().members()).containsExactly("a", "b", "c");
+  }
+
+  @Test
+  void aChangeGoesOnAtTheNextLeaderIfItsLeaderHangs() throws Exception {
+    String leader = members.leader();
+    List<String> rest = members.followers();
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    members.read(rest.getFirst());
+    var woken = new CompletableFuture<Void>();
+    members.part(leader, "loop", Loop.class).execute(woken::join);
+    try {
+      members
+          .log(rest.getFirst())
+          .changeMembers(Set.of(rest.getFirst(), rest.getLast(), "d"))
+          .get(60, TimeUnit.SECONDS);
+    } finally {
+      woken.complete(null);
+    }
+    assertThat(members.read("d")).containsExactly("before");
+  }
+
+  @Test
+  void aGrowthWaitsForAMemberThatRestarts() {
+    String leader = members.leader();
+    String crashed = members.followers().getFirst();
+    var oldFile = members.cluster;
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    members.stop(crashed);
+    var change = members.log(leader).changeMembers(Set.of("a", "b", "c", "d"));
+    Pause.sleep(Duration.ofSeconds(4)); // Longer than a newcomer is waited for.
+    members.cluster = oldFile;
+    members.start(crashed);
+    change.join();
+    assertThat(members.read("d")).containsExactly("before");
   }
 
   @Test
@@ -316,13 +366,7 @@ class ReplacementTest {
     members.start("d");
     members.read(failed);
     Path copy = root.resolve("copy");
-    NodeImpl node = members.part(leader, "node", NodeImpl.class);
-    Runnable beforeEachStep =
-        () -> {
-          if (node.getCurrentConf().size() == 3) {
-            copyFolder(members.data(failed), copy);
-          }
-        };
+    Runnable beforeEachStep = copyingBeforeTheStep(leader, failed, copy);
     members.log(leader).changeMembers(Set.of("a", "b", "c", "d"), beforeEachStep).join();
     members.stop(failed);
     members.save(leader, "saved by four");
@@ -358,20 +402,68 @@ class ReplacementTest {
     assertThat(members.read("c")).containsExactly("before", "in a later term");
   }
 
-  /** As if it had been down while the newcomer was added and removed, in the present term. */
+  /** One follower saves the name, and is down while the newcomer is added and removed. */
   @Test
-  void aFollowerDropsANewcomerThatItsLeaderHasDropped() throws IOException {
-    String follower = members.followers().getFirst();
-    members.read(follower);
-    long term = members.log(follower).status().term();
-    members.stop(follower);
-    try (var folder =
-        new DataFolder(members.data(follower), members.cluster.member(follower), false, 1 << 20)) {
-      folder.saveGrowth(new Enlargement(term, List.of("d")));
+  void aNewcomerThatWasRemovedAgainDoesNotHoldUpAStart() throws IOException {
+    String leader = members.leader();
+    String absent = members.followers().getFirst();
+    var oldFile = members.cluster;
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    members.read(absent);
+    Path copy = root.resolve("copy");
+    members
+        .log(leader)
+        .changeMembers(Set.of("a", "b", "c", "d"), copyingBeforeTheStep(leader, absent, copy))
+        .join();
+    members.stop(absent);
+    members.log(leader).changeMembers(Set.of("a", "b", "c")).join();
+    members.save(leader, "without d");
+    members.followers().stream().filter(name -> !name.equals("d")).forEach(members::read);
+    members.losePower();
+    members.wipe(absent);
+    Files.move(copy, members.data(absent));
+    members.cluster = oldFile;
+    members.start("a", "b", "c");
+    assertThat(members.read(absent)).containsExactly("before", "without d");
+  }
+
+  /**
+   * The power fails between the saving of the name and the step, and the newcomer never returns.
+   */
+  @Test
+  @KnownBug("power-loss-in-a-growth-awaits-the-newcomer")
+  void aNewcomerThatNeverVotedDoesNotHoldUpAStart() throws IOException {
+    long term = members.log(members.leader()).status().term();
+    members.losePower();
+    for (String name : List.of("a", "b", "c")) {
+      try (var folder =
+          new DataFolder(members.data(name), members.cluster.member(name), false, 1 << 20)) {
+        folder.saveGrowth(new Enlargement(term, List.of("d")));
+      }
     }
-    members.start(follower);
-    DataFolder folder = members.part(follower, "folder", DataFolder.class);
-    members.await("the name to go", () -> folder.growth().equals(Enlargement.NONE));
+    members.start("a", "b", "c");
+    ReplicatedLog<Integer> log = members.log("a");
+    members.await(
+        "a to serve, or to wait for d alone",
+        () -> log.ready() || String.valueOf(log.status().waitingFor()).endsWith("hears from d"));
+    boolean served = log.ready();
+    members.describe("a", "b", "c", "d");
+    members.start("d");
+    assertThat(members.read("a")).containsExactly("before");
+    KnownBugs.demand(() -> assertThat(served).isTrue());
+  }
+
+  /**
+   * The last copy is of the moment at which the leader takes the step that adds a fourth member.
+   */
+  private Runnable copyingBeforeTheStep(String leader, String member, Path copy) {
+    NodeImpl node = members.part(leader, "node", NodeImpl.class);
+    return () -> {
+      if (node.getCurrentConf().size() == 3) {
+        copyFolder(members.data(member), copy);
+      }
+    };
   }
 
   /** Starts again if a file is replaced meanwhile. */

@@ -13,6 +13,7 @@ import dev.tern.node.Member.Service;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -228,8 +229,7 @@ public final class Peers {
    * Whether its gate is shut, and too few of these members run and are listed with it to end that.
    */
   public boolean cannotGetProof(String newcomer, Collection<String> members) {
-    PeerLink link = link(newcomer);
-    Roster said = link == null ? null : link.claimed();
+    Roster said = claimedBy(newcomer);
     return said != null
         && said.lacksProof()
         && !Voters.majority(
@@ -239,12 +239,28 @@ public final class Peers {
                     && (said.listed().contains(member) || hasOnFile(member, List.of(newcomer))));
   }
 
-  /** Those of the names that this peer has neither for voters nor for newcomers. */
-  public List<String> droppedBy(String peer, List<String> names) {
-    return names.stream()
-        .filter(_ -> !peer.equals(self.name()))
-        .filter(name -> saidBy(peer).anyMatch(roster -> !roster.names(name)))
-        .toList();
+  /** Its latest word on itself, whether or not it has a say. */
+  private @Nullable Roster claimedBy(String peer) {
+    return linksOf(peer)
+        .max(Comparator.comparingLong(link -> link.pingedAtTick))
+        .map(PeerLink::claimed)
+        .orElse(null);
+  }
+
+  /**
+   * Whether the leader is of a release that cannot hand over to be replaced, and a newcomer waits
+   * that knows this member and not that one. An empty log has its cluster file's for voters.
+   */
+  public boolean newcomerMisses(String leader) {
+    return saidBy(leader).anyMatch(roster -> roster.growth() == null)
+        && links().stream()
+            .map(PeerLink::name)
+            .filter(name -> !own.voters().contains(name) && !departed.contains(name) && hears(name))
+            .flatMap(name -> Stream.ofNullable(claimedBy(name)))
+            .anyMatch(
+                said ->
+                    said.voters().containsAll(List.of(self.name(), said.speaker().name()))
+                        && !said.voters().contains(leader));
   }
 
   /** Whether the name is a voter's in a log that this member has. */
