@@ -8,7 +8,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [allowed-flow-blocked-by-revoked-reverse](allowed-flow-blocked-by-revoked-reverse.md): An allowed flow stays blocked after its reverse was revoked
 - [connection-stalls-when-both-ends-forget](connection-stalls-when-both-ends-forget.md): A connection that both switches have forgotten waits for its opener
 - [device-change-drops-tunnel-traffic](device-change-drops-tunnel-traffic.md): A user-space switch drops tunnel traffic when a device of its host changes
-- [errors-miss-servers-with-narrow-rules](errors-miss-servers-with-narrow-rules.md): ICMP errors do not reach a server whose ingress rule names a protocol or a port
 - [failover-forgets-source-nat](failover-forgets-source-nat.md): After a failover, replies to a router's address are dropped until the guest sends again
 - [flood-stops-other-tenants-new-flows](flood-stops-other-tenants-new-flows.md): On the kernel datapath, one guest's flood stops other tenants' new flows
 - [last-moment-of-log-is-lost-unseen](last-moment-of-log-is-lost-unseen.md): A disk that loses the last 0.1 s of its log in a power loss does not count as damaged
@@ -74,6 +73,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [edit-under-load-raises-no-alert](edit-under-load-raises-no-alert.md): Edits by hand were repaired with no alert and no line in the log
 - [emptied-switch-counts-as-installed-once-silent](emptied-switch-counts-as-installed-once-silent.md): A switch that was known to be empty counted as installed again once it fell silent
 - [empty-event-says-all-installed](empty-event-says-all-installed.md): A tenant's event said that everything was installed, while its own change was not
+- [errors-miss-servers-with-narrow-rules](errors-miss-servers-with-narrow-rules.md): ICMP errors did not reach a server whose ingress rule named a protocol or a port
 - [evidence-of-old-disks-is-forgotten](evidence-of-old-disks-is-forgotten.md): A restart of the input controllers erased the evidence that their disks were old
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state could not make its tenant again
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412

@@ -34,8 +34,8 @@ import java.util.stream.Stream;
  * what follows from that.
  *
  * <p>A connection's mark holds the port's key, and whether the tracker has it back to front. Its
- * label holds the identity of the remote port or of the outside, or 0 if that is a guess. A
- * connection with another mark counts for nothing.
+ * label holds the identity of the remote port or of the outside, or 0 if that is a guess, and a
+ * note for {@link IcmpErrors}. A connection with another mark counts for nothing.
  *
  * <p>The user-space tracker holds fragments back, and may hand them out among the packets of any
  * later visit, with that visit's registers. So every visit ends in {@link Table#TRACKED}, which
@@ -101,7 +101,7 @@ final class Connections {
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
                 Table.VERDICT.rule(1, allowed.with(Fragment.YES), rejoin()),
-                Table.VERDICT.rule(allowed, Table.PASSED.call())));
+                Table.VERDICT.rule(allowed, Table.NOTE.call(), Table.PASSED.call())));
     for (int inbound = 0; inbound <= 1; inbound++) {
       for (int reply = 0; reply <= 1; reply++) {
         rules.add(orient(inbound, reply, 0));
@@ -175,6 +175,7 @@ final class Connections {
     return Table.VERDICT.rule(
         2,
         match,
+        Table.NOTE.call(),
         JUDGED.set(1),
         Action.set(STAMP, 1),
         Register.SERVICE_PORT.set(0),
@@ -198,6 +199,7 @@ final class Connections {
         Register.FIRST_INBOUND.set(firstInbound),
         Register.INGRESS.set(firstInbound ^ reversed),
         Register.ADDRESS.copyFrom(firstInbound == 1 ? MatchField.CT_NW_SRC : MatchField.CT_NW_DST),
+        Table.QUOTED.call(),
         Table.RECALL.call());
   }
 

@@ -35,6 +35,7 @@ public final class Pipeline {
                   Gateways.base(),
                   Connections.base(),
                   Roles.base(),
+                  IcmpErrors.base(),
                   SecurityGroups.base(),
                   PortRanges.base(),
                   Comparison.base(),

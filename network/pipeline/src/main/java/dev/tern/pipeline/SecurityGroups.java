@@ -29,6 +29,9 @@ final class SecurityGroups {
   static final Slice ICMP_TYPE = Register.SERVICE_PORT.bits(Byte.SIZE, Byte.SIZE);
   static final Slice ICMP_CODE = Register.SERVICE_PORT.lowBits(Byte.SIZE);
 
+  /** Of {@link IcmpErrors} in {@link Table#CHECK}. */
+  static final int ERROR_PRIORITY = 2;
+
   private SecurityGroups() {}
 
   static List<Rule> base() {
@@ -36,8 +39,8 @@ final class SecurityGroups {
     var rules =
         new ArrayList<>(
             List.of(
-                Table.CHECK.rule(2, Register.FILTERED.is(0), allow),
-                Table.CHECK.rule(2, Packets.IP.with(Fragment.LATER), allow),
+                Table.CHECK.rule(ERROR_PRIORITY + 1, Register.FILTERED.is(0), allow),
+                Table.CHECK.rule(ERROR_PRIORITY + 1, Packets.IP.with(Fragment.LATER), allow),
                 Table.CHECK.rule(1, SUPPOSED_DATAGRAM, Table.GROUPS.call()),
                 Table.CHECK.rule(Match.ANY, Table.SERVICE.call(), Table.GROUPS.call()),
                 service(0, MatchField.CT_TP_DST),
@@ -58,6 +61,7 @@ final class SecurityGroups {
             Table.JUDGE.rule(
                 Register.INGRESS.is(ingress).and(Register.FIRST_INBOUND.is(firstInbound)),
                 Register.REVERSED.set(ingress ^ firstInbound),
+                Register.NOTED.copyFrom(IcmpErrors.notedFor(ingress ^ firstInbound)),
                 Register.ALLOWED.set(0),
                 Table.CHECK.call()));
       }

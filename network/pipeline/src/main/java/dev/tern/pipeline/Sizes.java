@@ -60,8 +60,8 @@ final class Sizes {
                 Register.ERROR_FOR.copyFrom(Register.ZONE),
                 VouchedRole.EITHER.make(),
                 Table.ROUTE.call()),
-            // The sender's groups have just allowed what it quotes. They could not judge one for a
-            // server: no action can read the connection of an error that goes the opener's way.
+            // The sender's groups have just allowed what it quotes, and its connection may have no
+            // note or no owner to judge it by.
             Table.ROLE.rule(
                 12,
                 INBOUND

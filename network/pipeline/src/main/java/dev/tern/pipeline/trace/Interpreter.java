@@ -133,8 +133,7 @@ final class Interpreter {
     switch (action) {
       case Action.SetField(MatchField field, long value, long mask) ->
           packet.set(field, value, mask);
-      case Action.Move(Slice from, Slice to) ->
-          packet.set(to.field(), to.place(packet.get(from)), to.mask());
+      case Action.Move(Slice from, Slice to) -> packet.set(to, packet.get(from));
       case Action.Resubmit(int table) -> lookUp(switchKey, table, packet);
       case Action.DecTtl _ -> packet.set(MatchField.NW_TTL, packet.get(MatchField.NW_TTL) - 1);
       case Action.Output output when output.equals(Action.IN_PORT) ->
@@ -178,6 +177,8 @@ final class Interpreter {
 
   private void track(int switchKey, Action.Ct ct, Packet packet) {
     tracker.visit(switchKey, ct, packet, action -> run(switchKey, action, packet));
-    lookUp(switchKey, ct.table(), packet);
+    if (ct.table() != Action.Ct.NO_TABLE) {
+      lookUp(switchKey, ct.table(), packet);
+    }
   }
 }

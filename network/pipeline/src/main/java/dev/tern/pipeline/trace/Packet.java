@@ -32,6 +32,9 @@ final class Packet {
 
   private final Map<MatchField, Long> values = new EnumMap<>(MatchField.class);
 
+  /** The high half of CT_LABEL, which only a {@link Slice} reaches. */
+  private long highLabel;
+
   static Packet arpRequest(long mac, int ip, int target) {
     return new Packet()
         .set(MatchField.ETH_SRC, mac)
@@ -94,6 +97,7 @@ final class Packet {
   Packet copy() {
     Packet copy = new Packet();
     copy.values.putAll(values);
+    copy.highLabel = highLabel;
     return copy;
   }
 
@@ -109,6 +113,10 @@ final class Packet {
   }
 
   long get(Slice slice) {
+    if (slice.offset() >= Long.SIZE) {
+      Slice low = lowered(slice);
+      return (highLabel & low.mask()) >>> low.offset();
+    }
     return (get(slice.field()) & slice.mask()) >>> slice.offset();
   }
 
@@ -129,6 +137,19 @@ final class Packet {
     }
     values.put(field, whole);
     return this;
+  }
+
+  Packet set(Slice slice, long value) {
+    if (slice.offset() >= Long.SIZE) {
+      Slice low = lowered(slice);
+      highLabel = (highLabel & ~low.mask()) | low.place(value);
+      return this;
+    }
+    return set(slice.field(), slice.place(value), slice.mask());
+  }
+
+  private static Slice lowered(Slice high) {
+    return high.field().slice(high.offset() - Long.SIZE, high.bits());
   }
 
   boolean meets(Match match) {

@@ -3,6 +3,7 @@ package dev.tern.pipeline.trace;
 import dev.tern.openflow.Action;
 import dev.tern.openflow.CtState;
 import dev.tern.openflow.MatchField;
+import dev.tern.openflow.Slice;
 import dev.tern.pipeline.Packets;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,6 +12,8 @@ import java.util.function.Consumer;
 
 /** The connection trackers of all switches, for the packets of one trace. */
 final class TrackedFlows {
+  private static final Slice HIGH_LABEL = MatchField.CT_LABEL.slice(Long.SIZE, Long.SIZE);
+
   /** A ping's source port is its type, and its destination port the type of its answer. */
   private record Flow(
       int switchKey,
@@ -47,7 +50,7 @@ final class TrackedFlows {
   }
 
   /** Its first packet, before and after any translation. */
-  private record Connection(Flow first, Flow translated, long mark, long label) {}
+  private record Connection(Flow first, Flow translated, long mark, long label, long highLabel) {}
 
   /** By the first packet, and by what a reply looks like before it is translated. */
   private final Map<Flow, Connection> connections = new HashMap<>();
@@ -63,7 +66,7 @@ final class TrackedFlows {
         !ct.exec().isEmpty() && ct.exec().getFirst() instanceof Action.Nat nat && nat.address() != 0
             ? own.translated(nat)
             : own;
-    Connection known = connections.getOrDefault(own, new Connection(own, translated, 0, 0));
+    Connection known = connections.getOrDefault(own, new Connection(own, translated, 0, 0, 0));
     Flow first = known.first();
     boolean reply = !first.equals(own);
     Flow now = reply ? first.reversed() : known.translated();
@@ -77,6 +80,7 @@ final class TrackedFlows {
         .set(MatchField.CT_ZONE, own.zone())
         .set(MatchField.CT_MARK, known.mark())
         .set(MatchField.CT_LABEL, known.label())
+        .set(HIGH_LABEL, known.highLabel())
         .set(MatchField.CT_NW_PROTO, first.protocol())
         .set(MatchField.CT_NW_SRC, first.source())
         .set(MatchField.CT_TP_SRC, first.sourcePort())
@@ -89,7 +93,8 @@ final class TrackedFlows {
               first,
               known.translated(),
               packet.get(MatchField.CT_MARK),
-              packet.get(MatchField.CT_LABEL));
+              packet.get(MatchField.CT_LABEL),
+              packet.get(HIGH_LABEL));
       connections.put(first, stored);
       connections.put(known.translated().reversed(), stored);
     }

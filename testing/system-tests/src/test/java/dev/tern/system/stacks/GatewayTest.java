@@ -165,10 +165,67 @@ class GatewayTest {
   }
 
   @Test
-  @KnownBug("errors-miss-servers-with-narrow-rules")
   void aServerThatIsLetInByPortIsToldToo() {
-    Connection.Way answer = answersWithTooMuch(in("tcp", 26), 26);
-    KnownBugs.demand(() -> assertThat(answer.carries(8_000)).isTrue());
+    assertThat(answersWithTooMuch(in("tcp", 26), 26).carries(8_000)).isTrue();
+  }
+
+  @Test
+  void anErrorForAServerIsJudgedAsItsConnectionNotAsItsSender() {
+    String rule = "{'direction':'ingress','protocol':'udp','port_min':53,'remote_cidr':'%s/32'}";
+    End client = Outside.as("198.51.100.8", 9);
+    Vm vm = reachingOut("hv-0", rule.formatted(client.ip()), ALL_OUT);
+    floatAndReach(vm, packet(Kind.UDP, client, Outside.floating(53)).bytes());
+    vm.inject(packet(Kind.UDP, vm.port().end(53), client.withMac(GATEWAY_MAC)).bytes());
+    byte[] error =
+        packet(Kind.UDP, Outside.floating(53), client).refusalBy(Outside.as(Outside.UPSTREAM, 0));
+    for (String other :
+        List.of(
+            in("udp", 54),
+            in("udp", 9),
+            in("tcp", 53),
+            PINGS_IN,
+            Rules.allInFrom(Outside.UPSTREAM + "/32"))) {
+      vm.port().allow(other, ALL_OUT);
+      vm.overheard();
+      outside.inject(error);
+      assertThat(vm.overheard()).as(other).noneMatch(Frames::isIp);
+    }
+    vm.port().allow(rule.formatted(client.ip()));
+    outside.inject(error);
+    assertThat(vm.overheard()).anyMatch(Frames::isIp);
+  }
+
+  @ParameterizedTest(name = "the client's switch learns the flow from a reply: {0}")
+  @ValueSource(booleans = {false, true})
+  void errorsPassBothWaysBetweenNarrowRulesUntilEitherIsRevoked(boolean forgets) {
+    String out = Rules.out("udp", 53);
+    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", out);
+    Vm server = site.vm("red", "server", "10.0.1.3", "hv-2", in("udp", 53));
+    server.port().patch("'filtered':false");
+    Connection flow = client.connect("udp", 4_000, server, 53);
+    assertThat(flow.backwards().carries(100)).isTrue();
+    server.port().patch("'filtered':true");
+    if (forgets) {
+      forget("hv-0");
+    }
+    assertThat(flow.ways().reversed()).allMatch(way -> way.carries(100));
+    Datagram ask = packet(Kind.UDP, client.port().end(4_000), server.port().end(53));
+    Supplier<List<Vm>> told =
+        () -> {
+          List.of(client, server).forEach(Vm::overheard);
+          client.inject(ask.reply().refusal());
+          server.inject(ask.refusal());
+          return Stream.of(client, server)
+              .filter(vm -> vm.overheard().stream().anyMatch(Frames::isIp))
+              .toList();
+        };
+    assertThat(told.get()).containsExactly(client, server);
+
+    client.port().allow(Rules.out("udp", 4_000), in("udp", 4_000), in("udp", 53));
+    assertThat(told.get()).isEmpty();
+    client.port().allow(out);
+    server.port().allow(in("udp", 4_000), ALL_OUT);
+    assertThat(told.get()).isEmpty();
   }
 
   private static Connection.Way answersWithTooMuch(String rule, int service) {
