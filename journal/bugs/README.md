@@ -239,6 +239,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [servers-not-told-of-mtu](servers-not-told-of-mtu.md): Servers were not told that their answers were too large
 - [shared-address-dark-after-migrating-back](shared-address-dark-after-migrating-back.md): A shared address went dark after its owner migrated away and back
 - [sharers-own-packet-spoils-its-connection](sharers-own-packet-spoils-its-connection.md): A port that listed a shared address could lose its own connection to it
+- [short-audit-fails-its-own-check](short-audit-fails-its-own-check.md): A short audit failed when no wait had run out
 - [slow-dump-never-ends](slow-dump-never-ends.md): A switch whose table took over seven seconds to list never got another change
 - [slow-link-backup-fails](slow-link-backup-fails.md): `tern backup` could not succeed over a slow line
 - [slow-link-never-catches-up](slow-link-never-catches-up.md): A member on a slow link never caught up

@@ -21,7 +21,7 @@ from verdicts import FAILED, INCOMPLETE, PASSED, Verdicts
 
 # The evidence, which forked workers inherit and may corrupt.
 history = timelines = arrivals = None
-# The parts that speak to each promise.
+# The parts that speak to each promise. For one that the run never tried, they are not known.
 judges = defaultdict(list)
 
 
@@ -63,7 +63,7 @@ def violations_after(index):
         corrupt(history, arrivals)
     except IndexError:
         return None
-    return len(judge_record(History(history.lines), Verdicts(), list(judges[promise])).broken[promise])
+    return len(judge_record(History(history.lines), Verdicts(), list(judges[promise]) or PARTS).broken[promise])
 
 
 def judge(folder):
