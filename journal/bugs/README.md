@@ -290,4 +290,5 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [way-out-reaches-tunnels](way-out-reaches-tunnels.md): A tenant could reach a tunnel's end through its way out
 - [wide-change-starves-on-unsettled](wide-change-starves-on-unsettled.md): A change that moved many ports got 503 for as long as other tenants moved theirs
 - [woken-controller-says-overloaded](woken-controller-says-overloaded.md): An input controller that woke from a pause answered 429
+- [woken-member-saves-late-change](woken-member-saves-late-change.md): An input controller that woke from a pause could save a change that had lain there too long
 - [zeroed-log-end-loses-saved-changes](zeroed-log-end-loses-saved-changes.md): A log whose end was zeroed read as a shorter log, and saved changes vanished unseen

@@ -12,11 +12,14 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Scanner;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Requests that reach an input controller while it is paused, and that it reads when it wakes. */
@@ -107,33 +110,33 @@ class PausedMemberTest {
     }
   }
 
-  @Test
-  void aChangeThatLayThereIsSentElsewhereAndNotToldOfAnOverload() throws Exception {
+  /** It is refused for its age, and not only because the member has yet to find the leader. */
+  @ParameterizedTest
+  @ValueSource(strings = {"leader", "follower"})
+  void aChangeThatLayThereIsSentElsewhereAndNotToldOfAnOverload(String role) throws Exception {
     String token = cluster.local().access().token();
-    Node leader = cluster.select("leader").getFirst();
+    Node paused = cluster.select(role).getFirst();
     List<Socket> late = new ArrayList<>();
     while (late.size() < 50) {
-      late.add(new Socket(leader.host(), leader.port()));
+      late.add(new Socket(paused.host(), paused.port()));
     }
-    assertThat(tokenAt(leader, token)).isEqualTo(200);
+    assertThat(tokenAt(paused, token)).isEqualTo(200);
 
-    cluster.chaos().inflict(Fault.PAUSE, List.of(leader));
+    cluster.chaos().inflict(Fault.PAUSE, List.of(paused));
     for (Socket socket : late) {
       send(socket, token, "PUT /v1/tenants/late", "{}");
     }
     Thread.sleep(2500);
-    cluster.chaos().mend(List.of(leader));
-    List<Integer> answers = new ArrayList<>();
+    cluster.chaos().mend(List.of(paused));
     for (Socket socket : late) {
-      answers.add(status(socket));
+      try (var answer = new Scanner(socket.getInputStream(), UTF_8)) {
+        assertThat(answer.useDelimiter("}").next())
+            .startsWith("HTTP/1.1 503")
+            .contains("waited too long");
+      }
     }
-    // A member that finds the new leader at once may still save the change in time.
-    assertThat(answers).isSubsetOf(200, 503, 504);
-    cluster.local().awaitReady(List.of(leader));
-    if (!answers.contains(504)) {
-      assertThat(cluster.client().get("/v1/tenants").toString().contains("late"))
-          .isEqualTo(answers.contains(200));
-    }
+    cluster.local().awaitReady(List.of(paused));
+    assertThat(cluster.client().get("/v1/tenants").toString()).doesNotContain("late");
   }
 
   @Test
