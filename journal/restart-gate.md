@@ -94,8 +94,12 @@ after 600,000 states. Everyone must now give the *same* answer twice, which make
 | 3 | 2, 1, 1 | 2 at once, 0 | 7.9 million |
 | 5 | 1, 0, 1 | 1, 0 | 18.3 million |
 | 5, one of which missed the growth | 0, 0, 1 | 2 at once, 0 | 21.3 million |
+| 3 and a newcomer whose name they have saved, and drop again | 2, 1, 1 | 2 at once after the growth, 0 | 24.4 million |
 
-Each of twelve safeguards, left out, loses an entry in one of these. `tools/mutants` does the same to the Java for fifteen. Seven of
+The last row has the rules for a newcomer's name: a disk drops it on an applied entry of a later term, and the gate on another whole disk's later term. With the saving of
+the name and earlier losses too, the search passed 32 million states and its 6 GB unfinished.
+
+Each safeguard in the tool's list, left out, loses an entry in one of its clusters. `tools/mutants` does the same to the Java for fifteen. Seven of
 those are caught only by a story or a scripted test, and by none of 150 to 2,000 seeds.
 
 ### What is left

@@ -14,6 +14,8 @@
  * OLD_FILES adds that no cluster file names the new members. The third then knows of the fourth.
  * GROWING starts after a growth from three to four, which the third member has missed, and no
  * cluster file has. Any two disks may be lost.
+ * NAMING starts before that growth, once each disk has the newcomer's name. A disk drops it on seeing
+ * the outcome, which the gate also takes from another disk. Two disks may be lost once four members vote.
  * ZOMBIE lets one lost disk be that of a process which only hangs, and later votes and acknowledges.
  * Each WITHOUT_... removes one safeguard.
  */
@@ -52,6 +54,10 @@ byte faulty;          /* the truth */
 byte asker = NOBODY, turn, heard, named, forgot, best, bestMember, highest, leaderTip, leaderTerm;
 short firstAnswer[MACHINES];
 
+/* The term for which a disk names the fourth machine; the highest heard, and that of a disk without. */
+byte awaits[MACHINES], awaitedIn, outcomeIn;
+#define NAMED (named | (awaitedIn != 0 && awaitedIn >= outcomeIn -> BIT(3) : 0))
+
 /* The replaced process, and the machines that know of its successor's life. */
 byte zombie = NOBODY, zombieDisk, zombieTerm, fencing;
 
@@ -84,6 +90,16 @@ inline tell(from, to) {
 #define MEET(one, other) tell(one, other); tell(other, one)
 #endif
 
+/* The outcome is the entry that ends the change, or a committed one of a later term. */
+inline dropName(m) {
+  at = disk[m];
+  do :: at != 0 && !HOLDS(committed, at) -> at = parent[at] :: else -> break od;
+#ifdef WITHOUT_APPLIED_TERM
+  awaits[m] = (term[m] > awaits[m] -> 0 : awaits[m]);
+#endif
+  awaits[m] = (termOf[at] > awaits[m] || (current[disk[m]] == 15 && former[disk[m]] == 0) -> 0 : awaits[m])
+}
+
 inline checkGate(m) {
   if
   :: gate[m] == CATCHING_UP && REACHES(disk[m], least[m]) ->
@@ -107,7 +123,8 @@ inline enter(m, inTerm) {
 }
 
 inline clearRound() {
-  heard = 0; named = 0; forgot = 0; best = 0; bestMember = 0; highest = 0; leaderTip = 0; leaderTerm = 0
+  heard = 0; named = 0; forgot = 0; best = 0; bestMember = 0; highest = 0; leaderTip = 0; leaderTerm = 0;
+  awaitedIn = 0; outcomeIn = 0
 }
 
 inline endProof() {
@@ -153,6 +170,9 @@ inline goOn(log, inTerm) {
 inline hear(m) {
   printf("%d hears %d in round %d\n", asker, m, turn);
   MEET(asker, m);
+#ifdef NAMING
+  dropName(m);
+#endif
 #ifdef WITHOUT_UNSYNCED
   at = disk[m];
 #else
@@ -161,7 +181,7 @@ inline hear(m) {
 #ifdef WITHOUT_SAME_ANSWERS
   answer = 1;
 #else
-  answer = 1 + 2 * (tip[m] != 0) + 4 * (gate[m] == SHUT) + 8 * HAS(forgetful, m) + 16 * at + 256 * term[m];
+  answer = 1 + 2 * (tip[m] != 0) + 4 * (gate[m] == SHUT) + 8 * HAS(forgetful, m) + 16 * at + 256 * term[m] + 16384 * (awaits[m] != 0);
 #endif
   differs = (turn == 2 && firstAnswer[m] != answer);
   firstAnswer[m] = (turn == 1 -> answer : 0);
@@ -170,6 +190,14 @@ inline hear(m) {
   highest = (term[m] > highest -> term[m] : highest);
   best = (REACHES(best, at) -> best : at);
   bestMember = (!REACHES(bestMember, at) && (tip[m] != 0 || MEMBER(m)) -> at : bestMember);
+#ifdef NAMING
+  awaitedIn = (awaits[m] > awaitedIn -> awaits[m] : awaitedIn);
+#ifdef WITHOUT_LATER_WITNESS
+  outcomeIn = (awaits[m] == 0 && !HAS(forgetful, m) -> NOBODY : outcomeIn);
+#else
+  outcomeIn = (awaits[m] == 0 && !HAS(forgetful, m) && termOf[at] > outcomeIn -> termOf[at] : outcomeIn);
+#endif
+#endif
 #ifdef WITHOUT_FILE
   named = VOTERS(best)
 #else
@@ -227,10 +255,10 @@ inline judge(m) {
   :: turn == 0 && leaderTip != 0 && highest == leaderTerm && MAJORITY(heard, current[leaderTip]) ->
      bound = bestMember; prove(m, 0)
   :: turn == 2 && differs -> endProof()
-  :: turn == 1 && turn != LAST_ROUND && (named & ~heard) == 0 ->
+  :: turn == 1 && turn != LAST_ROUND && (NAMED & ~heard) == 0 ->
      turn = 2; clearRound(); hear(m);
      if :: differs -> endProof() :: else fi
-  :: turn == LAST_ROUND && !differs && (named & ~heard) == 0 ->
+  :: turn == LAST_ROUND && !differs && (NAMED & ~heard) == 0 ->
      if
      :: best == 0 -> endProof()
      :: else ->
@@ -251,6 +279,9 @@ inline mayLose(m) {
     allowed = allowed && MINORITY(faulty | BIT(m), current[k]) && MINORITY(faulty | BIT(m), former[k])
   }
 #endif
+#ifdef NAMING
+  allowed = (current[committed] == 15);
+#endif
   skip
 }
 
@@ -260,6 +291,7 @@ inline lose(m, keptLog, keptTerm, noticed) {
   if
   :: allowed ->
      losses++; dropRole(m); term[m] = keptTerm; disk[m] = keptLog; faulty = faulty | BIT(m);
+     awaits[m] = 0;
      fencing = (m == zombie -> fencing : fencing & ~BIT(m));
      forgetful = forgetful | (noticed << m); reboot(m)
   :: else
@@ -297,10 +329,10 @@ inline beginProof(m, kind) {
   :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn != 0 && IS_NEXT(peer) -> hear(peer); judge(me) } \
   :: d_step { asker == me && peer != me && !HAS(heard, peer) && turn == 0 && gate[peer] != SHUT -> confirm(peer) } \
   :: d_step { tip[me] != 0 && SETTLED && changes < CHANGES && entries < ENTRIES && SIZE(current[tip[me]] ^ BIT(peer)) > 1 \
-              && SAFE_AMONG(current[tip[me]] ^ BIT(peer)) -> change(peer) }
+              && SAFE_AMONG(current[tip[me]] ^ BIT(peer)) && MAY_CHANGE(peer) -> change(peer) }
 
 #if MACHINES > 3
-#define IS_NEXT(m) ((named & ~heard & (BIT(m) - 1)) == 0 && HAS(named, m))
+#define IS_NEXT(m) ((NAMED & ~heard & (BIT(m) - 1)) == 0 && HAS(NAMED, m))
 #else
 #define IS_NEXT(m) true
 #endif
@@ -308,6 +340,12 @@ inline beginProof(m, kind) {
 #define SAFE_AMONG(members) true
 #else
 #define SAFE_AMONG(members) MINORITY(faulty, members)
+#endif
+
+#ifdef NAMING
+#define MAY_CHANGE(peer) (peer == 3 && term[me] == 1)
+#else
+#define MAY_CHANGE(peer) true
 #endif
 
 inline vote(peer) {
@@ -368,7 +406,10 @@ inline confirm(peer) {
 }
 
 inline change(peer) {
-  changes++; entries++; listed = listed | BIT(peer);
+  changes++; entries++;
+#ifndef NAMING
+  listed = listed | BIT(peer);
+#endif
   append(tip[me], term[me], current[tip[me]] ^ BIT(peer), current[tip[me]]); tip[me] = last
 }
 
@@ -390,6 +431,9 @@ inline found() {
 #endif
 #ifdef GROWING
   append(1, 1, 15, 7); append(2, 1, 15, 0); disk[0] = 3; disk[1] = 3; disk[3] = 3;
+#endif
+#ifdef NAMING
+  awaits[0] = 1; awaits[1] = 1; awaits[2] = 1;
 #endif
 #ifdef OLD_FILES
   listed = FOUNDERS;
@@ -420,7 +464,9 @@ end:
   :: d_step { restarts < RESTARTS && tip[me] != 0 -> restarts++; restart(me) }
   :: d_step { restarts < RESTARTS && gate[me] != SHUT -> restarts++; reboot(me) }
   :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 0, 0, 1) }
+#ifndef NAMING
   :: d_step { losses < LOSSES && parent[disk[me]] != 0 -> lose(me, parent[disk[me]], term[me], 1) }
+#endif
 #ifndef MOST
   :: d_step { losses < LOSSES && disk[me] != 0 -> lose(me, 1, 1, 0) }
 #endif
