@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What crosses a gateway, and what must not, as ports come and go, migrate and lose rules. */
@@ -492,7 +493,6 @@ class GatewayTest {
   }
 
   @Test
-  @KnownBug("request-in-mid-migration-stalls-at-failover")
   void aRequestInTheMiddleOfAMigrationIsAnsweredAfterAFailover() {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 24));
     outside.floatTo("vm");
@@ -504,7 +504,27 @@ class GatewayTest {
     vm.port().bind("hv-2");
     outside.open("['hv-2']");
     assertThat(outside.enter(vm, FLOATING, 24, PATIENCE_SECONDS)).isPresent();
-    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(open.backwards()))).hasSize(1));
+    assertThat(Connection.leaking(List.of(open.backwards()))).hasSize(1);
+  }
+
+  /** The destination sees only the client's half, and far more of it than a window. */
+  @ParameterizedTest(name = "the server speaks first: {0}; the migration has ended: {1}")
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void anUploadBeforeTheGuestHasMovedSpoilsNoConnection(boolean serverFirst, boolean ended) {
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", in("tcp", 27)).bind("hv-0"));
+    outside.floatTo("vm");
+    Connection open = outside.enter(vm, FLOATING, 27, PATIENCE_SECONDS).orElseThrow();
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    assertThat(open.forwards().carries(300_000)).isTrue();
+    vm.switchOver();
+    if (ended) {
+      vm.port().bind("hv-2");
+    }
+    assertThat(serverFirst ? open.ways().reversed() : open.ways())
+        .allMatch(way -> way.carries(100_000));
+    vm.port().allow(ALL_OUT);
+    assertThat(Connection.leaking(open.ways())).isEmpty();
   }
 
   @Test
