@@ -11,7 +11,7 @@ Status: fixed
 **Fix** From feature level 6, `Command.OnBehalf` carries the caller and the key of a call that issues, revokes or forgets. Its answer is
 kept with those of changes: the token's hash and salt, never its secret. A retry gets the first answer, whose token stays revoked.
 The caller is checked when the call is applied, so a call that is delayed past its caller's revocation gets a 401.
-A first attempt shared one space of keys with changes. That refused programs which use one key for a change and for a token.
+For a while these calls had [keys of their own](token-key-is-reusable.md).
 
 **Test** `OperatorsCallsTest`, and `TenantAccessTest.aRetriedRequestGetsTheSameTokenAnywhere`. They fail without the fix.
 

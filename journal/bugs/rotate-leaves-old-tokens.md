@@ -8,7 +8,6 @@ Status: fixed
 
 **Cause** Revoking and forgetting ignored the `Idempotency-Key`.
 
-**Fix** Their answers are kept, as [for issuing](retry-revives-revoked-token.md). They are kept by key and request together, so that a
-key that was used before never holds up a revocation.
+**Fix** Their answers are kept, as [for issuing](retry-revives-revoked-token.md). Keeping them by key and request together was [a mistake](token-key-is-reusable.md).
 
 **Test** `OperatorsCallsTest.aRetriedRevocationOrForgettingGetsTheFirstAnswer`. It fails without the fix.

@@ -289,7 +289,7 @@ final class Answers {
 
   /** It gives the group of the key's first change, if that was saved. */
   private static Refusal reused(long group) {
-    var refusal = new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another change");
+    var refusal = new Refusal(Code.KEY_REUSED, "this Idempotency-Key was used for another request");
     return group == 0 ? refusal : new Refusal(refusal.problem().with("group", group));
   }
 

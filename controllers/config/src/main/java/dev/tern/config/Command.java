@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.config.Caller.Token;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.ProtocolException;
+import dev.tern.node.Sha256;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -159,26 +160,33 @@ public sealed interface Command {
    * answer is kept under its key as a change's is.
    *
    * @param call a {@link GrantToken}, a {@link RevokeToken} or a {@link Forget}
+   * @param apart see {@link #APART_TYPE}
    */
-  record OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call) implements Command {
-    static final byte TYPE = 50;
+  record OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call, boolean apart)
+      implements Command {
+    static final byte TYPE = 56;
+
+    /** Logs may hold these, whose keys are apart from those of changes and of other calls. */
+    static final byte APART_TYPE = 50;
+
+    public OnBehalf(Caller caller, @Nullable String idempotencyKey, Command call) {
+      this(caller, idempotencyKey, call, false);
+    }
 
     @Override
     public int level() {
       return FeatureLevel.MENDED;
     }
 
-    /**
-     * The same for every try, though each try to issue draws another token. No change's key has a
-     * line break, so these are apart from those. What takes something away is never refused for a
-     * key that was used before.
-     */
-    Answers.Key key(Access access) {
+    /** The same for every try, though each try to issue draws another token. */
+    Answers.Key key(Access access, String key) {
       if (call instanceof GrantToken grant) {
-        return Answers.Key.of(access, idempotencyKey + "\n", grant.request());
+        return Answers.Key.of(access, apart ? key + "\n" : key, grant.request());
       }
-      return Answers.Key.of(
-          access, idempotencyKey + "\n" + HexFormat.of().formatHex(call.encode()), 0);
+      String request = HexFormat.of().formatHex(call.encode());
+      return apart
+          ? Answers.Key.of(access, key + "\n" + request, 0)
+          : Answers.Key.of(access, key, Sha256.of(request).getLong());
     }
   }
 
@@ -260,9 +268,9 @@ public sealed interface Command {
           switch (this) {
             case Submit(Caller caller, Change change) ->
                 Change.encode(writeSubmitter(out, caller), change);
-            case OnBehalf(Caller caller, String key, Command call) -> {
-              Wire.writeString(
-                  writeSubmitter(out.writeByte(OnBehalf.TYPE), caller), Objects.toString(key, ""));
+            case OnBehalf(Caller caller, String key, Command call, boolean apart) -> {
+              out.writeByte(apart ? OnBehalf.APART_TYPE : OnBehalf.TYPE);
+              Wire.writeString(writeSubmitter(out, caller), Objects.toString(key, ""));
               out.writeBytes(call.encode());
             }
             case Conditional(Precondition precondition, Submit submit) -> {
@@ -349,11 +357,12 @@ public sealed interface Command {
       case ReportUsage.TYPE -> new ReportUsage();
       case Budget.TYPE -> new Allow(Budget.read(in));
       case Resubmit.TYPE -> new Resubmit(in.readLong(), decode(ByteBufUtil.getBytes(in)));
-      case OnBehalf.TYPE ->
+      case OnBehalf.TYPE, OnBehalf.APART_TYPE ->
           new OnBehalf(
               Objects.requireNonNull(readSubmitter(in)),
               AnswerCodec.optional(in),
-              decode(ByteBufUtil.getBytes(in)));
+              decode(ByteBufUtil.getBytes(in)),
+              type == OnBehalf.APART_TYPE);
       case Sparing.TYPE, Sparing.ENABLED_TYPE, Sparing.BLIND_TYPE, Sparing.BLIND_ENABLED_TYPE ->
           new Sparing(
               decode(ByteBufUtil.getBytes(in)),

@@ -414,7 +414,7 @@ public final class ConfigMachine {
     }
     return state.answers.answer(
         access,
-        request.key(access),
+        request.key(access, request.idempotencyKey()),
         List.of(),
         _ -> {
           state.answers.checkAge(cameAt);

@@ -51,7 +51,7 @@ public record Problem(
     CONFLICT(409, "Conflict"),
     IN_USE(409, "Still referred to"),
     EXHAUSTED(409, "Nothing left to allocate"),
-    KEY_REUSED(409, "Idempotency key used for another change"),
+    KEY_REUSED(409, "Idempotency key used for another request"),
     RUNNING(409, "It would cut off running guests"),
     /** It needs a higher feature level than the cluster has reached. */
     UPGRADING(409, "The upgrade is not finished"),

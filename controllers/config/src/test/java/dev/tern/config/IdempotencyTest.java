@@ -158,7 +158,7 @@ class IdempotencyTest {
             new Command.Submit(
                 OPERATOR, new Change(OperationParser.change(Driver.body(CREATE)), "k")));
     var forget =
-        new Command.Dated(came, new Command.OnBehalf(OPERATOR, "k", new Command.Forget("hv-2")));
+        new Command.Dated(came, new Command.OnBehalf(OPERATOR, "f", new Command.Forget("hv-2")));
     Result first = Driver.accepted(driver.apply(change));
     driver.accept("delete port acme/a", "delete switch hv-2");
     assertThat(driver.apply(forget)).isEqualTo(new Result.Done());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.model.Resource;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class OperatorsCallsTest {
@@ -38,10 +39,52 @@ class OperatorsCallsTest {
   void aKeyIssuesOneTokenAndHoldsUpNoRevocation() {
     Caller.Token alice = issue("key", "alice");
     assertThat(Driver.refused(call(Caller.OPERATOR, "key", grant("bob")))).startsWith("409");
-    Driver.accepted(driver.send(Caller.OPERATOR, "key", "put tenant new"));
-    for (Caller.Token token : List.of(alice, issue(null, "bob"))) {
-      call(Caller.OPERATOR, "key", new Command.RevokeToken("", token.id()));
+    Caller.Token bob = issue(null, "bob");
+    // Whatever keys a token's holder has used, they are not those of whoever revokes it.
+    for (Caller.Token token : List.of(alice, bob)) {
+      var revoke = new Command.RevokeToken("", token.id());
+      Driver.accepted(driver.send(token, "revoke " + token.id(), "put tenant new"));
+      // A used key never gets a 200 that revokes nothing.
+      assertThat(Driver.refused(call(Caller.OPERATOR, "key", revoke))).startsWith("409");
+      assertThat(call(Caller.OPERATOR, "revoke " + token.id(), revoke))
+          .isEqualTo(new Result.Done());
     }
+    assertThat(driver.machine.grants(Resource.SYSTEM_TENANT)).isEmpty();
+  }
+
+  @Test
+  void aKeyServesOneRequestOfWhateverSort() {
+    driver.accept("delete switch hv-2");
+    String alice = issue(null, "alice").id();
+    String bob = issue(null, "bob").id();
+    List<Function<String, Result>> requests =
+        List.of(
+            key -> driver.send(Caller.OPERATOR, key, "put tenant new"),
+            key -> call(Caller.OPERATOR, key, grant("carol")),
+            key -> call(Caller.OPERATOR, key, new Command.RevokeToken("", alice)),
+            key -> call(Caller.OPERATOR, key, new Command.RevokeToken("", bob)),
+            key -> call(Caller.OPERATOR, key, new Command.Forget("hv-2")));
+    for (int used = 0; used < requests.size(); used++) {
+      String key = "key " + used;
+      Result first = requests.get(used).apply(key);
+      assertThat(first).isNotInstanceOf(Result.Refused.class);
+      driver.reload();
+      for (int other = 0; other < requests.size(); other++) {
+        Result again = requests.get(other).apply(key);
+        if (other == used) {
+          assertThat(again).isEqualTo(first);
+        } else {
+          assertThat(Driver.refused(again)).startsWith("409").contains("Idempotency-Key");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLoggedRevocationWhoseKeyWasApartStillRevokes() {
+    var revoke = new Command.RevokeToken("", issue(null, "alice").id());
+    Driver.accepted(driver.send(Caller.OPERATOR, "key", "put tenant new"));
+    driver.apply(new Command.OnBehalf(Caller.OPERATOR, "key", revoke, true));
     assertThat(driver.machine.grants(Resource.SYSTEM_TENANT)).isEmpty();
   }
 
