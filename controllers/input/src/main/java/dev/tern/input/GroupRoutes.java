@@ -26,27 +26,28 @@ record GroupRoutes(
   private CompletableFuture<Response> one(Call call) {
     long group = Call.parseNumber("group", call.variable("n"), 0, Long.MAX_VALUE);
     long deadline = call.waitsForInstall() ? call.installDeadline() : System.nanoTime();
-    CompletableFuture<?> known =
-        group <= history.newest() ? completedFuture(group) : configuration.caughtUp(call);
-    return known.thenComposeAsync(
-        _ -> {
-          List<SavedChange> changes = find(group).changes();
-          return waits
-              .until(
-                  Reach.union(group, changes.stream().map(SavedChange::reach).toList()),
-                  deadline,
-                  call.request().over()::isDone,
-                  workers.bulk())
-              .thenApplyAsync(
-                  standing ->
-                      Responses.object(
-                          json -> {
-                            write(json, group, changes);
-                            standing.writeTo(json, call.access());
-                          }),
-                  workers.bulk());
-        },
-        workers.bulk());
+    // Even for a group that is here: how it stands depends on what came later, such as a forget.
+    return configuration
+        .caughtUp(call)
+        .thenComposeAsync(
+            _ -> {
+              List<SavedChange> changes = find(group).changes();
+              return waits
+                  .until(
+                      Reach.union(group, changes.stream().map(SavedChange::reach).toList()),
+                      deadline,
+                      call.request().over()::isDone,
+                      workers.bulk())
+                  .thenApplyAsync(
+                      standing ->
+                          Responses.object(
+                              json -> {
+                                write(json, group, changes);
+                                standing.writeTo(json, call.access());
+                              }),
+                      workers.bulk());
+            },
+            workers.bulk());
   }
 
   private Entry find(long group) {

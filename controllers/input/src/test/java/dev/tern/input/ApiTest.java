@@ -324,6 +324,7 @@ class ApiTest {
   void withoutAMajorityCallsAreRefusedButStatusAnswers(@TempDir Path dir) throws IOException {
     try (var three = new Inputs(dir, 3, Map.of())) {
       CheckedApi last = three.api(0);
+      String group = "/v1/groups/" + last.send("PUT", "/v1/tenants/b", "").ok().get("group");
       var held =
           Stream.of("/v1/events?wait=10m", "/v1/groups?wait=10m&from=99")
               .map(path -> last.start("GET", path, ""))
@@ -338,6 +339,7 @@ class ApiTest {
         assertThat(refused.expect(503).get("detail").asString()).contains("majority");
         assertThat(refused.headers().firstValue("Retry-After")).isPresent();
       }
+      last.get(group).expect(503);
       held.forEach(poll -> poll.orTimeout(10, TimeUnit.SECONDS).join().expect(503));
       assertThat(last.get("/healthz").status()).isEqualTo(200);
       assertThat(last.get("/v1/status").ok().get("nodes"))
