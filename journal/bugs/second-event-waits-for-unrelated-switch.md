@@ -14,4 +14,4 @@ In a tenant's own feed, a change that had left the history waited for every swit
 **Test** `EventFeedTest.aDeadSwitchHoldsUpNoOtherTenantsSecondEvents` and the two after it, and `DutiesTest.aTenantsForgottenChangeGetsItsSecondEventThoughAnotherTenantsSwitchIsDead`. All fail without the fix.
 
 **Cost** A look at a feed with over 200 events owed may search 36 MiB of history, now on a worker and no longer on the thread for confirmations. A cursor is bounded, so a second event can still wait for another
-while over 100 tenants are held up. So it can between two changes of its own tenant that wait for different switches.
+once [its list](late-changes-lose-their-second-event.md) is full: while over 100 tenants are held up, or between two changes of its own tenant that wait for different switches.

@@ -14,24 +14,29 @@ import java.util.stream.Stream;
  *
  * <pre>
  * "1" . cluster . group-index [ . groups before that, a {@link Debt}'s sign, index [ _ sort ] ]...
+ *     [ .p {@link PackedPlaces} ]
  * </pre>
+ *
+ * The last part stands for the changes that are {@link Debt#TOLD}, if they are many.
  *
  * @param next the first change not yet looked at
  * @param awaited earlier changes that were not installed when last looked at
  */
 record EventCursor(long cluster, Place next, List<Awaited> awaited) {
-  /** Of those that have had no event, of those that have had one, and of runs of such. */
+  /** Of those that have had no event, and of those that have had one and are not packed. */
   static final int MOST_AWAITED = 200;
 
-  /** Of runs that hold one sort of change each, beside those. */
-  static final int MOST_SORTED = 100;
+  /** Of runs that hold one sort of change each, and as many of those that hold all. */
+  static final int MOST_RUNS = 100;
 
   static final int ANY_SORT = -1;
 
   private static final Pattern HEAD =
       Pattern.compile("1\\.(\\p{XDigit}{16})\\.(\\d{1,18})-(\\d{1,9})");
   private static final Pattern AWAITED =
-      Pattern.compile("\\.(\\d{1,18})([-tfus])(\\d{1,9})(?:_(\\d{1,9}))?");
+      Pattern.compile("\\.(\\d{1,18})([-tfusr])(\\d{1,9})(?:_(\\d{1,9}))?");
+  private static final Pattern PACKED =
+      Pattern.compile("(?:\\.p([-\\w]{1," + PackedPlaces.MOST_LETTERS + "}))?");
 
   /** One change, by its group and its index there. */
   record Place(long group, int index) implements Comparable<Place> {
@@ -62,7 +67,9 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
     /** The last of those. */
     UNTIL('u'),
     /** One event that says that all groups through this one are installed. */
-    SUMMED('s');
+    SUMMED('s'),
+    /** Nothing: the next look at those that are {@link #TOLD} begins here. */
+    RESUME('r');
 
     private final char sign;
 
@@ -109,15 +116,29 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
       }
       var cursor = new EventCursor(cluster, next, awaited);
       int runs = cursor.owed(Debt.FROM).size();
-      if (end == text.length()
+      if (part.usePattern(PACKED).region(end, text.length()).matches()
           && cursor.owed(Debt.UNTOLD).size() <= MOST_AWAITED
           && cursor.owed(Debt.TOLD).size() <= MOST_AWAITED
-          && runs <= MOST_AWAITED + MOST_SORTED
+          && runs <= 2 * MOST_RUNS
           && runs == cursor.owed(Debt.UNTIL).size()) {
-        return cursor;
+        return part.group(1) == null ? cursor : cursor.withTold(part.group(1), text);
       }
     }
-    throw Call.invalid("cursor", "the cursor of an earlier answer", text);
+    throw invalid(text);
+  }
+
+  private EventCursor withTold(String packed, String text) {
+    try {
+      Stream<Awaited> told =
+          PackedPlaces.unpack(packed, next.group).stream().map(at -> new Awaited(at, Debt.TOLD));
+      return new EventCursor(cluster, next, Stream.concat(awaited.stream(), told).toList());
+    } catch (IllegalArgumentException _) {
+      throw invalid(text);
+    }
+  }
+
+  private static ApiException invalid(String text) {
+    return Call.invalid("cursor", "the cursor of an earlier answer", text);
   }
 
   List<Place> owed(Debt debt) {
@@ -128,13 +149,18 @@ record EventCursor(long cluster, Place next, List<Awaited> awaited) {
   public String toString() {
     var text = new StringBuilder("1.").append(HexFormat.of().toHexDigits(cluster));
     text.append('.').append(next.group).append('-').append(next.index);
+    List<Place> told = owed(Debt.TOLD);
+    boolean packs = told.size() > MOST_AWAITED;
     for (Awaited each : awaited) {
+      if (packs && each.debt == Debt.TOLD) {
+        continue;
+      }
       text.append('.')
           .append(next.group - each.place.group)
           .append(each.debt.sign)
           .append(each.place.index)
           .append(each.sort == ANY_SORT ? "" : "_" + each.sort);
     }
-    return text.toString();
+    return packs ? text + ".p" + PackedPlaces.pack(told, next.group) : text.toString();
   }
 }

@@ -61,14 +61,21 @@ final class EventFeed {
 
   private final Source source;
   private final int level;
+  private final int listBits;
   private volatile @Nullable Long secondLookAt;
 
   /**
    * @param level the feature level, which tells what cursors every input controller can read
    */
   EventFeed(Source source, int level) {
+    this(source, level, level < FeatureLevel.MENDED ? 0 : PackedPlaces.MOST_BITS);
+  }
+
+  /** With another room for the list of {@link SecondEvents}. */
+  EventFeed(Source source, int level, int listBits) {
     this.source = source;
     this.level = level;
+    this.listBits = listBits;
   }
 
   /** Looks once at the awaited changes and some further ones, for up to {@code limit} events. */
@@ -82,10 +89,10 @@ final class EventFeed {
       }
     }
     Place next = scan(cursor.next(), candidates.size() + limit, candidates);
-    var second = new SecondEvents(cursor, source, level < FeatureLevel.MENDED);
+    var second = new SecondEvents(cursor, source, listBits, level < FeatureLevel.MENDED);
     List<CompletableFuture<?>> asked = new ArrayList<>();
     Long last = secondLookAt;
-    if (last == null || nowNanos - last >= SECOND_LOOK_NANOS) {
+    if (last == null || second.isHalfway() || nowNanos - last >= SECOND_LOOK_NANOS) {
       secondLookAt = nowNanos;
       asked.add(second.ask());
     }

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The second events that a follower is owed beyond those that its cursor lists. A long fault of a
- * few switches makes few runs of like changes, and a short fault of many makes few runs of all.
- * What fits neither, or has left the history, is {@link #summed}: no cursor can hold every set.
+ * few switches makes few runs of like changes, and a short fault of many makes few runs of all. No
+ * cursor can hold every set, so what fits neither joins a run with what lies between, which is then
+ * told again. What has left the history is {@link #summed}.
  */
 final class OwedRuns {
   /** Changes that are further apart than this are not taken to adjoin. */
@@ -56,8 +57,7 @@ final class OwedRuns {
   private long scanned;
 
   /**
-   * @param oneRun whether some member reads only a cursor with one run of all changes. That run
-   *     then takes in what lies between, which is told twice
+   * @param oneRun whether some member reads only a cursor with one run of all changes
    */
   OwedRuns(EventCursor cursor, EventFeed.Source source, boolean oneRun) {
     this.source = source;
@@ -96,12 +96,12 @@ final class OwedRuns {
     if ((at > 0 && extend(ofAll.get(at - 1), place)) || setAside(place, change, ofAll.isEmpty())) {
       return;
     }
-    ofAll.add(at, new Run(EventCursor.ANY_SORT, place, place));
-    if (oneRun && ofAll.size() > 1) {
-      Run next = ofAll.remove(1);
-      ofAll.getFirst().until = later(ofAll.getFirst().until, next.until);
-    } else if (ofAll.size() > EventCursor.MOST_AWAITED) {
-      summed = Math.max(summed, ofAll.removeFirst().until.group());
+    if (ofAll.size() < (oneRun ? 1 : EventCursor.MOST_RUNS)) {
+      ofAll.add(at, new Run(EventCursor.ANY_SORT, place, place));
+    } else if (at == 0) {
+      ofAll.getFirst().from = place;
+    } else {
+      ofAll.get(at - 1).until = later(ofAll.get(at - 1).until, place);
     }
   }
 
@@ -126,7 +126,7 @@ final class OwedRuns {
             .orElse(null);
     return (before != null && extend(before, place))
         || (mayOpen
-            && ofLike.size() < EventCursor.MOST_SORTED
+            && ofLike.size() < EventCursor.MOST_RUNS
             && ofLike.add(new Run(sort, place, place)));
   }
 

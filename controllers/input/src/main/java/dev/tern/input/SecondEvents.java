@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The changes whose events said "not installed", during one look at a follower's feed. The latest
- * are listed, and older ones are in {@link OwedRuns}. A run is told in order, so a change that
- * still waits is set aside to let the others pass.
+ * are listed, and are looked at a few hundred at a time. Older ones are in {@link OwedRuns}. A run
+ * is told in order, so a change that still waits is set aside to let the others pass.
  */
 final class SecondEvents {
   private static final int SCANNED_BYTES = 4 << 20;
@@ -45,28 +45,34 @@ final class SecondEvents {
   private record Stretch(Ends ends, List<Asked> asked, Place scanned) {}
 
   private final EventFeed.Source source;
+  private final int listBits;
   private final TreeSet<Place> listed;
   private final OwedRuns runs;
   private final List<Asked> askedOfList = new ArrayList<>();
   private final List<Stretch> stretches = new ArrayList<>();
   private @Nullable Asked askedOfSum;
 
-  SecondEvents(EventCursor cursor, EventFeed.Source source, boolean oneRun) {
+  /** The listed change that the next look begins with, or null for the first. */
+  private @Nullable Place resume;
+
+  private @Nullable Entry lastRead;
+  private List<SavedChange> lastChanges = List.of();
+
+  /**
+   * @param listBits the room for {@link PackedPlaces}
+   * @param oneRun see {@link OwedRuns}
+   */
+  SecondEvents(EventCursor cursor, EventFeed.Source source, int listBits, boolean oneRun) {
     this.source = source;
+    this.listBits = listBits;
+    resume = cursor.owed(Debt.RESUME).stream().findAny().orElse(null);
     listed = new TreeSet<>(cursor.owed(Debt.TOLD));
     runs = new OwedRuns(cursor, source, oneRun);
   }
 
   /** Asks how they stand. Call {@link #tell} once that is done. */
   CompletableFuture<?> ask() {
-    for (Place place : List.copyOf(listed)) {
-      SavedChange change = changeAt(place);
-      if (change == null || source.wants(change)) {
-        askedOfList.add(ask(place, change));
-      } else {
-        listed.remove(place);
-      }
-    }
+    askOfList();
     askedOfSum = runs.summed == 0 ? null : ask(new Place(runs.summed, Place.LAST_INDEX), null);
     List<Ends> ends =
         runs.each().stream()
@@ -84,15 +90,46 @@ final class SecondEvents {
     return ends.isEmpty() ? first : first.thenComposeAsync(_ -> askOfRuns(ends), source.worker());
   }
 
+  private void askOfList() {
+    List<Place> some =
+        (resume == null ? listed : listed.tailSet(resume))
+            .stream().limit(EventCursor.MOST_AWAITED).toList();
+    resume = some.isEmpty() ? null : listed.higher(some.getLast());
+    for (Place place : some) {
+      SavedChange change = changeAt(place);
+      if (change == null && isLong()) {
+        listed.remove(place);
+        runs.summed = Math.max(runs.summed, place.group());
+      } else if (change == null || source.wants(change)) {
+        askedOfList.add(ask(place, change));
+      } else {
+        listed.remove(place);
+      }
+    }
+  }
+
+  private boolean isLong() {
+    return listed.size() > EventCursor.MOST_AWAITED;
+  }
+
+  /** Whether the last look left some of the listed changes for this one. */
+  boolean isHalfway() {
+    return resume != null;
+  }
+
   private static CompletableFuture<Void> answered(Stream<Asked> asked) {
     return CompletableFuture.allOf(asked.map(Asked::installed).toArray(CompletableFuture[]::new));
   }
 
   private @Nullable SavedChange changeAt(Place place) {
     Entry entry = source.history().find(place.group());
-    return entry == null
+    if (entry != null && (lastRead == null || lastRead.group() != entry.group())) {
+      lastRead = entry;
+      lastChanges = entry.changes();
+    }
+    return entry == null || place.index() >= lastChanges.size()
         ? null
-        : entry.changes().stream().skip(place.index()).findFirst().orElse(null);
+        : lastChanges.get(place.index());
   }
 
   private Asked ask(Place place, @Nullable SavedChange change) {
@@ -159,7 +196,14 @@ final class SecondEvents {
       oldest &= !run.takesAll() || run.isEmpty();
     }
     runs.dropEmpty();
-    askedOfList.stream().filter(told).forEach(asked -> listed.remove(asked.place));
+    for (Asked asked : askedOfList) {
+      if (told.test(asked)) {
+        listed.remove(asked.place);
+      } else if (asked.installed.join()) {
+        resume = asked.place; // The page is full.
+        return;
+      }
+    }
   }
 
   private void advance(Stretch stretch, Predicate<Asked> told, boolean setsAside) {
@@ -187,13 +231,20 @@ final class SecondEvents {
 
   void add(Place place) {
     listed.add(place);
-    if (listed.size() > EventCursor.MOST_AWAITED) {
+  }
+
+  /** Ends the look. What the list has no room for goes into runs. */
+  Stream<Awaited> owed() {
+    int room = isLong() ? PackedPlaces.fitting(listed, listBits) : 0;
+    while (isLong() && listed.size() > room) {
       Place oldest = listed.removeFirst();
       runs.add(oldest, changeAt(oldest));
     }
-  }
-
-  Stream<Awaited> owed() {
-    return Stream.concat(runs.owed(), listed.stream().map(place -> new Awaited(place, Debt.TOLD)));
+    return Stream.of(
+            runs.owed(),
+            listed.stream().map(place -> new Awaited(place, Debt.TOLD)),
+            Stream.ofNullable(isLong() ? resume : null)
+                .map(place -> new Awaited(place, Debt.RESUME)))
+        .flatMap(some -> some);
   }
 }

@@ -1,7 +1,10 @@
 package dev.tern.input;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.input.EventCursor.Place;
 import dev.tern.node.FeatureLevel;
@@ -12,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each change creates a tenant, and the one named n gets the key n. */
@@ -40,15 +45,19 @@ class EventFeedTest {
   private long heldThrough = Long.MAX_VALUE;
   private int level = FeatureLevel.TOP;
 
+  /** As after so long a fault that a cursor's list is full, and its runs must hold the rest. */
+  private boolean listIsShort;
+
   private void addGroup(int changes) {
     groups.add(IntStream.range(0, changes).mapToObj(_ -> "" + ++created).toArray(String[]::new));
     IntStream.range(0, changes).forEach(i -> groupOf.put(created - i, groups.history.newest()));
   }
 
   private List<String> look(int limit, long nowNanos) {
-    EventFeed.Page page =
-        new EventFeed(source, level).look(EventCursor.parse(cursor), limit, nowNanos).join();
+    EventFeed feed = listIsShort ? new EventFeed(source, level, 0) : new EventFeed(source, level);
+    EventFeed.Page page = feed.look(EventCursor.parse(cursor), limit, nowNanos).join();
     cursor = page.cursor().toString();
+    assertThat(cursor.length()).isLessThan(15_000);
     return page.events().stream()
         .map(
             event ->
@@ -109,6 +118,7 @@ class EventFeedTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void everyLateChangeIsToldAgainHoweverManyThereAre(int seed) {
+    listIsShort = true;
     var random = new Random(seed);
     List<String> told = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
@@ -153,12 +163,33 @@ class EventFeedTest {
     assertThat(toldAfterAFault(3000, 20)).doesNotHaveDuplicates();
   }
 
-  /**
-   * The follower keeps to the manual: an event with no change stands for its group and all before.
-   */
+  @Test
+  void norDoesOneWhoseChangesAreInRuns() {
+    listIsShort = true;
+    assertThat(toldAfterAFault(3000, 40)).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void norDoesOneThatHoldsUpEveryOtherChange() {
+    assertThat(toldAfterAFault(6000, 2)).doesNotHaveDuplicates();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void norDoesOneThatHoldsUpMoreScatteredChangesThanACursorHolds(int seed) {
+  void norDoesOneThatHoldsUpChangesAtRandom(int seed) {
+    assertThat(toldAfterAScatteredFault(seed)).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void withNoRoomLeftEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo(int seed) {
+    listIsShort = true;
+    List<String> told = toldAfterAScatteredFault(seed);
+    assertThat(told.stream().collect(groupingBy(event -> event, counting())).values())
+        .containsOnly(1L, 2L);
+  }
+
+  private List<String> toldAfterAScatteredFault(int seed) {
     var random = new Random(seed);
     List<String> told = new ArrayList<>();
     Set<Integer> owed = new HashSet<>();
@@ -175,11 +206,8 @@ class EventFeedTest {
       }
       for (String event : look(10 + random.nextInt(100), later())) {
         told.add(event);
-        if (event.startsWith("group ")) {
-          long through = Long.parseLong(event.substring("group ".length()));
-          assertThat(held).noneMatch(n -> groupOf.get(n) <= through);
-          owed.removeIf(n -> groupOf.get(n) <= through);
-        } else if (event.endsWith(" late")) {
+        assertThat(event).as("all are still in the history").doesNotStartWith("group ");
+        if (event.endsWith(" late")) {
           owed.add(Integer.parseInt(event.replace(" late", "")));
         } else {
           assertThat(held).doesNotContain(Integer.parseInt(event));
@@ -187,10 +215,52 @@ class EventFeedTest {
         }
       }
     }
-    assertThat(told).doesNotHaveDuplicates().anyMatch(event -> event.startsWith("group "));
     assertThat(owed).isEmpty();
-    assertThat(IntStream.rangeClosed(1, created))
-        .allMatch(n -> told.contains("" + n) || told.contains(n + " late"));
+    assertThat(told)
+        .containsAll(IntStream.rangeClosed(1, created).mapToObj(String::valueOf).toList());
+    return told;
+  }
+
+  @Test
+  void thousandsOfTenantsThatAreHeldUpDelayNoOthersSecondEvents() {
+    IntStream.rangeClosed(1, 6000).forEach(held::add);
+    while (created < 6000) {
+      addGroup(10);
+    }
+    assertThat(drain()).hasSize(6000);
+    for (int part : List.of(2, 1, 0)) {
+      held.removeIf(n -> n % 3 == part);
+      assertThat(drain())
+          .hasSize(2000)
+          .doesNotHaveDuplicates()
+          .allMatch(event -> Integer.parseInt(event) % 3 == part);
+    }
+    assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
+  void aFullListIsReadBackAndOneThatIsDamagedIsRefused() {
+    var random = new Random(1);
+    var places = new TreeSet<Place>();
+    long next = 1L << 51;
+    while (places.size() < 20_000) {
+      places.add(
+          new Place(
+              (random.nextInt(99) == 0 ? 9999 : next) - random.nextInt(5000), random.nextInt(8)));
+    }
+    for (long lead : List.of(0L, 1L << 52)) {
+      var told =
+          places.stream()
+              .skip(places.size() - PackedPlaces.fitting(places, PackedPlaces.MOST_BITS))
+              .map(place -> new EventCursor.Awaited(place, EventCursor.Debt.TOLD));
+      var full = new EventCursor(7, new Place(next + lead, 8), told.toList());
+      assertThat(full.awaited()).hasSizeBetween(5000, 19_000);
+      assertThat(EventCursor.parse(full.toString())).isEqualTo(full);
+    }
+    for (String packed : List.of("", "A", "AAAAAAAAAAAAAAAB", "__8", "_".repeat(7000), "a!")) {
+      assertThatThrownBy(() -> EventCursor.parse("1.0000000000000007.9-0.p" + packed))
+          .isInstanceOf(ApiException.class);
+    }
   }
 
   /** Gives what is told until the feed has been quiet for a while. */
@@ -204,8 +274,9 @@ class EventFeedTest {
 
   /** Each round changes tenants 1 and 2, and makes another. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(boolean afterAWideFault) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aDeadSwitchHoldsUpNoOtherTenantsSecondEvents(boolean afterAWideFault, boolean inRuns) {
+    listIsShort = inRuns;
     addGroup(2);
     assertThat(drain()).hasSize(2);
     IntStream.rangeClosed(1, afterAWideFault ? 5000 : 2).forEach(held::add);
@@ -228,8 +299,10 @@ class EventFeedTest {
     assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
   }
 
-  @Test
-  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoChangesThatWaitForASwitchWhichTheirTenantHasLeft(boolean inRuns) {
+    listIsShort = inRuns;
     addGroup(1);
     held.add(1);
     IntStream.range(0, 600).forEach(round -> groups.describe("round " + round, "1"));
@@ -240,8 +313,10 @@ class EventFeedTest {
     assertThat(drain()).hasSize(301).containsOnly("1");
   }
 
-  @Test
-  void norDoChangesThatHaveLeftTheHistory() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoChangesThatHaveLeftTheHistory(boolean inRuns) {
+    listIsShort = inRuns;
     held.add(1);
     addGroup(1);
     IntStream.range(0, 300).forEach(round -> groups.describe("old " + round, "1"));
