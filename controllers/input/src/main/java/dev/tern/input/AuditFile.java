@@ -13,15 +13,19 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One file of the {@link AuditTrail}: a run of {@link AuditBlock}s, named after its first. */
+/**
+ * One file of the {@link AuditTrail}: a run of {@link AuditBlock}s, named after its first.
+ *
+ * @param firstMillis nothing in the file before is later, even if a leader's clock went back.
+ *     Searches skip that file by this, and it expires by this
+ */
 record AuditFile(Path path, long firstGroup, long firstMillis) {
   private static final Pattern NAME = Pattern.compile("([0-9]{18})-([0-9]{1,18})");
 
-  static AuditFile startingWith(AuditBlock block, Path folder) {
+  static AuditFile startingWith(AuditBlock block, long latestBefore, Path folder) {
+    long millis = Math.max(block.earliest(), latestBefore);
     return new AuditFile(
-        folder.resolve("%018d-%d".formatted(block.first(), block.earliest())),
-        block.first(),
-        block.earliest());
+        folder.resolve("%018d-%d".formatted(block.first(), millis)), block.first(), millis);
   }
 
   /** Oldest first. */

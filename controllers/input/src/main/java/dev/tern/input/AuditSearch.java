@@ -148,9 +148,11 @@ final class AuditSearch {
     }
   }
 
-  private void gap(long from, long until) {
-    if (until >= query.since && from <= query.until && !gaps.contains(new Gap(from, until))) {
-      gaps.add(new Gap(from, until));
+  /** The two ends are in either order, since a leader's clock may have gone back between them. */
+  private void gap(long one, long other) {
+    var gap = new Gap(Math.min(one, other), Math.max(one, other));
+    if (gap.until >= query.since && gap.from <= query.until && !gaps.contains(gap)) {
+      gaps.add(gap);
     }
   }
 }

@@ -48,6 +48,7 @@ final class AuditTrail implements AutoCloseable {
   private boolean failing;
   private @Nullable AuditFile open;
   private long openBytes;
+  private long openLatest;
   private long lastGroup;
   private long lastMillis;
 
@@ -131,7 +132,8 @@ final class AuditTrail implements AutoCloseable {
       }
       Files.createDirectories(folder);
       expire();
-      open = AuditFile.startingWith(block, folder);
+      open = AuditFile.startingWith(block, openLatest, folder);
+      openLatest = 0;
       openBytes = 0;
     }
     try (var channel = FileChannel.open(open.path(), CREATE, WRITE)) {
@@ -139,6 +141,7 @@ final class AuditTrail implements AutoCloseable {
           .write(bytes.array(), 0, bytes.writerIndex());
     }
     openBytes += block.bytes();
+    openLatest = Math.max(openLatest, block.latest());
     lastGroup = block.last();
     lastMillis = block.latest();
   }
@@ -152,8 +155,10 @@ final class AuditTrail implements AutoCloseable {
     for (int i = files.size() - 1; i >= 0 && open == null; i--) {
       AuditFile file = files.get(i);
       openBytes = 0;
+      openLatest = 0;
       try (var reader = new AuditFile.Reader(file)) {
         for (AuditBlock block = reader.next(); block != null; block = reader.next()) {
+          openLatest = Math.max(openLatest, block.latest());
           if (reader.changes(block) != null) {
             open = file;
             openBytes = reader.end();

@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each change creates a tenant, named after the time of its group. */
 class AuditTrailTest {
@@ -117,6 +119,34 @@ class AuditTrailTest {
     }
     assertThat(paged).isEqualTo(names(all(trail))).endsWith("t" + groups.timeMillis);
     assertThat(names(search(trail, "", groups.timeMillis - 2, new Place(0, 0), 10))).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600000, false", "31536000000, false", "600000, true", "31536000000, true"})
+  void aLeadersClockThatIsBehindHidesAndExpiresNothingEarlier(long behind, boolean restarts)
+      throws IOException {
+    long now = 1000 * DAY;
+    var tuning = new Tuning(Map.of("audit_bytes", 1L << 16));
+    var trail = new AuditTrail(dir, groups.history, tuning, () -> now);
+    change(now);
+    for (int i = 0; i < 300; i++) {
+      trail.files();
+      trail = restarts ? new AuditTrail(dir, groups.history, tuning, () -> now) : trail;
+      change(now - behind + i);
+    }
+    assertThat(trail.files()).hasSizeGreaterThan(2);
+    assertThat(names(search(trail, "", now - 5, new Place(0, 0), 10))).containsExactly("t" + now);
+  }
+
+  @Test
+  void aGapAcrossWhichTheClockWentBackIsListed() throws IOException {
+    AuditTrail trail = start();
+    change(30);
+    trail.sync();
+    change(20);
+    groups.history.restart(2);
+    change(10);
+    assertThat(search(trail, "", 15, new Place(0, 0), 10).gaps).containsExactly(new Gap(10, 30));
   }
 
   @Test
