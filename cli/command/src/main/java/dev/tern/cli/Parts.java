@@ -8,6 +8,7 @@ import dev.tern.node.Json;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -28,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <p>Nothing moves across a delete with cascade. Between two of those, the operations on one name
  * stay together and in order; what is written comes after what it refers to, and what ends up
- * deleted comes last.
+ * deleted comes last. Tenants that leave out {@link SharedValues} come after the others.
  */
 final class Parts {
   private static final int CHANGE_BYTES = (8 << 20) - "{\"ops\":[]}".length();
@@ -38,6 +40,11 @@ final class Parts {
 
   /** The places that no part may end at, since an operation before needs one after. */
   private final BitSet tied = new BitSet();
+
+  /** The places between operations that are best saved in one part, and those on either side. */
+  private final BitSet amid = new BitSet();
+
+  private final BitSet around = new BitSet();
 
   /** The size of the operations before each place. */
   private final long[] bytes;
@@ -96,15 +103,19 @@ final class Parts {
   int end(int from, int most) {
     int latest = soonestEnd(from);
     int betweenTenants = 0;
+    int best = 0;
     for (int to = latest;
         to <= ops.size() && to - from <= most && bytes[to] - bytes[from] <= PART_BYTES;
         to = soonestEnd(to)) {
       latest = to;
-      if (to == ops.size() || !owner(ops.get(to)).equals(owner(ops.get(to - 1)))) {
+      if (to == ops.size()
+          || around.get(to)
+          || !owner(ops.get(to)).equals(owner(ops.get(to - 1)))) {
         betweenTenants = to;
+        best = amid.get(to) ? best : to;
       }
     }
-    return betweenTenants == 0 ? latest : betweenTenants;
+    return best != 0 ? best : betweenTenants != 0 ? betweenTenants : latest;
   }
 
   private static String owner(JsonNode op) {
@@ -119,18 +130,30 @@ final class Parts {
     written.values().removeIf(some -> ResourceFinder.is("delete", some.getLast()));
     Map<ResourceName, Integer> starts = new HashMap<>();
     Set<ResourceName> seen = new HashSet<>();
-    for (ResourceName name :
+    Consumer<ResourceName> add =
+        name -> {
+          for (ResourceName next : afterItsGroups(name, written, seen)) {
+            starts.put(next, ops.size());
+            addTogether(stretch.getOrDefault(next, List.of()));
+          }
+        };
+    List<ResourceName> names =
         written.keySet().stream()
             .sorted(
                 order
                     .thenComparing(it -> leavesOut(written, it, "ip", "external_ip"))
                     .thenComparing(it -> leavesOut(written, it, "ofport")))
-            .toList()) {
-      for (ResourceName next : afterItsGroups(name, written, seen)) {
-        starts.put(next, ops.size());
-        addTogether(stretch.getOrDefault(next, List.of()));
-      }
+            .toList();
+    var shared = new SharedValues(written);
+    names.stream().filter(name -> !shared.isLeftOutBy(name.owner())).forEach(add);
+    int from = ops.size();
+    names.stream().filter(toGoAhead(written, shared)::contains).forEach(add);
+    if (ops.size() > from && fitOnePart(ops.subList(from, ops.size()))) {
+      amid.set(from + 1, ops.size());
+      around.set(from);
+      around.set(ops.size());
     }
+    names.forEach(add);
     starts.forEach(
         (name, start) ->
             groupsNamed(name, written).stream()
@@ -143,11 +166,88 @@ final class Parts {
         .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
   }
 
+  /**
+   * What goes first of the tenants that both name shared values and leave some out. That is all of
+   * them if one part holds it, since one change allocates nothing that it names. Otherwise it is
+   * what names a value, with all that this needs.
+   */
+  private static Set<ResourceName> toGoAhead(
+      Map<ResourceName, List<ObjectNode>> written, SharedValues shared) {
+    Set<String> owners =
+        written.keySet().stream()
+            .filter(shared::isNamedBy)
+            .map(ResourceName::owner)
+            .filter(shared::isLeftOutBy)
+            .collect(Collectors.toSet());
+    Set<ResourceName> whole =
+        written.keySet().stream()
+            .filter(name -> owners.contains(name.owner()))
+            .collect(Collectors.toSet());
+    if (fitOnePart(opsOn(whole, written).toList())) {
+      return whole;
+    }
+    // What is saved already may lead to any of the subnets and routers.
+    Set<ResourceName> ahead =
+        withReferents(
+            whole.stream()
+                .filter(
+                    name ->
+                        shared.isNamedBy(name)
+                            || name.kind() == Kind.SUBNET
+                            || name.kind() == Kind.ROUTER)
+                .toList(),
+            written);
+    // A port that goes ahead must not be given the address of one that does not.
+    Set<String> allocating =
+        ahead.stream()
+            .filter(
+                name ->
+                    name.kind() == Kind.PORT
+                        && written.containsKey(name)
+                        && leavesOut(written, name, "ip"))
+            .map(ResourceName::owner)
+            .collect(Collectors.toSet());
+    ahead.addAll(
+        withReferents(
+            whole.stream()
+                .filter(
+                    name ->
+                        name.kind() == Kind.PORT
+                            && allocating.contains(name.owner())
+                            && !leavesOut(written, name, "ip"))
+                .toList(),
+            written));
+    return ahead;
+  }
+
+  private static boolean fitOnePart(List<ObjectNode> ops) {
+    return ops.size() <= Limits.OPERATIONS_PER_CHANGE
+        && ops.stream().mapToLong(Parts::size).sum() <= PART_BYTES;
+  }
+
+  private static Stream<ObjectNode> opsOn(
+      Collection<ResourceName> names, Map<ResourceName, List<ObjectNode>> ops) {
+    return names.stream().flatMap(name -> ops.getOrDefault(name, List.of()).stream());
+  }
+
+  /** The names, and all that their operations refer to, directly or not. */
+  private static Set<ResourceName> withReferents(
+      Collection<ResourceName> names, Map<ResourceName, List<ObjectNode>> ops) {
+    Set<ResourceName> found = new HashSet<>(names);
+    var open = new ArrayDeque<>(found);
+    while (!open.isEmpty()) {
+      opsOn(List.of(open.pop()), ops)
+          .flatMap(Parts::referents)
+          .filter(found::add)
+          .forEach(open::add);
+    }
+    return found;
+  }
+
   /** Such a resource goes after its like, or it could be given the value that one of them names. */
   private static boolean leavesOut(
       Map<ResourceName, List<ObjectNode>> written, ResourceName name, String... fields) {
-    return written.getOrDefault(name, List.of()).stream()
-        .noneMatch(op -> Stream.of(fields).anyMatch(op::hasNonNull));
+    return !SharedValues.give(written.getOrDefault(name, List.of()), fields);
   }
 
   /**
@@ -156,13 +256,8 @@ final class Parts {
   List<ObjectNode> withWhatItNeeds(int from, int to) {
     Map<ResourceName, List<ObjectNode>> earlier =
         ops.subList(0, from).stream().collect(Collectors.groupingBy(ResourceFinder::nameOf));
-    Set<ResourceName> needed = new HashSet<>();
-    var open = new ArrayDeque<>(ops.subList(from, to));
-    while (!open.isEmpty()) {
-      referents(open.pop())
-          .filter(needed::add)
-          .forEach(name -> open.addAll(earlier.getOrDefault(name, List.of())));
-    }
+    Set<ResourceName> needed =
+        withReferents(ops.subList(from, to).stream().flatMap(Parts::referents).toList(), earlier);
     return Stream.concat(
             ops.subList(0, from).stream().filter(op -> needed.contains(ResourceFinder.nameOf(op))),
             ops.subList(from, to).stream())

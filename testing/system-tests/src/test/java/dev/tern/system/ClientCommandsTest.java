@@ -2,8 +2,6 @@ package dev.tern.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -207,7 +205,6 @@ class ClientCommandsTest {
 
   /** The first tenant is given one of 64 addresses, and the second names all but the last. */
   @Test
-  @KnownBug(value = "parts-give-away-outside-address", sometimes = true)
   void noPartIsGivenAnOutsideAddressThatALaterTenantNames() throws IOException {
     cluster
         .cli(
@@ -228,10 +225,7 @@ class ClientCommandsTest {
     cluster.cli("delete", "tenant", "early", "--cascade").ok();
     cluster.cli("delete", "tenant", "late", "--cascade").ok();
     cluster.cli("delete", "external_network", "few").ok();
-    assertThat(result.exitCode() == 0 || result.err().contains("is taken by"))
-        .as(result.err())
-        .isTrue();
-    KnownBugs.demand(result::ok);
+    result.ok();
   }
 
   /** It has too many operations for one change. Its port comes last, and group a names group z. */
