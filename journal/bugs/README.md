@@ -16,7 +16,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-change-waits-for-strangers-switch](old-change-waits-for-strangers-switch.md): A wait for an old change can hang on a dead switch that never carried its tenant
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
-- [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` can give one tenant an outside address that a later part names
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
@@ -39,6 +38,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [attach-again-cuts-switch-off](attach-again-cuts-switch-off.md): Running `tern-attach` again left a hypervisor with no listener
 - [attach-replace-leaves-bridge-unusable](attach-replace-leaves-bridge-unusable.md): `tern-attach --replace` succeeded, and the switch never got a rule
 - [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
+- [audit-hides-changes-after-clock-step](audit-hides-changes-after-clock-step.md): After the leader's clock was behind, the audit trail omitted or deleted changes whose times were right
 - [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
 - [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
@@ -66,6 +66,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [diff-refuses-large-export](diff-refuses-large-export.md): `apply --diff` refused a large export that `apply` then saved
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
+- [drained-switch-still-relays](drained-switch-still-relays.md): `tern drain` called a switch empty that still relayed for a migrated port
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot
 - [early-adopt-reports-success](early-adopt-reports-success.md): `adopt --all --wait` exited with 0, having adopted nothing
 - [early-end-of-migration-needs-no-force](early-end-of-migration-needs-no-force.md): Ending a migration too early cut off a running guest, with no `--force`
@@ -106,6 +107,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [get-all-by-label-omits-tenant](get-all-by-label-omits-tenant.md): `get all -l` left out a tenant that had the label
 - [given-up-newcomer-stops-power-on](given-up-newcomer-stops-power-on.md): A newcomer that never joined stopped the cluster at a later loss of power
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
+- [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
@@ -124,6 +126,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [large-gateway-ping-dropped-by-icmp-type](large-gateway-ping-dropped-by-icmp-type.md): A large ping to the gateway failed under a rule with an ICMP type
 - [large-packets-vanish-between-networks](large-packets-vanish-between-networks.md): Large packets vanish between a tenant's networks whose MTUs differ
 - [last-sharer-gets-nothing](last-sharer-gets-nothing.md): The only port that listed an address got none of its packets
+- [late-changes-lose-their-second-event](late-changes-lose-their-second-event.md): With many tenants held up, late changes lost their second event, or it waited for a stranger's switch
 - [late-sharer-gets-owners-packets](late-sharer-gets-owners-packets.md): A port that joined a shared address got all of the owner's packets
 - [leader-cannot-be-replaced](leader-cannot-be-replaced.md): The manual's replacement of an input controller failed if that one led
 - [level-waits-for-replacement](level-waits-for-replacement.md): After an input controller was replaced in mid-upgrade, the feature level never rose
@@ -175,6 +178,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes took over 10 s
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP
 - [pair-reads-back-unwritable](pair-reads-back-unwritable.md): An address pair read back as a value that was refused
+- [parts-give-away-outside-address](parts-give-away-outside-address.md): `apply --in-parts` gave one tenant an outside address that a later part named
 - [paused-switch-stalls-others](paused-switch-stalls-others.md): One paused switch got every other tenant refused for 7 s
 - [pipelined-change-outlives-its-key](pipelined-change-outlives-its-key.md): A change that was pipelined behind long polls was applied again after its key had expired
 - [pipelined-change-refused-when-idle](pipelined-change-refused-when-idle.md): On an idle cluster, a change that was pipelined behind a wait got 429
@@ -259,6 +263,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
+- [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): A router's `external_ip` with no `external_network` took its way out away, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed
@@ -269,6 +274,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [tenant-prune-repeat-never-installed](tenant-prune-repeat-never-installed.md): With a tenant's token, the advised repeat of `apply --prune --wait` always exited with 5
 - [tenant-request-stops-every-member](tenant-request-stops-every-member.md): One change from any tenant stopped all input controllers, and again at every restart
 - [tenants-return-to-gateway-without-uplink](tenants-return-to-gateway-without-uplink.md): Tenants were moved back to a gateway that had no uplink
+- [token-key-is-reusable](token-key-is-reusable.md): The idempotency key of a call for a token was accepted again for another request
 - [trace-fails-for-floating-ip-at-gateway](trace-fails-for-floating-ip-at-gateway.md): A trace to the tenant's own floating IP gave a 500
 - [trace-misaddresses-frames](trace-misaddresses-frames.md): `trace` said `dropped` of VRRP, and of packets along a subnet's host routes
 - [trace-says-router-address-answers](trace-says-router-address-answers.md): A trace said that a router's outside address answers pings

@@ -7,6 +7,7 @@ import dev.tern.config.Limits;
 import dev.tern.config.ResourceName;
 import dev.tern.daemon.Converters;
 import dev.tern.launcher.Cleanup;
+import dev.tern.launcher.Waiting;
 import dev.tern.model.Kind;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -141,7 +142,7 @@ final class DrainCommand implements Callable<Integer> {
       for (JsonNode answer : each.changes) {
         for (JsonNode port : answer.path("resources")) {
           table.row(
-              port.path("tenant").asString() + "/" + port.path("name").asString(),
+              fullName(port),
               each.name,
               port.path("switch").asString("-"),
               port.path("ofport").asString("-"),
@@ -200,6 +201,7 @@ final class DrainCommand implements Callable<Integer> {
               .toList();
       if (ops.isEmpty()) {
         requireNoMigration(catalog, name, ports);
+        awaitEndOfRelaying(catalog, name);
         return;
       }
       try {
@@ -224,7 +226,7 @@ final class DrainCommand implements Callable<Integer> {
     List<String> migrating =
         Stream.concat(ports.stream(), catalog.portsMigratingTo(name).stream())
             .filter(port -> !change.force && port.has("migrating_to"))
-            .map(port -> port.path("tenant").asString() + "/" + port.path("name").asString())
+            .map(DrainCommand::fullName)
             .distinct()
             .toList();
     if (!migrating.isEmpty()) {
@@ -234,6 +236,27 @@ final class DrainCommand implements Callable<Integer> {
               + String.join(" ", migrating)
               + "; let that end, or add --force");
     }
+  }
+
+  /** Until then guests may need the switch, and it cannot be deleted. */
+  private void awaitEndOfRelaying(ResourceFinder catalog, String name) {
+    if (change.dryRun
+        || Waiting.until(change.timeout, () -> catalog.portsRelayedBy(name).isEmpty())) {
+      return;
+    }
+    List<String> relayed =
+        catalog.portsRelayedBy(name).stream().map(DrainCommand::fullName).toList();
+    if (!relayed.isEmpty()) {
+      throw new IllegalStateException(
+          name
+              + " still passes on packets for ports that have migrated: "
+              + String.join(" ", relayed)
+              + "; that ends once the switches that 'tern status' lists have caught up");
+    }
+  }
+
+  private static String fullName(JsonNode port) {
+    return port.path("tenant").asString() + "/" + port.path("name").asString();
   }
 
   /** The revision keeps this from undoing a migration that someone else made meanwhile. */

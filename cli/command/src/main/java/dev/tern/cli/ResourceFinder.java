@@ -128,10 +128,19 @@ record ResourceFinder(TernClient client, String filter) {
         .toList();
   }
 
-  /** Nothing if the release is older, and cannot tell. */
   List<JsonNode> portsMigratingTo(String switchName) {
+    return portsNaming("migrating_to", switchName);
+  }
+
+  /** Those that have left the switch, and whose packets it still passes on. */
+  List<JsonNode> portsRelayedBy(String switchName) {
+    return portsNaming("migrated_from", switchName);
+  }
+
+  /** Nothing if the release is older, and cannot tell. */
+  private List<JsonNode> portsNaming(String field, String switchName) {
     try {
-      return where("migrating_to", switchName).listEverywhere(Kind.PORT).orElse(List.of());
+      return where(field, switchName).listEverywhere(Kind.PORT).orElse(List.of());
     } catch (RefusedException refused) {
       if (refused.status() == 400) {
         return List.of();

@@ -86,6 +86,22 @@ class ProceduresTest {
   }
 
   @Test
+  void aSwitchIsDrainedOnlyOnceItRelaysForNoPort() throws IOException {
+    String gone = "{'items': [{'tenant': 't', 'name': 'gone', 'migrated_from': 'hv-0'}]}";
+    UnaryOperator<String> stuck = path -> path.contains("migrated_from=hv-0") ? gone : "{}";
+    assertThat(run(stuck, "drain", "hv-0", "--to=hv-1", "--timeout=200ms"))
+        .isEqualTo(ExitCode.FAILED);
+    assertThat(err.toString()).contains("t/gone");
+    assertThat(out.toString()).doesNotContain("no ports");
+
+    var left = new AtomicInteger(3);
+    UnaryOperator<String> ending =
+        path -> path.contains("migrated_from=hv-0") && left.decrementAndGet() > 0 ? gone : "{}";
+    assertThat(run(ending, "drain", "hv-0", "--to=hv-1")).isZero();
+    assertThat(left).hasValue(0);
+  }
+
+  @Test
   void everythingWithALabelIncludesATenantThatHasIt() throws IOException {
     UnaryOperator<String> reads =
         path ->

@@ -23,9 +23,10 @@ record ListFilter(
     @Nullable Integer ip,
     @Nullable Long mac,
     @Nullable String ifaceId,
-    @Nullable String migratingTo) {
+    @Nullable String migratingTo,
+    @Nullable String migratedFrom) {
   private static final List<String> FOR_PORTS =
-      List.of("label", "subnet", "ip", "mac", "iface_id", "migrating_to");
+      List.of("label", "subnet", "ip", "mac", "iface_id", "migrating_to", "migrated_from");
 
   static List<String> parameters(Kind kind) {
     return kind == Kind.PORT ? FOR_PORTS : FOR_PORTS.subList(0, 1);
@@ -38,7 +39,7 @@ record ListFilter(
         throw Call.invalid(name, "kind=port with it", kind.toString());
       }
     }
-    for (String name : List.of("iface_id", "migrating_to")) {
+    for (String name : List.of("iface_id", "migrating_to", "migrated_from")) {
       if (query.containsKey(name) && !call.access().isOperator()) {
         throw new Refusal(Problem.Code.FORBIDDEN, "only operators see a port's " + name);
       }
@@ -52,7 +53,8 @@ record ListFilter(
         given(call, "ip", Literals::ip),
         given(call, "mac", Literals::mac),
         given(call, "iface_id", Function.identity()),
-        given(call, "migrating_to", Literals::name));
+        given(call, "migrating_to", Literals::name),
+        given(call, "migrated_from", Literals::name));
   }
 
   private static <T> @Nullable T given(Call call, String name, Function<String, T> parse) {
@@ -78,6 +80,9 @@ record ListFilter(
         && (migratingTo == null
             || (port.migratingTo() != null
                 && migratingTo.equals(catalog.name(Kind.SWITCH, port.migratingTo().switchKey()))))
+        && (migratedFrom == null
+            || port.sources().stream()
+                .anyMatch(at -> migratedFrom.equals(catalog.name(Kind.SWITCH, at.switchKey()))))
         && (subnet == null || subnet.equals(catalog.get(Kind.SUBNET, port.subnet()).name()));
   }
 }

@@ -170,6 +170,35 @@ class TrueAnswersTest {
     JsonNode items = api.get("/v1/resources?kind=port&migrating_to=hv-1").ok().get("items");
     assertThat(strings(items, "/name")).containsExactly("goes");
     api.as(api.issueToken("moving")).get("/v1/tenants/moving/ports?migrating_to=hv-1").expect(403);
+
+    api.send("PATCH", "/v1/tenants/moving/ports/goes", "{'switch': 'hv-1'}").ok();
+    String left = "/v1/resources?kind=port&migrated_from=";
+    assertThat(strings(api.get(left + "hv-0").ok().get("items"), "/name")).containsExactly("goes");
+    assertThat(api.get(left + "hv-1").ok().get("items")).isEmpty();
+    api.as(api.issueToken("moving")).get("/v1/tenants/moving/ports?migrated_from=hv-0").expect(403);
+  }
+
+  @Test
+  void anOutsideAddressWithNoNetworkIsRefusedTheFirstTimeToo() {
+    api.addTenant("stray");
+    api.change("", put("external_network", "x", "'cidr': '203.0.113.0/24', 'switches': ['hv-0']"))
+        .ok();
+    String path = "/v1/tenants/stray/routers/r";
+    api.send("PUT", path, "{'external_network': 'x', 'external_ip': '203.0.113.7'}").ok();
+    for (String method : List.of("PUT", "PATCH")) {
+      String body = "{'external_network': null, 'external_ip': '203.0.113.7'}";
+      assertThat(api.send(method, path, body).expect(400).get("field").asString())
+          .isEqualTo("external_ip");
+      api.send(method, path + "?dry_run=true", body).expect(400);
+    }
+    api.send("PUT", path, "{'external_ip': '203.0.113.7'}").expect(400);
+    api.send("PATCH", path, "{'external_ip': '203.0.113.8'}").ok();
+    String named = put("router", "stray/r", "'external_ip': '203.0.113.9'");
+    api.change("", named, put("router", "stray/r", "'external_network': 'x'")).ok();
+    assertThat(api.get(path).ok().get("external_ip").asString()).isEqualTo("203.0.113.9");
+    for (int i = 0; i < 2; i++) {
+      assertThat(api.send("PUT", path, "{}").ok().at("/resources/0").has("external_ip")).isFalse();
+    }
   }
 
   @Test
