@@ -61,7 +61,7 @@ final class Membership {
   private final Consumer<String> handOver;
   private final Moves moves = new Moves();
   private final Map<String, Long> heardNanos = new HashMap<>();
-  private @Nullable Change underWay;
+  private boolean changing;
   private long nextHandOverNanos;
   private int handOvers;
   private int reliefs;
@@ -94,13 +94,13 @@ final class Membership {
   }
 
   void change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
-    if (underWay != null) {
+    if (changing) {
       done.completeExceptionally(
           new RejectedException(Kind.UNAVAILABLE, "another change of members is under way"));
       return;
     }
-    underWay = new Change(wanted, beforeEachStep, done);
-    underWay.ask();
+    changing = true;
+    new Change(wanted, beforeEachStep, done).ask();
   }
 
   /** Takes the voters as this member's log has them. */
@@ -111,9 +111,6 @@ final class Membership {
         .map(PeerLink::name)
         .filter(this::running)
         .forEach(name -> heardNanos.put(name, loop.nanoTime()));
-    if (underWay != null) {
-      underWay.tick();
-    }
     if (newcomers.awaitedInThisTerm()
         && stepsUnderWay == 0
         && loop.nanoTime() - lastStepNanos > GIVEN_UP_NANOS
@@ -150,9 +147,6 @@ final class Membership {
     private int asked;
     private int objections;
 
-    /** Whose answer is awaited. */
-    private @Nullable String awaited;
-
     Change(Set<String> wanted, Runnable beforeEachStep, CompletableFuture<Void> done) {
       this.beforeEachStep = beforeEachStep;
       this.done = done;
@@ -175,17 +169,15 @@ final class Membership {
         }
         beforeEachStep.run();
       } catch (RuntimeException e) {
-        underWay = null;
+        changing = false;
         done.completeExceptionally(e);
         return;
       }
+      Closure next = status -> loop.execute(() -> answered(status));
       Leader current = leader.get();
       // A member that was just removed follows no one, and asks the others in turn.
       String guess = request.getNewPeers(asked++ % request.getNewPeersCount());
-      int turn = asked;
-      Closure next = status -> loop.execute(() -> answered(turn, status));
       PeerLink link = peers.link(current == null ? guess : current.name());
-      awaited = link == null ? self : link.name();
       if (link == null) {
         step(request, next);
       } else {
@@ -193,23 +185,10 @@ final class Membership {
       }
     }
 
-    /** The link to a member that hangs stays open, so only its silence tells. */
-    void tick() {
-      Leader current = leader.get();
-      if (awaited != null
-          && !running(awaited)
-          && (current == null || !current.name().equals(awaited))) {
-        answered(asked, statusOf(null));
-      }
-    }
-
-    private void answered(int turn, Status status) {
-      if (turn != asked || awaited == null) {
-        return;
-      }
-      awaited = null;
+    private void answered(Status status) {
       boolean restarting = !heardNanos.keySet().stream().allMatch(Membership.this::running);
-      objections = status.getRaftError() == RaftError.EINVAL && !restarting ? objections + 1 : 0;
+      objections =
+          status.getRaftError() == RaftError.EINVAL ? objections + (restarting ? 0 : 1) : 0;
       if (!status.isOk()
           && status.getRaftError() != RaftError.ESTALE
           && objections < MOST_OBJECTIONS
@@ -217,7 +196,7 @@ final class Membership {
         loop.schedule(RETRY_NANOS, this::ask);
         return;
       }
-      underWay = null;
+      changing = false;
       if (status.isOk()) {
         done.complete(null);
       } else {
