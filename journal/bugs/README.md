@@ -40,6 +40,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [audit-gap-hides-missing-changes](audit-gap-hides-missing-changes.md): The audit trail lacked changes outside the gaps that it listed
 - [audit-hides-changes-after-clock-step](audit-hides-changes-after-clock-step.md): After the leader's clock was behind, the audit trail omitted or deleted changes whose times were right
 - [audit-omits-tokens](audit-omits-tokens.md): The audit trail did not tell who issued a token, so one operator could act under another's name
+- [backup-carries-adoption](backup-carries-adoption.md): A restored cluster took switches over with no `tern adopt`
 - [backup-ends-every-input-controller](backup-ends-every-input-controller.md): One backup ran all three input controllers out of memory
 - [bulk-lane-outruns-admission](bulk-lane-outruns-admission.md): One tenant's large parts made another's changes take 13 s, with no 429
 - [busy-takeover-darkens-guests](busy-takeover-darkens-guests.md): Guests lost packets for a moment when a busy switch was taken over from 0.3.0
@@ -187,6 +188,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
+- [rebooted-member-hides-doubt](rebooted-member-hides-doubt.md): A rebooted member said that it was catching up, while the log was in doubt
 - [rebooted-old-machine-ousts-replacement](rebooted-old-machine-ousts-replacement.md): A replaced machine that booted again stopped a cluster that had a majority
 - [recovered-cluster-is-stopped-again](recovered-cluster-is-stopped-again.md): After `trust-disk`, the same lost group stopped the cluster again
 - [recovery-below-level-4-repeats-numbers](recovery-below-level-4-repeats-numbers.md): A recovery below feature level 4 gave out the lost numbers again

@@ -138,6 +138,26 @@ final class OpenGroup implements Transaction.Effects {
     if (fresh) {
       distrustNumbers();
     }
+    if (fresh && level >= FeatureLevel.MENDED) {
+      endAdoptions();
+    }
+  }
+
+  /** Since the backup, the cluster that was adopted from may have had the switches again. */
+  private void endAdoptions() {
+    for (Resource resource : state.store.after(Resource.SYSTEM_TENANT, Kind.SWITCH, "").toList()) {
+      if (resource instanceof Switch old && old.adoptFrom() != 0) {
+        state.store.remove(old);
+        state.store.add(old.unadopted());
+        effect.saved(old.unadopted(), null, false);
+        keep();
+      }
+    }
+    for (Switch old : state.tombstones.unsettled().filter(node -> node.adoptFrom() != 0).toList()) {
+      state.tombstones.add(old.unadopted(), state.position.group() + 1);
+      effect.saved(old.unadopted(), null, false);
+      keep();
+    }
   }
 
   /** Since the backup, another tenant's machine may have been plugged in at a port's number. */

@@ -69,6 +69,17 @@ class DeletedSwitchesTest {
   }
 
   @Test
+  void noAdoptionOutlastsARestore() {
+    driver.accept("put port acme/vm {subnet: 'web', switch: 'hv-2'}", "delete switch hv-1");
+    driver.accept(ADOPT, ADOPT.replace("hv-1", "hv-2"));
+    driver.machine.found(2);
+    driver.reload();
+    assertThat(tombstones()).extracting(Switch::adoptFrom).containsExactly(0L);
+    assertThat(((Switch) driver.saved("switch hv-2")).adoptFrom()).isZero();
+    assertThat(driver.refuse("delete switch hv-2")).startsWith("409");
+  }
+
+  @Test
   void oneThatWasEmptiedDoesNotComeBackWithARestore() {
     driver.accept("delete switch hv-1");
     driver.settle();

@@ -101,10 +101,10 @@ final class Doorkeeper implements Gate.Effects, Lives.Effects {
       return "another process has been started as %s since this one; stop this one, or stop the other and restart this one"
           .formatted(self);
     }
-    String waitingFor = gate.waitingFor();
-    return waitingFor == null && doubted()
+    // A member that is catching up takes no entry of a log that is in doubt.
+    return gate.mayFollow() && doubted()
         ? "the log has lost saved changes: %s; see trust-disk".formatted(peers.doubt().evidence())
-        : waitingFor;
+        : gate.waitingFor();
   }
 
   /** Where old copies of all disks would have passed the gate, one witness is enough. */

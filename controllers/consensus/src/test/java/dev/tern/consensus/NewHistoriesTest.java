@@ -55,8 +55,9 @@ class NewHistoriesTest {
     assertThat(members.read("a")).containsExactly("before", BREAK, "after");
   }
 
-  @Test
-  void aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogInDoubtDoesNotReplaceTheOneThatHasTheLostChanges(boolean rebooted) throws IOException {
     members = new Members(root, Map.of(), "a", "b", "c").found();
     members.save("a", "before");
     members.read("b");
@@ -81,6 +82,9 @@ class NewHistoriesTest {
     members.read("b");
     members.log("b").doubt(0, "a switch knows more", true);
     members.awaitWaiting("c", "a switch knows more");
+    if (rebooted) {
+      members.loseNote("a");
+    }
     members.start("a");
     members.awaitWaiting("a", "a switch knows more");
     Pause.sleep(Duration.ofSeconds(1));

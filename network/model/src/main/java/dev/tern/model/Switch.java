@@ -47,6 +47,11 @@ public record Switch(
         key, name, deletedAt, address, datapathId, tunnelIp, createdGroup, adoptFrom, true, ovsdb);
   }
 
+  public Switch unadopted() {
+    return new Switch(
+        key, name, revision, address, datapathId, tunnelIp, createdGroup, 0, deleted, ovsdb);
+  }
+
   private Switch withOvsdb(SwitchAddress listener) {
     return new Switch(
         key,
