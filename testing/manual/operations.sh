@@ -20,6 +20,18 @@ attach() {
   as_operator switches tunnel_ip 1 "$edits"
 }
 
+attach_as_first() { pages=first PATH=$WORK/first/bin:$PATH attach "$1"; }
+
+# Chassis controllers of 0.3.0 need that release's guard and database listener.
+attach_now() {
+  if [[ ${older_tier:-} && ! -e first/bin/tern-agent ]]; then
+    attach_as_first "$1"
+    upgrade_agent "$1"
+  else
+    attach "$1"
+  fi
+}
+
 deploy() {
   local kills='' n
   as_operator operations 'tern init' 1 's#^tern#first/bin/tern#'
@@ -31,7 +43,7 @@ deploy() {
   for n in 1 2 3; do on ctl$n "$(block operations TERN_FOUND $n '/^rm/!d')"; done
   tern switches --count 4 --host 192.0.2.100 --plaintext --register >logs/switches.log 2>&1 &
   within tern get switch hv-3
-  pages=first PATH=$WORK/first/bin:$PATH attach 17
+  attach_as_first 17
   quietly tern apply -f first/examples/three-tier.yaml
   [[ $installed != "$archive" ]] || as_operator operations 'token issue'
   works deploy
@@ -81,7 +93,7 @@ resize() {
   works resize
 }
 
-upgrade_agent() { quietly on hv17 "mkdir -p new && tar -xzf $archive -C new --strip-components=1 && new/bin/tern-attach --name hv-17"; }
+upgrade_agent() { quietly on "hv${1:-17}" "mkdir -p new && tar -xzf $archive -C new --strip-components=1 && new/bin/tern-attach --name hv-${1:-17}"; }
 unpack_beside() { on "$1" "[ -d /opt/tern-NEW ] || { $(block operations tern-NEW 1 "s#tern-NEW-linux[^ ]*#$archive#; $(caches); 4,\$d"); }"; }
 upgrade_input() {
   unpack_beside "$(host "$1")"
@@ -99,7 +111,7 @@ begin_upgrade() {
   on ctl1 'echo TERN_HOME=/opt/tern >>/etc/tern/input-0.env; systemctl restart tern-input@input-0'
   works 'going back'
   upgrade_input input-0
-  installed=$archive
+  installed=$archive older_tier=yes
 }
 
 upgrade() {
@@ -109,7 +121,7 @@ upgrade() {
   for each in $(hosts); do unpack_beside "$each"; done
   resize
   upgrade_agent
-  installed=$archive
+  installed=$archive older_tier=''
   within says "$(nodes .inputs | head -1)" "\"feature_level\":$(sed -nE 's/.*, to ([0-9]+) now\..*/\1/p' release/docs/operations.md)"
   as_operator operations 'token issue'
   works upgrade

@@ -37,7 +37,7 @@ grow() {
   works 'grow to five'
 }
 
-# Two processes under one name.
+# Two processes under one name. The second is kept, or with an argument the first.
 twin() {
   local name old_host old_address
   name=$(input_at 3) old_host=$(host "$name") old_address=$(address "$name")
@@ -52,10 +52,19 @@ twin() {
   on "$old_host" "systemctl thaw tern-input@$name"
   after_mishap
   within bash -c "curl -sm 2 --cacert prod/tls/ca.pem https://$old_address/status | grep 'another process'"
-  on "$old_host" "systemctl disable --now tern-input@$name"
+  if [[ ${1:-} ]]; then
+    units disable "$name"
+    edit prod/deployment.json ".inputs[2].host = \"$old_host\""
+    operator 'tern certs --cluster prod/deployment.json'
+    tell_clients
+    units restart "$name"
+  else
+    on "$old_host" "systemctl disable --now tern-input@$name"
+  fi
   copy_cluster_file
-  works 'a second process'
+  works "a second process, and the ${1:-second} is kept"
 }
+twin_keep_first() { twin first; }
 
 issue_token() { token=$(tern token issue --operator "before-$((++changes))" -o json | jq -er .token); }
 tokens_are_revoked() {
@@ -103,24 +112,78 @@ lose_disks() {
   new_history 'most disks are lost'
 }
 
-# The log has gone back, and the operator gives the changes up.
-go_back() {
+# Takes the input controllers whose disks and notes are copied.
+copy_disks() {
   local each
-  issue_token
-  touch excused-loss excused-delay
+  touch excused-delay
   all_units freeze .inputs
-  for each in $(nodes .inputs); do in_data "$each" 'rm -rf copy; cp -a NAME copy'; done
+  for each in "$@"; do in_data "$each" 'rm -rf copy notes; cp -a NAME copy; cp -a /dev/shm notes'; done
   all_units thaw .inputs
   sleep 5
   works 'copy the disks'
   touch excused-delay
-  for each in $(nodes .inputs); do power_off "$each"; done
-  for each in $(nodes .inputs); do in_data "$each" 'rm -r NAME; mv copy NAME'; done
+}
+
+# Takes the input controllers that start from their copies.
+start_from_copies() {
+  local each
+  for each in "$@"; do in_data "$each" 'rm -rf newer; mv NAME newer; mv copy NAME'; done
+  units start "$@"
+  for each in "$@"; do within says "$each" 'has lost saved changes'; done
+}
+
+# The log has gone back, and the operator gives the changes up.
+go_back() {
+  local inputs && mapfile -t inputs < <(nodes .inputs)
+  issue_token
+  touch excused-loss
+  copy_disks "${inputs[@]}"
+  power_off "${inputs[@]}"
   rm excused-loss
-  all_units start .inputs
-  for each in $(nodes .inputs); do within says "$each" 'has lost saved changes'; done
+  start_from_copies "${inputs[@]}"
   trust_disk "$(input_at 2)"
   new_history 'the log has gone back'
+}
+
+# The log has gone back, and the operator still has the newer disks.
+put_back() {
+  local each inputs && mapfile -t inputs < <(nodes .inputs)
+  copy_disks "${inputs[@]}"
+  power_off "${inputs[@]}"
+  touch excused-loss
+  start_from_copies "${inputs[@]}"
+  power_off "${inputs[@]}"
+  rm excused-loss
+  for each in "${inputs[@]}"; do in_data "$each" 'rm -r NAME; mv newer NAME'; done
+  all_units start .inputs
+  mishap
+  after_mishap
+  within healthy_or_doubted
+  ! doubted >/dev/null || trust_disk "$(input_at 2)"
+  works 'the newer disks are back'
+}
+doubted() { says "$(input_at 2)" 'has lost saved changes'; }
+healthy_or_doubted() { doubted || { sleep 3 && healthy; }; }
+
+# Machines were rolled back with their memory, and the member that was down has the changes.
+go_on_from_absent() {
+  local each others && mapfile -t others < <(nodes '.inputs[1:]')
+  issue_token
+  copy_disks "${others[@]}"
+  touch excused-loss
+  sleep 1
+  power_off "${others[@]}" "$(input_at 1)"
+  for each in "${others[@]}"; do in_data "$each" 'cp -a notes/. /dev/shm'; done
+  start_from_copies "${others[@]}"
+  units start "$(input_at 1)"
+  within says "$(input_at 1)" 'has lost saved changes'
+  for each in $(nodes .inputs); do power_off "$each"; done
+  rm excused-loss
+  for each in "${others[@]}"; do in_data "$each" 'rm -r NAME'; done
+  all_units start .inputs
+  mishap
+  after_mishap
+  new_history 'the absent member had the changes'
 }
 
 # Steps 1 to 5. Takes a command that names other machines.

@@ -63,8 +63,18 @@ make_leader() {
   for other in "${others[@]}"; do units start "$other" && within ready "$other"; done
   echo "$(leader) leads"
 }
+# The alert for a missing layer goes by the least that any input controller counts.
+served() {
+  local layer node counts
+  for layer in logical chassis; do
+    counts=$(for node in $(nodes .inputs); do ask "$node" metrics | grep "^tern_input_unserved_${layer}_shards" || true; done)
+    echo "$counts"
+    [[ -z $counts ]] || grep -q ' 0.0$' <<<"$counts" || return
+  done
+}
 works() {
   within healthy
+  within served
   rm -f excused-delay
   changes=$((changes + 1))
   quietly tern apply --wait -f - <<<"{kind: port, tenant: shop, name: p$changes, subnet: web, switch: hv-17}"
