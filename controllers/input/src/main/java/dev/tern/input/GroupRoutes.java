@@ -32,12 +32,10 @@ record GroupRoutes(
         .thenComposeAsync(
             _ -> {
               List<SavedChange> changes = find(group).changes();
-              return waits
-                  .until(
-                      Reach.union(group, changes.stream().map(SavedChange::reach).toList()),
-                      deadline,
-                      call.request().over()::isDone,
-                      workers.bulk())
+              Reach reach = Reach.union(group, changes.stream().map(SavedChange::reach).toList());
+              return (call.waitsForInstall()
+                      ? waits.until(call, reach, deadline, workers.bulk(), () -> unheard(group))
+                      : waits.until(reach, deadline, call.request().over()::isDone, workers.bulk()))
                   .thenApplyAsync(
                       standing ->
                           Responses.object(
@@ -48,6 +46,11 @@ record GroupRoutes(
                       workers.bulk());
             },
             workers.bulk());
+  }
+
+  private static ApiException unheard(long group) {
+    return new ApiException(
+        503, "group " + group + " is saved, but " + InstallWaits.UNHEARD + "; try another");
   }
 
   private Entry find(long group) {

@@ -150,19 +150,21 @@ public final class InputController implements AutoCloseable {
               System::nanoTime,
               log::doubt));
       var settler = new Settler(installs, configuration);
-      var waits = new InstallWaits(installs, configuration);
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
       Supplier<List<Member>> inputs = () -> knownInputs(cluster, log.voters());
-      var unheard =
-          new UnheardSwitches(
-              configuration,
+      var others =
+          new OtherMembers(
               () ->
                   inputs.get().stream()
                       .filter(peer -> !peer.name().equals(name))
                       .map(probes::ask)
                       .toList());
+      var unheard = new UnheardSwitches(configuration, others);
+      var standstills = new Standstills(System.nanoTime());
+      var lapses = new Lapses(standstills, others, System.nanoTime());
+      var waits = new InstallWaits(installs, configuration, lapses);
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
       var rollout =
           new LevelRollout(
@@ -182,11 +184,12 @@ public final class InputController implements AutoCloseable {
               unheard::hearsAll,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
-      var standstills = new Standstills(System.nanoTime());
       loop.execute(
           () -> {
             monitor.start(loop, installs, workers.housekeeping());
             loop.every(Deadlines.TICK, () -> standstills.tick(System.nanoTime()));
+            loop.every(Deadlines.TICK, () -> lapses.tick(System.nanoTime(), log.ready()));
+            loop.every(Lapses.PERIOD_NANOS, () -> lapses.review(monitor.own().deaf()));
             loop.every(
                 TimeUnit.MILLISECONDS.toNanos(250),
                 () -> {

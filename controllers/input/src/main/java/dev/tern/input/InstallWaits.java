@@ -18,14 +18,22 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Waits for changes to be installed, and names the switches that hold them up. */
-record InstallWaits(Installs installs, Configuration configuration) {
+record InstallWaits(Installs installs, Configuration configuration, Lapses lapses) {
+  static final String UNHEARD =
+      "this input controller has been out of touch, and cannot tell whether it is installed";
+
+  /** How long the reports may take to arrive, once this controller is back in touch. */
+  private static final long HEARING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /**
    * How a change stands.
    *
@@ -73,18 +81,59 @@ record InstallWaits(Installs installs, Configuration configuration) {
    */
   CompletableFuture<Standing> until(
       Reach reach, long deadline, BooleanSupplier left, Executor worker) {
+    return await(reach, deadline, left).thenCompose(held -> named(reach, held, worker));
+  }
+
+  /**
+   * The same for a client's wait. If this controller was {@linkplain Lapses out of touch} during
+   * it, what it has not heard may have been confirmed long ago. So it first listens for a moment.
+   *
+   * @param unheard what to fail with if it still cannot tell, or null to answer by what it knows
+   */
+  CompletableFuture<Standing> until(
+      Call call, Reach reach, long deadline, Executor worker, @Nullable Supplier<ApiException> unheard) {
+    BooleanSupplier left = call.request().over()::isDone;
+    return await(reach, deadline, left)
+        .thenCompose(
+            held -> {
+              long lapsed = lapses.lastNanos(System.nanoTime());
+              if (held.installed() || lapsed - call.request().arrivedNanos() < 0) {
+                return named(reach, held, worker);
+              }
+              return await(reach, lapsed + HEARING_NANOS, left)
+                  .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
+            });
+  }
+
+  private CompletableFuture<Standing> namedIfKnown(
+      Reach reach, Pending held, Executor worker, @Nullable Supplier<ApiException> unheard) {
+    var knowsAll = new CompletableFuture<Boolean>();
+    installs.knowsAll(knowsAll::complete);
+    return named(reach, held, worker)
+        .thenCombine(
+            knowsAll,
+            (standing, hears) -> {
+              if (unheard == null || standing.installed || (hears && held.undecided().isEmpty())) {
+                return standing;
+              }
+              throw unheard.get();
+            });
+  }
+
+  private CompletableFuture<Pending> await(Reach reach, long deadline, BooleanSupplier left) {
     var pending = new CompletableFuture<Pending>();
     installs.await(
         reach.awaited(), Math.max(0, deadline - System.nanoTime()), left, pending::complete);
-    return pending.thenCompose(
-        held ->
-            held.installed()
-                ? completedFuture(Standing.INSTALLED)
-                : completedFuture(held)
-                    .thenComposeAsync(_ -> standing(reach, held, worker), worker));
+    return pending;
   }
 
-  /** The same, and the tenants' switches must be known to hold their rules just now. */
+  private CompletableFuture<Standing> named(Reach reach, Pending held, Executor worker) {
+    return held.installed()
+        ? completedFuture(Standing.INSTALLED)
+        : completedFuture(held).thenComposeAsync(_ -> standing(reach, held, worker), worker);
+  }
+
+  /** Waits until the deadline, and the tenants' switches must be known to hold their rules just now. */
   CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
     return until(reach, deadline, () -> false, worker)
         .thenCompose(

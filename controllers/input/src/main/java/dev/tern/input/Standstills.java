@@ -17,8 +17,13 @@ final class Standstills {
 
   /** Call every {@link Deadlines#TICK}, on one thread. */
   void tick(long nowNanos) {
-    wokeNanos = overdue(nowNanos) ? nowNanos : wokeNanos;
+    wokeNanos = lastNanos(nowNanos);
     tickedNanos = nowNanos;
+  }
+
+  /** The last moment at which it stood still. For any thread. */
+  long lastNanos(long nowNanos) {
+    return overdue(nowNanos) ? nowNanos : wokeNanos;
   }
 
   private boolean overdue(long nowNanos) {

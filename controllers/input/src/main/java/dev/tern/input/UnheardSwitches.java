@@ -23,7 +23,7 @@ final class UnheardSwitches {
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Configuration configuration;
-  private final Supplier<List<CompletableFuture<Optional<JsonNode>>>> askPeers;
+  private final OtherMembers others;
   private final AtomicBoolean reviewing = new AtomicBoolean();
 
   /** What this member hears, or null if it or another hears of every port that is up. */
@@ -32,13 +32,9 @@ final class UnheardSwitches {
   private volatile boolean any;
   private volatile boolean hearsAll;
 
-  /**
-   * @param askPeers asks each of the other members for its {@link Monitor.Own}
-   */
-  UnheardSwitches(
-      Configuration configuration, Supplier<List<CompletableFuture<Optional<JsonNode>>>> askPeers) {
+  UnheardSwitches(Configuration configuration, OtherMembers others) {
     this.configuration = configuration;
-    this.askPeers = askPeers;
+    this.others = others;
   }
 
   boolean includes(int switchKey) {
@@ -75,31 +71,11 @@ final class UnheardSwitches {
     boolean lacksSome =
         !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);
     hearsAll = ready && !lacksSome;
-    return (hearsAll ? completedFuture(true) : aPeerHearsAll())
+    return (hearsAll ? completedFuture(true) : others.anyReady(own -> own.path("hears_ports").asBoolean(false)))
         .thenAccept(
             kept -> {
               partial = kept ? null : heard;
               any = !kept && lacksSome;
             });
-  }
-
-  /** The first yes decides, so a dead member delays nothing. */
-  private CompletableFuture<Boolean> aPeerHearsAll() {
-    var yes = new CompletableFuture<Boolean>();
-    CompletableFuture<?>[] answers =
-        askPeers.get().stream()
-            .map(
-                asked ->
-                    asked.thenAccept(
-                        own ->
-                            own.filter(UnheardSwitches::hearsAll)
-                                .ifPresent(_ -> yes.complete(true))))
-            .toArray(CompletableFuture[]::new);
-    var _ = CompletableFuture.allOf(answers).whenComplete((_, _) -> yes.complete(false));
-    return yes;
-  }
-
-  private static boolean hearsAll(JsonNode own) {
-    return own.path("ready").asBoolean(false) && own.path("hears_ports").asBoolean(false);
   }
 }

@@ -36,7 +36,7 @@ public record InstallStatus(
 
   /** Whether that holds of every switch. */
   public boolean knowsAll() {
-    return covered.stream().anyMatch(shards -> shards.indexes().cardinality() == shards.count());
+    return covered.stream().anyMatch(Shards::isAll);
   }
 
   /**

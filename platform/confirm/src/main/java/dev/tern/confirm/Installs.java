@@ -280,6 +280,11 @@ public final class Installs {
     loop.execute(() -> answer.accept(installedOnLive, tiers.reporters()));
   }
 
+  /** The same for {@link InstallStatus#knowsAll}. */
+  public void knowsAll(Consumer<Boolean> answer) {
+    loop.execute(() -> answer.accept(tiers.covered().stream().anyMatch(Shards::isAll)));
+  }
+
   public void status(Consumer<InstallStatus> answer) {
     loop.execute(
         () -> {

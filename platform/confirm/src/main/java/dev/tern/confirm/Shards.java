@@ -11,6 +11,10 @@ public record Shards(int count, BitSet indexes) {
     return indexes.get(Shard.of(switchKey, count));
   }
 
+  public boolean isAll() {
+    return indexes.cardinality() == count;
+  }
+
   public boolean isEmpty() {
     return indexes.isEmpty();
   }

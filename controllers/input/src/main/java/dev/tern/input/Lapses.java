@@ -1,0 +1,53 @@
+package dev.tern.input;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Notices when this controller is out of touch: it stands still, has no majority, is catching up,
+ * or is deaf to chassis controllers that another member hears. The switches may then have confirmed
+ * much that it does not know of.
+ */
+final class Lapses {
+  /** How often {@link #review} is to be called. */
+  static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** When a shard fails, the other members take up to two reviews to say that they are deaf too. */
+  private static final int DEAF_REVIEWS = 3;
+
+  private final Standstills standstills;
+  private final OtherMembers others;
+  private int deafReviews;
+  private volatile boolean deafAlone;
+  private volatile long outNanos;
+
+  Lapses(Standstills standstills, OtherMembers others, long nowNanos) {
+    this.standstills = standstills;
+    this.others = others;
+    outNanos = nowNanos;
+  }
+
+  /** Call every {@link Deadlines#TICK}, on one thread. */
+  void tick(long nowNanos, boolean ready) {
+    outNanos = ready && !deafAlone ? outNanos : nowNanos;
+  }
+
+  /** Call on the same thread. */
+  void review(boolean deaf) {
+    deafReviews = deaf ? Math.min(deafReviews + 1, DEAF_REVIEWS) : 0;
+    if (deafReviews < DEAF_REVIEWS) {
+      deafAlone = false;
+    } else {
+      var _ =
+          others
+              .anyReady(own -> !own.path("deaf").asBoolean(true))
+              .thenAccept(hears -> deafAlone = hears);
+    }
+  }
+
+  /** The last moment at which it was out of touch. For any thread. */
+  long lastNanos(long nowNanos) {
+    long stood = standstills.lastNanos(nowNanos);
+    long out = outNanos;
+    return stood - out > 0 ? stood : out;
+  }
+}
