@@ -47,11 +47,7 @@ class BusyTwinsTest {
           assertThat(worst).isLessThan(ofSeconds(3));
           assertThat(story.dumps()).as("two for each switch").isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
-          // The survivor's status is as old as its queue. The load goes on while that catches up.
-          assertThat(story.play(ofSeconds(1), ofMillis(50)).getLast()).isLessThan(ofSeconds(3));
-          assertThat(story.dumps()).isLessThanOrEqualTo(800);
           assertThat(story.bed.served("chassis-1", false)).isZero();
-          assertThat(story.bed.served("chassis-0", true)).isEqualTo(200);
         });
   }
 

@@ -3,6 +3,7 @@ package dev.tern.config;
 import dev.tern.config.Caller.Token;
 import dev.tern.confirm.AppliedLog;
 import dev.tern.confirm.Departures;
+import dev.tern.confirm.Settled;
 import dev.tern.model.ExternalNetwork;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -283,9 +285,16 @@ public final class ConfigMachine {
         || !state.successions.open().isEmpty();
   }
 
-  /** For {@link HeldNumbers#fill}. */
-  public long unsettledNumbers() {
-    return state.numbers.ofports.unsettledCount() + state.numbers.seats.released.unsettledCount();
+  /**
+   * The command that records what is known, in which all switches of the shards that are away lag.
+   * The machine must have applied its group, if there are such shards.
+   */
+  public Command.Settle settling(Settled known) {
+    var lagging = new TreeSet<>(known.lagging());
+    // Old reports may list keys that are gone, which would keep every number unsettled.
+    lagging.removeIf(known.away()::own);
+    Stream.concat(switches(), state.tombstones.switches().stream()).map(Resource::key).filter(known.away()::own).forEach(lagging::add);
+    return new Command.Settle(known.group(), List.copyOf(lagging));
   }
 
   /** The limit that the log has put into effect, or null if none yet. */

@@ -140,10 +140,6 @@ public final class Fields {
     return (cleared & bitOf(field)) != 0;
   }
 
-  boolean mentionsOnly(long bits) {
-    return ((set | cleared) & ~bits) == 0;
-  }
-
   boolean mentions(Field<?> field) {
     return ((set | cleared) & bitOf(field)) != 0;
   }

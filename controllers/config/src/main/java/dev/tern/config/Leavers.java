@@ -3,6 +3,8 @@ package dev.tern.config;
 import dev.tern.model.Kind;
 import dev.tern.model.Resource;
 import dev.tern.model.Switch;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,9 +29,9 @@ public final class Leavers {
    */
   public Stream<Switch> of(
       Catalog catalog, long group, List<Integer> tenants, List<Integer> switchKeys) {
-    Map<Long, Set<Integer>> left = ReleasedOfports.departures(group, released);
+    LongSet left = new LongOpenHashSet();
     Set<Integer> wanted = Set.copyOf(tenants);
-    left.values().removeIf(gone -> gone.stream().noneMatch(wanted::contains));
+    released.forEach(table -> table.addLeftBy(group, wanted, left));
     Stream<Resource> live =
         left.isEmpty() ? Stream.of() : catalog.all(Resource.SYSTEM_TENANT, Kind.SWITCH);
     Set<Integer> keys = Set.copyOf(switchKeys);
@@ -37,6 +39,6 @@ public final class Leavers {
         .filter(
             node ->
                 keys.contains(node.key())
-                    || left.containsKey(ReleasedOfports.slot(node.datapathId(), 0)));
+                    || left.contains(ReleasedOfports.slot(node.datapathId(), 0)));
   }
 }

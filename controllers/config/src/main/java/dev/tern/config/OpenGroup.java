@@ -11,6 +11,7 @@ import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import dev.tern.stream.Position;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -235,16 +236,16 @@ final class OpenGroup implements Transaction.Effects {
     if (heirs.isEmpty()) {
       return;
     }
-    Map<Long, Set<Integer>> left =
+    Map<Long, IntSet> left =
         ReleasedOfports.departures(
-            0,
+            heirs.stream().mapToLong(heir -> heir.tombstone.datapathId()),
             state.levels.current() < FeatureLevel.MENDED
                 ? List.of(state.numbers.ofports)
                 : state.numbers.released());
     for (Heir heir : heirs) {
 
       Set<Integer> gone =
-          left.getOrDefault(ReleasedOfports.slot(heir.tombstone.datapathId(), 0), Set.of());
+          left.getOrDefault(ReleasedOfports.slot(heir.tombstone.datapathId(), 0), IntSet.of());
       IntStream carried = state.store.referrers(heir.node).stream().mapToInt(Resource::tenant);
       state.successions.add(
           heir.tombstone, heir.node, IntStream.concat(gone.stream().mapToInt(key -> key), carried));

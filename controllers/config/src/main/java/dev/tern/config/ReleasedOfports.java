@@ -5,6 +5,9 @@ import dev.tern.node.Digests;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -36,6 +39,9 @@ final class ReleasedOfports {
 
   private static final long OFPORT_BITS = 0xffff;
 
+  /** Past this many held releases they are folded. Each settling goes through those that are not. */
+  static final int MOST_HELD = 10_000;
+
   record Release(long slot, int tenant, long group, long revision) {}
 
   /** A release that settling has passed over, or whose group was raised. */
@@ -52,10 +58,14 @@ final class ReleasedOfports {
   /** By slot. It is empty while all switches keep up. */
   private SharedTable<Held> held = SharedTable.ofObjects();
 
+  /** A slot's release counts here unless it has a later one that is unsettled. */
+  final FoldedReleases folded;
+
   private long edition = SharedTable.newEdition();
 
   ReleasedOfports() {
     releases = new Releases();
+    folded = new FoldedReleases();
   }
 
   private ReleasedOfports(ReleasedOfports other) {
@@ -63,6 +73,7 @@ final class ReleasedOfports {
     rested = other.rested;
     settledUntil = other.settledUntil;
     held = other.held;
+    folded = other.folded.copy();
   }
 
   /** For how many changes an ofport rests at this level. */
@@ -111,14 +122,14 @@ final class ReleasedOfports {
       return found.release;
     }
     long place = releases.last(slot);
-    return place < settledUntil ? null : releases.release(place);
+    return place < settledUntil ? folded.find(slot) : releases.release(place);
   }
 
   private @Nullable Held held(long slot) {
     return held.size() == 0 ? null : held.get(slot);
   }
 
-  /** Oldest first. */
+  /** Oldest first, but for the folded ones. */
   private List<Held> unsettled() {
     List<Held> all = new ArrayList<>();
     forEachUnsettled(all::add);
@@ -143,7 +154,7 @@ final class ReleasedOfports {
       throw new Refusal(
               Code.UNSETTLED,
               "another tenant had "
-                  + (slot & OFPORT_BITS)
+                  + numberOf(slot)
                   + " until group "
                   + release.group
                   + ", which the switch has not confirmed yet; retry, or choose another number")
@@ -151,22 +162,31 @@ final class ReleasedOfports {
     }
   }
 
-  void settle(long group, LongStream laggingDatapaths) {
-    LongSet lagging = LongOpenHashSet.toSet(laggingDatapaths.map(datapath -> slot(datapath, 0)));
+  void settle(long group, LongStream laggingDatapaths, int level) {
+    LongSet lagging = slotsOf(laggingDatapaths);
     for (; settledUntil < releases.end() && releases.group(settledUntil) <= group; settledUntil++) {
       long slot = releases.slot(settledUntil);
-      if (lagging.contains(slot & ~OFPORT_BITS)
+      if (lagging.contains(datapathOf(slot))
           && releases.last(slot) == settledUntil
           && held(slot) == null) {
         hold(releases.release(settledUntil), settledUntil);
       }
     }
+    folded.settle(group, lagging);
     List<Held> all = new ArrayList<>();
     held.forEach(all::add);
+    List<Release> passedOver = new ArrayList<>();
     for (Held each : all) {
-      if (each.release.group <= group && !lagging.contains(each.release.slot & ~OFPORT_BITS)) {
+      if (each.release.group <= group && lagging.contains(datapathOf(each.release.slot))) {
+        passedOver.add(each.release);
+      } else if (each.release.group <= group) {
         held = held.with(edition, each.release.slot, null);
       }
+    }
+    // Every member counts the same here. One that has loaded an image holds later releases too.
+    if (passedOver.size() > MOST_HELD && level >= FeatureLevel.MENDED) {
+      folded.add(passedOver);
+      passedOver.forEach(release -> held = held.with(edition, release.slot, null));
     }
   }
 
@@ -179,37 +199,47 @@ final class ReleasedOfports {
    * so only the new key's confirmation of this group shows that the old rules are gone.
    */
   void registeredAgain(LongStream datapathIds, long group) {
-    LongSet datapaths = LongOpenHashSet.toSet(datapathIds.map(id -> slot(id, 0)));
+    LongSet datapaths = slotsOf(datapathIds);
+    datapaths.forEach((long datapath) -> folded.registeredAgain(datapath, group));
     for (Held each : unsettled()) {
       Release release = each.release;
-      if (datapaths.contains(release.slot & ~OFPORT_BITS)) {
+      if (datapaths.contains(datapathOf(release.slot))) {
         hold(new Release(release.slot, release.tenant, group, release.revision), each.place);
       }
     }
   }
 
-  /** The tenants that have left each datapath from the group on, unconfirmed, by its slot 0. */
-  static Map<Long, Set<Integer>> departures(long group, List<ReleasedOfports> tables) {
-    Map<Long, Set<Integer>> left = new HashMap<>();
+  /** The tenants that have left each of the datapaths, unconfirmed, by its slot 0. */
+  static Map<Long, IntSet> departures(LongStream datapathIds, List<ReleasedOfports> tables) {
+    Map<Long, IntSet> left = new HashMap<>();
+    slotsOf(datapathIds).forEach((long datapath) -> left.put(datapath, new IntOpenHashSet()));
     for (ReleasedOfports table : tables) {
+      left.forEach(
+          (datapath, tenants) -> tenants.addAll(IntList.of(table.folded.tenantsOf(datapath))));
       table.forEachUnsettled(
           each -> {
-            if (each.release.group >= group) {
-              left.computeIfAbsent(each.release.slot & ~OFPORT_BITS, _ -> new HashSet<>())
-                  .add(each.release.tenant);
+            IntSet tenants = left.get(datapathOf(each.release.slot));
+            if (tenants != null) {
+              tenants.add(each.release.tenant);
             }
           });
     }
     return left;
   }
 
-  /** It counts a slot as often as it is kept, which may differ between members. */
-  long unsettledCount() {
-    return releases.end() - settledUntil + held.size();
+  /** Adds the slot 0 of each datapath that a tenant may have left from the group on, unconfirmed. */
+  void addLeftBy(long group, Set<Integer> tenants, LongSet datapaths) {
+    folded.forEachLeftBy(group, tenants, datapaths::add);
+    forEachUnsettled(
+        each -> {
+          if (each.release.group >= group && tenants.contains(each.release.tenant)) {
+            datapaths.add(datapathOf(each.release.slot));
+          }
+        });
   }
 
   boolean awaitsSettling() {
-    return settledUntil < releases.end() || held.size() > 0;
+    return settledUntil < releases.end() || held.size() > 0 || !folded.isEmpty();
   }
 
   /** For reading only. */
@@ -218,7 +248,7 @@ final class ReleasedOfports {
     return new ReleasedOfports(this);
   }
 
-  /** Writes those that rest, and then those that are unsettled. */
+  /** Writes those that rest, and then those that are unsettled and not folded. */
   void write(ByteBuf out) {
     List<Release> resting = new ArrayList<>();
     releases.forEach(releases.start(), (release, _) -> resting.add(release));
@@ -248,5 +278,18 @@ final class ReleasedOfports {
    */
   static long slot(long datapathId, int ofport) {
     return Digests.HASH.hashLongToLong(datapathId) << Short.SIZE | ofport;
+  }
+
+  /** The slot 0 of the slot's datapath. */
+  static long datapathOf(long slot) {
+    return slot & ~OFPORT_BITS;
+  }
+
+  static int numberOf(long slot) {
+    return (int) (slot & OFPORT_BITS);
+  }
+
+  private static LongSet slotsOf(LongStream datapathIds) {
+    return LongOpenHashSet.toSet(datapathIds.map(id -> slot(id, 0)));
   }
 }

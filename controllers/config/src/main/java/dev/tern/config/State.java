@@ -74,6 +74,8 @@ final class State {
     sections.put(6, histories);
     sections.put(7, moves.datapaths());
     sections.put(10, spending);
+    sections.put(11, numbers.ofports.folded);
+    sections.put(12, numbers.seats.released.folded);
     return sections;
   }
 
@@ -93,8 +95,9 @@ final class State {
     List<Switch> behind = switches(lagging);
     // A key that is gone has passed its datapath on, and only a later report can speak for that.
     if (behind.size() == lagging.size()) {
-      numbers.ofports.settle(group, behind.stream().mapToLong(Switch::datapathId));
-      numbers.seats.released.settle(group, behind.stream().mapToLong(Switch::datapathId));
+      for (ReleasedOfports released : numbers.released()) {
+        released.settle(group, behind.stream().mapToLong(Switch::datapathId), levels.current());
+      }
       numbers.addresses.settle(group, behind.stream().mapToLong(Switch::datapathId));
     }
     if (lagging.isEmpty()) {
@@ -116,11 +119,14 @@ final class State {
   }
 
   Departures departures(List<Integer> switchKeys) {
-    Map<Long, Set<Integer>> left = ReleasedOfports.departures(0, numbers.released());
+    List<Switch> nodes = switches(new IntOpenHashSet(switchKeys));
+    Map<Long, IntSet> left =
+        ReleasedOfports.departures(
+            nodes.stream().mapToLong(Switch::datapathId), numbers.released());
     Map<Integer, Set<Integer>> byKey = new HashMap<>();
-    for (Switch node : switches(new IntOpenHashSet(switchKeys))) {
+    for (Switch node : nodes) {
       byKey.put(
-          node.key(), left.getOrDefault(ReleasedOfports.slot(node.datapathId(), 0), Set.of()));
+          node.key(), left.getOrDefault(ReleasedOfports.slot(node.datapathId(), 0), IntSet.of()));
     }
     return new Departures(position.group(), byKey);
   }

@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -85,17 +87,18 @@ final class SwitchMoves implements Section {
 
   @Override
   public List<Consumer<ByteBuf>> capture() {
+    return captureEach(
+        _ -> true,
+        (out, move) -> Wire.writeList(out.writeLong(move.group), move.tenants, ByteBuf::writeInt));
+  }
+
+  /** One block with the key and a part of each such move, or none if there is no such move. */
+  private List<Consumer<ByteBuf>> captureEach(Predicate<Move> which, BiConsumer<ByteBuf, Move> part) {
     Map<Integer, Move> copy = new TreeMap<>(byKey);
+    copy.values().removeIf(which.negate());
     return copy.isEmpty()
         ? List.of()
-        : List.of(
-            out ->
-                copy.forEach(
-                    (key, move) ->
-                        Wire.writeList(
-                            out.writeInt(key).writeLong(move.group),
-                            move.tenants,
-                            ByteBuf::writeInt)));
+        : List.of(out -> copy.forEach((key, move) -> part.accept(out.writeInt(key), move)));
   }
 
   @Override
@@ -116,15 +119,9 @@ final class SwitchMoves implements Section {
 
       @Override
       public List<Consumer<ByteBuf>> capture() {
-        Map<Integer, Move> copy = new TreeMap<>(byKey);
-        copy.values().removeIf(move -> move.left.isEmpty());
-        return copy.isEmpty()
-            ? List.of()
-            : List.of(
-                out ->
-                    copy.forEach(
-                        (key, move) ->
-                            Wire.writeList(out.writeInt(key), move.left, ByteBuf::writeLong)));
+        return captureEach(
+            move -> !move.left.isEmpty(),
+            (out, move) -> Wire.writeList(out, move.left, ByteBuf::writeLong));
       }
 
       @Override

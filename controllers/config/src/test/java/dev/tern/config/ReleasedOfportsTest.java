@@ -3,6 +3,7 @@ package dev.tern.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.config.ReleasedOfports.Release;
+import dev.tern.node.FeatureLevel;
 import dev.tern.node.Wire;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ class ReleasedOfportsTest {
       long zero = ReleasedOfports.slot(datapath, 0);
       if (random.nextInt(500) == 0) {
         long through = group - random.nextInt(200);
-        released.settle(through, LongStream.of(0, datapath));
+        released.settle(through, LongStream.of(0, datapath), FeatureLevel.TOP);
         unsettled
             .values()
             .removeIf(

@@ -149,7 +149,6 @@ public final class InputController implements AutoCloseable {
               machine::historyBegan,
               System::nanoTime,
               log::doubt));
-      var settler = new Settler(installs, configuration);
       installs.recordSeatsIn(new LoggedSeats(configuration, log::leads));
       var probes = new NodeProbes(cluster, host.tls(), configuration::switches);
       closers.push(probes::close);
@@ -164,6 +163,7 @@ public final class InputController implements AutoCloseable {
       var unheard = new UnheardSwitches(configuration, others);
       var standstills = new Standstills(System.nanoTime());
       var lapses = new Lapses(standstills, others, System.nanoTime());
+      var settler = new Settler(installs, configuration, lapses::underWay);
       var waits = new InstallWaits(installs, configuration, lapses);
       var ports = new PortStates(configuration, unheard, workers.housekeeping());
       var rollout =
@@ -233,7 +233,6 @@ public final class InputController implements AutoCloseable {
               waits,
               ports,
               admission,
-              monitor::numbersFull,
               settler,
               timeline,
               workers)

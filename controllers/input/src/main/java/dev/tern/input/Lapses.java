@@ -44,6 +44,12 @@ final class Lapses {
     }
   }
 
+  /** Whether it is out of touch now, or has only just come back. For any thread. */
+  boolean underWay() {
+    long now = System.nanoTime();
+    return now - lastNanos(now) < PERIOD_NANOS;
+  }
+
   /** The last moment at which it was out of touch. For any thread. */
   long lastNanos(long nowNanos) {
     long stood = standstills.lastNanos(nowNanos);

@@ -57,8 +57,6 @@ final class Monitor {
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
   private volatile boolean deaf = true;
-  private volatile boolean shardAway;
-  private volatile boolean numbersFull;
   private long ticks;
 
   /** A node that has just started is not ready while it may yet learn that the log went back. */
@@ -159,29 +157,17 @@ final class Monitor {
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
-    int unserved = progress.unservedShards(chassisShards);
-    shardAway = unserved > 0;
-    InputMetrics.UNSERVED.set(unserved);
+    InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installed.getAsLong());
     InputMetrics.SWITCHES.set(state.switches());
-  }
-
-  /** Whether changes that may take a port number must be refused. For any thread. */
-  boolean numbersFull() {
-    return numbersFull && shardAway;
-  }
-
-  private boolean awaitsSettling(ConfigMachine machine) {
-    numbersFull = HeldNumbers.fill(machine.unsettledNumbers(), Runtime.getRuntime().maxMemory());
-    return machine.awaitsSettling();
   }
 
   private void pulse(Loop loop) {
     if (!pulseUnderWay) {
       pulseUnderWay = true;
       configuration
-          .peek(this::awaitsSettling)
+          .peek(ConfigMachine::awaitsSettling)
           .thenAccept(
               unsettled -> {
                 pulseNanos = System.nanoTime();

@@ -3,7 +3,9 @@ package dev.tern.input;
 import dev.tern.config.Command;
 import dev.tern.config.Result;
 import dev.tern.confirm.Installs;
+import dev.tern.confirm.Settled;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Settler {
   private final Installs installs;
   private final Configuration configuration;
+  private final BooleanSupplier outOfTouch;
   private CompletableFuture<?> underWay = CompletableFuture.completedFuture(true);
   private volatile Command.@Nullable Settle recorded;
 
-  Settler(Installs installs, Configuration configuration) {
+  Settler(Installs installs, Configuration configuration, BooleanSupplier outOfTouch) {
+    this.outOfTouch = outOfTouch;
     this.installs = installs;
     this.configuration = configuration;
   }
@@ -24,12 +28,21 @@ final class Settler {
   /** Records the progress, if there is any. Callers share an attempt, which never fails. */
   synchronized CompletableFuture<?> settle() {
     if (underWay.isDone()) {
-      var progress = new CompletableFuture<Command.Settle>();
-      installs.settled(
-          known -> progress.complete(new Command.Settle(known.group(), known.lagging())));
+      var progress = new CompletableFuture<Settled>();
+      installs.settled(progress::complete);
       underWay = progress.thenCompose(this::record).exceptionally(_ -> false);
     }
     return underWay;
+  }
+
+  /** Shards that only this member misses are left to those that hear them. */
+  private CompletableFuture<Boolean> record(Settled known) {
+    if (known.away().isEmpty()) {
+      return record(new Command.Settle(known.group(), known.lagging()));
+    }
+    return outOfTouch.getAsBoolean()
+        ? CompletableFuture.completedFuture(false)
+        : configuration.peek(machine -> machine.settling(known)).thenCompose(this::record);
   }
 
   private CompletableFuture<Boolean> record(Command.Settle progress) {

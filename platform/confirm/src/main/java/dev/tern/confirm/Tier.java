@@ -32,6 +32,11 @@ final class Tier {
     /** Those of them that are known to be, so that their confirmations count. */
     final List<Voice> valid = new ArrayList<>(2);
 
+    /** How far the prompt switches had come at the last tick, and for how many they have stood. */
+    private long lastFrontier;
+
+    private int ticksStood;
+
     private Replicas(Shard shard) {
       this.shard = shard;
     }
@@ -59,6 +64,9 @@ final class Tier {
       return any(view -> view.promptSwitchesHave(change));
     }
   }
+
+  /** A shard that stands behind the log for so many ticks is away. */
+  static final int AWAY_TICKS = 300;
 
   final List<Replicas> shards;
   private final Mentions mentions;
@@ -118,6 +126,22 @@ final class Tier {
         head = Math.min(head, each);
       }
     }
+  }
+
+  void tick(long logGroup) {
+    for (Replicas each : shards) {
+      long frontier = each.best(ReplicaView::promptFrontier, 0);
+      boolean stands = frontier == each.lastFrontier && frontier < logGroup;
+      each.ticksStood = stands ? Math.min(each.ticksStood + 1, AWAY_TICKS) : 0;
+      each.lastFrontier = frontier;
+    }
+  }
+
+  /** The shards that have no replica, or none that moves on. */
+  Shards away() {
+    var away = new BitSet();
+    shards.forEach(each -> away.set(each.shard.index(), each.ticksStood == AWAY_TICKS));
+    return away.isEmpty() ? Shards.NONE : new Shards(count(), away);
   }
 
   /** The group that every shard has computed, or -1 if one is not heard. */

@@ -65,6 +65,9 @@ final class Tiers {
 
   private int oldestRecent;
 
+  /** Stands in while no replica is heard. */
+  private Tier unheard = new Tier(1);
+
   /** The start of a new history that some switch has yet to confirm, or 0. */
   private volatile long distrustedBefore;
 
@@ -181,6 +184,7 @@ final class Tiers {
     refresh(tier, replicas);
     if (tier.shards.stream().allMatch(each -> each.voices.isEmpty())) {
       byShardCount.remove(tier.count());
+      unheard = new Tier(1);
     }
   }
 
@@ -213,6 +217,8 @@ final class Tiers {
     recentGroups[oldestRecent] = log.group();
     oldestRecent = (oldestRecent + 1) % recentGroups.length;
     forEachShard(replicas -> replicas.voices.forEach(voice -> voice.view().tick()));
+    tiers.forEach(tier -> tier.tick(log.group()));
+    unheard.tick(log.group());
     if (oldestRecent % TICKS_PER_REVIEW == 0) {
       toReview.addAll(spoiled.suspects());
     }
@@ -443,14 +449,20 @@ final class Tiers {
   }
 
   Settled settled() {
-    return tiers.stream()
-        .max(Comparator.comparingLong(tier -> tier.frontier(ReplicaView::promptFrontier)))
-        .map(this::settled)
-        .orElse(new Settled(0, List.of()));
+    return settled(
+        tiers.stream()
+            .max(Comparator.comparingLong(tier -> tier.frontier(ReplicaView::promptFrontier)))
+            .orElse(unheard));
   }
 
+  /** A shard that is away must not keep the others' numbers from being used again. */
   private Settled settled(Tier tier) {
-    long group = tier.frontier(ReplicaView::promptFrontier);
+    Shards away = tier.away();
+    long group =
+        tier.shards.stream()
+            .filter(replicas -> !away.indexes().get(replicas.shard.index()))
+            .mapToLong(replicas -> replicas.best(ReplicaView::promptFrontier, 0))
+            .reduce(away.isEmpty() ? Long.MAX_VALUE : log.group(), Math::min);
     var lagging = new IntOpenHashSet(spoiled.keys());
     // An heir's datapath may lack groups from before the heir, which no report lists.
     unconfirmed(tier, _ -> true).forEach(each -> lagging.add(each.heir()));
@@ -465,7 +477,7 @@ final class Tiers {
         }
       }
     }
-    return new Settled(group, IntArrayList.wrap(lagging.intStream().sorted().toArray()));
+    return new Settled(group, IntArrayList.wrap(lagging.intStream().sorted().toArray()), away);
   }
 
   /**

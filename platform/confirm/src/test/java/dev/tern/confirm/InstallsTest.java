@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -223,6 +224,31 @@ class InstallsTest {
     new Replica(0, 1).lags(3).at(9, Map.of(7, 9L));
     new Replica(0, 1).lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
     assertThat(settled()).isEqualTo(new Settled(9, List.of(3)));
+  }
+
+  @Test
+  void aShardThatStaysAwayDoesNotKeepTheOthersFromSettling() {
+    new Replica(0, 2).at(12, Map.of());
+    Replica stuck = new Replica(1, 2).at(7, Map.of());
+    log = new AppliedLog(CLUSTER, 12, List.of());
+    world.run(ofSeconds(2));
+    assertThat(settled()).isEqualTo(new Settled(7, List.of()));
+    world.run(ofSeconds(2));
+    var second = new Shards(2, BitSet.valueOf(new long[] {0b10}));
+    assertThat(settled()).isEqualTo(new Settled(12, List.of(), second));
+    log = new AppliedLog(CLUSTER, 10, List.of());
+    world.run(ofMillis(20));
+    assertThat(settled().group()).as("it must know the group's switches").isEqualTo(10);
+    stuck.at(8, Map.of());
+    assertThat(settled()).isEqualTo(new Settled(8, List.of()));
+  }
+
+  @Test
+  void withNoReplicaEveryShardIsAway() {
+    assertThat(settled()).isEqualTo(new Settled(0, List.of()));
+    world.run(ofSeconds(4));
+    assertThat(settled().group()).isEqualTo(9);
+    assertThat(settled().away().isAll()).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tern.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tern.confirm.Settled;
 import dev.tern.config.Command;
 import dev.tern.config.ConfigMachine;
 import dev.tern.model.Resource;
@@ -65,6 +66,10 @@ final class CommittedLog {
       assertThat(machine.startHistory(RECOVERED_AT_MILLIS, false)).isTrue();
       assertThat(Long.toString(machine.position().group())).hasSize(16);
     }
+  }
+
+  Command.Settle settling(Settled known) {
+    return reference.settling(known);
   }
 
   ConfigMachine.Applied commit(List<Command> commands) {

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
+import dev.tern.confirm.Settled;
 import dev.tern.config.Caller;
 import dev.tern.config.Command;
 import dev.tern.config.RandomChanges;
@@ -146,8 +147,9 @@ final class Story {
           .installs
           .settled(
               settled -> {
-                cluster.promises.calledSettled(settled);
-                commit(List.of(new Command.Settle(settled.group(), settled.lagging())));
+                Command.Settle settle = cluster.log.settling(settled);
+                cluster.promises.calledSettled(new Settled(settle.group(), settle.lagging()));
+                commit(List.of(settle));
               });
     }
   }

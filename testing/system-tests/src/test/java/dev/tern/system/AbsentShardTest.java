@@ -18,60 +18,70 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Ports keep moving while a chassis shard has no controller. A full heap ends a controller. */
 @Timeout(180)
 class AbsentShardTest {
   private static final int PORTS = 2000;
 
-  /** Each holds 4,000 numbers, so these would take twice what may be held. */
-  private static final int MOVES = 150;
+  /** Each releases 4,000 numbers. Kept one by one, these would take a third of the heap. */
+  private static final int MOVES = 100;
+
+  // Of six shards, the first and the fifth run on the first two chassis controllers.
+  private static final List<String> AWAY = List.of("hv-3", "hv-5");
+  private static final String SERVED = "hv-0";
+  private static final String ACCEPTED = "\"revision\"";
 
   @TempDir Path dir;
 
   @Test
-  void releasedNumbersDoNotFillTheHeap() throws Exception {
-    try (var cluster = TestCluster.start(dir, 2, "--jvm=-Xmx192m", "--logical=1", "--chassis=1")) {
-      cluster
-          .client()
-          .changeAndWait(
-              List.of(
-                  Map.of("op", "put", "kind", "tenant", "name", "t"),
-                  op("put", "network", "n"),
-                  op("put", "subnet", "s", "network", "n", "cidr", "10.0.0.0/16")));
-      cluster.client().changeAndWait(allOn(0));
-      List<Node> chassis = cluster.select("chassis:all");
+  void noChangeIsRefusedAndOnlyThatShardsNumbersWait() throws Exception {
+    try (var cluster = TestCluster.start(dir, 6, "--jvm=-Xmx192m", "--logical=1", "--chassis=3")) {
+      for (String tenant : List.of("t", "u")) {
+        cluster
+            .client()
+            .changeAndWait(
+                List.of(
+                    Map.of("op", "put", "kind", "tenant", "name", tenant),
+                    op("put", tenant, "network", "n"),
+                    op("put", tenant, "subnet", "s", "network", "n", "cidr", "10.0.0.0/16")));
+      }
+      cluster.client().changeAndWait(allOn(AWAY.getFirst()));
+      List<Node> chassis = cluster.select("chassis-0", "chassis-1");
       cluster.chaos().inflict(Fault.KILL, chassis);
 
-      int moves = 0;
-      String answer = "";
-      while (!answer.contains("unsettled") && moves < MOVES) {
-        answer = send(cluster, allOn((moves + 1) % 2));
-        moves += answer.contains("\"revision\"") ? 1 : 0;
+      for (int move = 1; move <= MOVES; move++) {
+        assertThat(send(cluster, allOn(AWAY.get(move % 2)))).contains(ACCEPTED);
       }
-      assertThat(answer).contains("too many released port numbers");
-      assertThat(moves).isGreaterThan(MOVES / 3);
-      assertThat(send(cluster, List.of(op("patch", "port", "p0", "enabled", false))))
-          .contains("\"revision\"");
+      assertThat(send(cluster, take("t", SERVED))).contains(ACCEPTED);
+      assertThat(send(cluster, List.of(op("delete", "t", "port", "at-" + SERVED))))
+          .contains(ACCEPTED);
+      cluster.client().call("POST", "/v1/changes", Map.of("ops", take("u", SERVED)));
+      assertThat(send(cluster, take("u", AWAY.getLast()))).contains("another tenant had 1 ");
 
       cluster.chaos().mend(chassis);
-      assertThat(cluster.client().changeAndWait(allOn(1 - moves % 2)).path("installed").asBoolean())
-          .isTrue();
+      JsonNode answer = cluster.client().changeAndWait(take("u", AWAY.getLast()));
+      assertThat(answer.path("installed").asBoolean()).isTrue();
     }
   }
 
-  private static Map<String, Object> op(String verb, String kind, String name, Object... fields) {
+  private static List<?> take(String tenant, String host) {
+    return List.of(op("put", tenant, "port", "at-" + host, "subnet", "s", "switch", host, "ofport", 1));
+  }
+
+  private static Map<String, Object> op(String verb, String tenant, String kind, String name, Object... fields) {
     var op =
-        new HashMap<String, Object>(Map.of("op", verb, "kind", kind, "tenant", "t", "name", name));
+        new HashMap<String, Object>(Map.of("op", verb, "kind", kind, "tenant", tenant, "name", name));
     for (int i = 0; i < fields.length; i += 2) {
       op.put((String) fields[i], fields[i + 1]);
     }
     return op;
   }
 
-  private static List<?> allOn(int host) {
+  private static List<?> allOn(String host) {
     return IntStream.range(0, PORTS)
-        .mapToObj(i -> op("put", "port", "p" + i, "subnet", "s", "switch", "hv-" + host))
+        .mapToObj(i -> op("put", "t", "port", "p" + i, "subnet", "s", "switch", host))
         .toList();
   }
 
