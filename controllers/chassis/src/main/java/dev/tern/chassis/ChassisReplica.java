@@ -135,6 +135,7 @@ final class ChassisReplica implements InputLinks.Reporter {
   private void heardTwin() {
     if (fleet != null) {
       fleet.hearTwin();
+      publishStatus(fleet.status()); // A busy replica ticks seldom.
       afterNews.run();
     }
   }

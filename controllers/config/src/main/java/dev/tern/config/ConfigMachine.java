@@ -293,7 +293,10 @@ public final class ConfigMachine {
     var lagging = new TreeSet<>(known.lagging());
     // Old reports may list keys that are gone, which would keep every number unsettled.
     lagging.removeIf(known.away()::own);
-    Stream.concat(switches(), state.tombstones.switches().stream()).map(Resource::key).filter(known.away()::own).forEach(lagging::add);
+    Stream.concat(switches(), state.tombstones.switches().stream())
+        .map(Resource::key)
+        .filter(known.away()::own)
+        .forEach(lagging::add);
     return new Command.Settle(known.group(), List.copyOf(lagging));
   }
 

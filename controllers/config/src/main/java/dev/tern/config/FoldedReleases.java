@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,6 +49,7 @@ final class FoldedReleases implements Section {
     Datapath with(List<Release> releases) {
       long last = group;
       var arrivals = new IntOpenHashSet();
+      var copied = new BitSet();
       int[][] written = pages.clone();
       for (Release release : releases) {
         last = Math.max(last, release.group());
@@ -56,7 +58,8 @@ final class FoldedReleases implements Section {
         }
         int number = ReleasedOfports.numberOf(release.slot());
         int page = number / PAGE;
-        if (written[page] == pages[page]) {
+        if (!copied.get(page)) {
+          copied.set(page);
           written[page] = pages[page] == null ? new int[PAGE] : pages[page].clone();
         }
         written[page][number % PAGE] = ~release.tenant();

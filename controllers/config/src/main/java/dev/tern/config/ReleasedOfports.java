@@ -13,7 +13,6 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,7 +38,9 @@ final class ReleasedOfports {
 
   private static final long OFPORT_BITS = 0xffff;
 
-  /** Past this many held releases they are folded. Each settling goes through those that are not. */
+  /**
+   * Past this many held releases they are folded. Each settling goes through those that are not.
+   */
   static final int MOST_HELD = 10_000;
 
   record Release(long slot, int tenant, long group, long revision) {}
@@ -227,7 +228,9 @@ final class ReleasedOfports {
     return left;
   }
 
-  /** Adds the slot 0 of each datapath that a tenant may have left from the group on, unconfirmed. */
+  /**
+   * Adds the slot 0 of each datapath that a tenant may have left from the group on, unconfirmed.
+   */
   void addLeftBy(long group, Set<Integer> tenants, LongSet datapaths) {
     folded.forEachLeftBy(group, tenants, datapaths::add);
     forEachUnsettled(

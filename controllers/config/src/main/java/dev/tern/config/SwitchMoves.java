@@ -93,7 +93,8 @@ final class SwitchMoves implements Section {
   }
 
   /** One block with the key and a part of each such move, or none if there is no such move. */
-  private List<Consumer<ByteBuf>> captureEach(Predicate<Move> which, BiConsumer<ByteBuf, Move> part) {
+  private List<Consumer<ByteBuf>> captureEach(
+      Predicate<Move> which, BiConsumer<ByteBuf, Move> part) {
     Map<Integer, Move> copy = new TreeMap<>(byKey);
     copy.values().removeIf(which.negate());
     return copy.isEmpty()

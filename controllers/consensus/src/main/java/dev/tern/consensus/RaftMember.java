@@ -86,6 +86,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
   private final ElectionTimeout electionTimeout;
   private final RoundTrips roundTrips;
   private final Handover handover;
+  private final NarrowLeader narrowLeader;
 
   /** Holds the loop back until the constructor has made every part. */
   private final CompletableFuture<Boolean> built = new CompletableFuture<>();
@@ -131,6 +132,7 @@ final class RaftMember<R> implements ReplicatedLog<R> {
       Loop tasks = host.newLoop("raft-tasks");
       applyThread = task -> tasks.execute(() -> applier.inTurn(task));
       peers = new Peers(loop, member, process, () -> folder.promises().cluster(), new Arrivals());
+      narrowLeader = new NarrowLeader(self, peers, settings.tickNanos(), loop::nanoTime);
       proposer =
           new Proposer<>(
               loop, loop::nanoTime, process, settings.maxPendingCommands(), this::forward);
@@ -528,7 +530,15 @@ final class RaftMember<R> implements ReplicatedLog<R> {
 
     @Override
     public void receiving(PeerLink from) {
-      if (!closed) {
+      Leader current = leader;
+      if (current != null && current.name().equals(from.name())) {
+        narrowLeader.receiving(from, doorkeeper.members());
+      }
+      alive(from);
+    }
+
+    private void alive(PeerLink from) {
+      if (!closed && !narrowLeader.givenUpOn(from.name())) {
         calls.alive(from);
       }
     }
@@ -548,8 +558,8 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     @Override
     public void answered(PeerLink from, long roundTripNanos, Pong pong) {
       roundTrips.answered(from.name(), roundTripNanos, pong.delayNanos());
-      if (pong.leads() && !closed) {
-        calls.alive(from);
+      if (pong.leads()) {
+        alive(from);
       }
     }
 

@@ -3,8 +3,6 @@ package dev.tern.consensus;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,7 +14,6 @@ class NarrowLeaderTest {
   @TempDir Path root;
 
   @Test
-  @KnownBug(value = "narrow-leader-holds-up-changes", sometimes = true)
   void aShortChangeIsSavedInTimeBehindALongOne() throws Exception {
     try (var members = new Members(root, Map.of(), "a", "b", "c")) {
       var narrow = new AtomicReference<>("");
@@ -39,7 +36,7 @@ class NarrowLeaderTest {
       boolean inTime = saved && System.nanoTime() - end < 0;
       narrow.set("");
       members.save(follower, "last");
-      KnownBugs.demand(() -> assertThat(inTime).isTrue());
+      assertThat(inTime).isTrue();
     }
   }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -374,6 +375,11 @@ final class Admission {
     debts.update(backlog.written(), installed, hearsNobody, now);
     serve();
     return backlog.units();
+  }
+
+  /** Takes {@link ChassisProgress#unserved}. */
+  void unserved(IntPredicate switches) {
+    debts.unserved = switches;
   }
 
   /** Takes {@link ChassisProgress#heldNanos}. */

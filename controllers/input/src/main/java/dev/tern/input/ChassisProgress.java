@@ -1,9 +1,11 @@
 package dev.tern.input;
 
 import dev.tern.confirm.InstallStatus.Reporter;
+import dev.tern.node.Shard;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -66,6 +68,14 @@ record ChassisProgress(List<Reporter> reporters) {
         .mapToInt(tier -> tier.getKey() - tier.getValue().size())
         .min()
         .orElse(expected);
+  }
+
+  /** Whether no tier has a loaded replica for the switch. */
+  IntPredicate unserved() {
+    Map<Integer, Map<Integer, Long>> tiers = tiers(Reporter::written);
+    return key ->
+        tiers.entrySet().stream()
+            .noneMatch(tier -> tier.getValue().containsKey(Shard.of(key, tier.getKey())));
   }
 
   /** From shard count to shard to the most that a loaded replica has by the measure. */

@@ -59,6 +59,9 @@ final class Debts {
   private boolean paid;
   private boolean nobodyBelow = true;
 
+  /** The switches whose shard has no controller. One that starts writes each table only once. */
+  IntPredicate unserved = _ -> false;
+
   Debts(Installing installs) {
     this.installs = installs;
   }
@@ -70,7 +73,9 @@ final class Debts {
     var many = new Int2LongOpenHashMap(0);
     var few = new Int2LongOpenHashMap(0);
     for (Int2LongMap.Entry at : Int2LongMaps.fastIterable(bySwitch)) {
-      (FewRules.isAccount(at.getIntKey()) ? few : many).put(at.getIntKey(), at.getLongValue());
+      if (!unserved.test(FewRules.switchOf(at.getIntKey()))) {
+        (FewRules.isAccount(at.getIntKey()) ? few : many).put(at.getIntKey(), at.getLongValue());
+      }
     }
     if (!many.isEmpty()) {
       owe(new Unpaid(reach, many, now), now);
@@ -140,7 +145,13 @@ final class Debts {
           var busy = new IntOpenHashSet();
           pending.switches().stream().filter(LaggingSwitch::busy).forEach(it -> busy.add(it.key()));
           boolean hope = !nobodyBelow && nowNanos - change.sinceNanos < 3 * Deadlines.PROMISE;
-          Unpaid rest = keep(change, key -> hope && (pending.undecided(key) || busy.contains(key)));
+          Unpaid rest =
+              keep(
+                  change,
+                  key ->
+                      hope
+                          && !unserved.test(key)
+                          && (pending.undecided(key) || busy.contains(key)));
           if (!rest.bySwitch.isEmpty()) {
             follow(rest);
           }

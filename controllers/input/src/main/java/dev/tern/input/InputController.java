@@ -181,6 +181,7 @@ public final class InputController implements AutoCloseable {
               admission,
               settler,
               deputy,
+              lapses,
               unheard::hearsAll,
               cluster.placement(cluster.chassis()).shards());
       var mark = new InstalledMark(data.resolve("installed"), installs);
@@ -228,14 +229,7 @@ public final class InputController implements AutoCloseable {
                 () -> migrations.review(configuration, waits, deputy, changes, workers.bulk()));
           });
 
-      new ChangeRoutes(
-              configuration,
-              waits,
-              ports,
-              admission,
-              settler,
-              timeline,
-              workers)
+      new ChangeRoutes(configuration, waits, ports, admission, settler, timeline, workers)
           .addTo(routes);
       new ResourceRoutes(configuration, installs, ports, workers).addTo(routes);
       new GroupRoutes(configuration, history, waits, workers).addTo(routes);

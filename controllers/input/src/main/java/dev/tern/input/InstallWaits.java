@@ -91,7 +91,11 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
    * @param unheard what to fail with if it still cannot tell, or null to answer by what it knows
    */
   CompletableFuture<Standing> until(
-      Call call, Reach reach, long deadline, Executor worker, @Nullable Supplier<ApiException> unheard) {
+      Call call,
+      Reach reach,
+      long deadline,
+      Executor worker,
+      @Nullable Supplier<ApiException> unheard) {
     BooleanSupplier left = call.request().over()::isDone;
     return await(reach, deadline, left)
         .thenCompose(
@@ -133,7 +137,9 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
         : completedFuture(held).thenComposeAsync(_ -> standing(reach, held, worker), worker);
   }
 
-  /** Waits until the deadline, and the tenants' switches must be known to hold their rules just now. */
+  /**
+   * Waits until the deadline, and the tenants' switches must be known to hold their rules just now.
+   */
   CompletableFuture<Standing> untilAndStill(Reach reach, long deadline, Executor worker) {
     return until(reach, deadline, () -> false, worker)
         .thenCompose(

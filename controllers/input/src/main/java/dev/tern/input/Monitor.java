@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tern.config.ConfigMachine;
-import dev.tern.config.HeldNumbers;
 import dev.tern.config.Result;
 import dev.tern.confirm.InstallStatus;
 import dev.tern.confirm.Installs;
@@ -50,6 +49,7 @@ final class Monitor {
   private final Admission admission;
   private final Settler settler;
   private final Deputy deputy;
+  private final Lapses lapses;
   private final BooleanSupplier hearsPorts;
   private volatile SwitchHealth health = SwitchHealth.UNKNOWN;
   private final int chassisShards;
@@ -69,6 +69,7 @@ final class Monitor {
       Admission admission,
       Settler settler,
       Deputy deputy,
+      Lapses lapses,
       BooleanSupplier hearsPorts,
       int chassisShards) {
     this.log = log;
@@ -77,6 +78,7 @@ final class Monitor {
     this.admission = admission;
     this.settler = settler;
     this.deputy = deputy;
+    this.lapses = lapses;
     this.hearsPorts = hearsPorts;
     this.chassisShards = chassisShards;
   }
@@ -153,11 +155,14 @@ final class Monitor {
 
   private void measure(long installedThrough, List<InstallStatus.Reporter> reporters) {
     var progress = new ChassisProgress(reporters);
+    int unserved = progress.unservedShards(chassisShards);
+    // A shard that only this controller misses may be at work.
+    admission.unserved(unserved == 0 || lapses.underWay() ? _ -> false : progress.unserved());
     admission.largePartsTrail(progress.heldNanos(state.history(), System.nanoTime()));
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
     InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
-    InputMetrics.UNSERVED.set(progress.unservedShards(chassisShards));
+    InputMetrics.UNSERVED.set(unserved);
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installed.getAsLong());
     InputMetrics.SWITCHES.set(state.switches());

@@ -5,15 +5,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.tern.confirm.Hearing;
 import dev.tern.confirm.Installs;
 import dev.tern.node.FeatureLevel;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.JsonNode;
 
 /**
  * The switches whose ports the log would go on showing as up, whatever became of them. One member
@@ -71,7 +67,9 @@ final class UnheardSwitches {
     boolean lacksSome =
         !heard.whole() && !configuration.upPorts().switches().stream().allMatch(heard::includes);
     hearsAll = ready && !lacksSome;
-    return (hearsAll ? completedFuture(true) : others.anyReady(own -> own.path("hears_ports").asBoolean(false)))
+    return (hearsAll
+            ? completedFuture(true)
+            : others.anyReady(own -> own.path("hears_ports").asBoolean(false)))
         .thenAccept(
             kept -> {
               partial = kept ? null : heard;

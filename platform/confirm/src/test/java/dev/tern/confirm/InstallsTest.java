@@ -228,17 +228,18 @@ class InstallsTest {
 
   @Test
   void aShardThatStaysAwayDoesNotKeepTheOthersFromSettling() {
-    new Replica(0, 2).at(12, Map.of());
+    new Replica(0, 2).at(9, Map.of()).at(12, Map.of());
     Replica stuck = new Replica(1, 2).at(7, Map.of());
-    log = new AppliedLog(CLUSTER, 12, List.of());
     world.run(ofSeconds(2));
     assertThat(settled()).isEqualTo(new Settled(7, List.of()));
     world.run(ofSeconds(2));
     var second = new Shards(2, BitSet.valueOf(new long[] {0b10}));
-    assertThat(settled()).isEqualTo(new Settled(12, List.of(), second));
-    log = new AppliedLog(CLUSTER, 10, List.of());
+    assertThat(settled())
+        .as("no further than it has applied")
+        .isEqualTo(new Settled(9, List.of(), second));
+    log = new AppliedLog(CLUSTER, 14, List.of());
     world.run(ofMillis(20));
-    assertThat(settled().group()).as("it must know the group's switches").isEqualTo(10);
+    assertThat(settled()).isEqualTo(new Settled(12, List.of(), second));
     stuck.at(8, Map.of());
     assertThat(settled()).isEqualTo(new Settled(8, List.of()));
   }

@@ -6,12 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.chassis.model.ModelSwitch;
-import dev.tern.confirm.Settled;
 import dev.tern.config.Caller;
 import dev.tern.config.Command;
 import dev.tern.config.RandomChanges;
 import dev.tern.config.Result;
 import dev.tern.confirm.AwaitedChange;
+import dev.tern.confirm.Settled;
 import dev.tern.node.Endpoint;
 import dev.tern.node.Member;
 import dev.tern.node.Tuning;

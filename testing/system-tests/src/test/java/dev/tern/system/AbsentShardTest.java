@@ -67,12 +67,15 @@ class AbsentShardTest {
   }
 
   private static List<?> take(String tenant, String host) {
-    return List.of(op("put", tenant, "port", "at-" + host, "subnet", "s", "switch", host, "ofport", 1));
+    return List.of(
+        op("put", tenant, "port", "at-" + host, "subnet", "s", "switch", host, "ofport", 1));
   }
 
-  private static Map<String, Object> op(String verb, String tenant, String kind, String name, Object... fields) {
+  private static Map<String, Object> op(
+      String verb, String tenant, String kind, String name, Object... fields) {
     var op =
-        new HashMap<String, Object>(Map.of("op", verb, "kind", kind, "tenant", tenant, "name", name));
+        new HashMap<String, Object>(
+            Map.of("op", verb, "kind", kind, "tenant", tenant, "name", name));
     for (int i = 0; i < fields.length; i += 2) {
       op.put((String) fields[i], fields[i + 1]);
     }

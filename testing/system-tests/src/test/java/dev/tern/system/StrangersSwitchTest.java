@@ -60,8 +60,12 @@ class StrangersSwitchTest {
     return List.of(
         Map.of("op", "put", "kind", "tenant", "name", tenant),
         Map.of("op", "put", "kind", "network", "tenant", tenant, "name", "n"),
-        Map.of("op", "put", "kind", "subnet", "tenant", tenant, "name", "s", "network", "n", "cidr", cidr),
-        Map.of("op", "put", "kind", "port", "tenant", tenant, "name", "p", "subnet", "s", "switch", host));
+        Map.of(
+            "op", "put", "kind", "subnet", "tenant", tenant, "name", "s", "network", "n", "cidr",
+            cidr),
+        Map.of(
+            "op", "put", "kind", "port", "tenant", tenant, "name", "p", "subnet", "s", "switch",
+            host));
   }
 
   private static Map<String, Object> leave(String tenant) {

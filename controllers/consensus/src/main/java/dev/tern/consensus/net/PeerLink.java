@@ -95,6 +95,11 @@ public final class PeerLink implements LinkHandler {
     return name;
   }
 
+  /** The tick at which the last whole frame came. */
+  public long frameAtTick() {
+    return frameAtTick;
+  }
+
   /** False while much is queued. Frames that can be done without are then skipped. */
   public boolean hasRoom() {
     return link != null && link.writable();
