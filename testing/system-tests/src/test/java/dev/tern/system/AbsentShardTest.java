@@ -31,7 +31,7 @@ class AbsentShardTest {
   // Of six shards, the first and the fifth run on the first two chassis controllers.
   private static final List<String> AWAY = List.of("hv-3", "hv-5");
   private static final String SERVED = "hv-0";
-  private static final String ACCEPTED = "\"revision\"";
+  private static final String ACCEPTED = "\"resources\"";
 
   @TempDir Path dir;
 
