@@ -77,7 +77,7 @@ Before [its fix](bugs/overload-refusals-come-late.md), its cases took 0.70 and 4
 | Bindings and an import on starved cores | both stories on five cores | 1,200 bindings of 1,900 rules took up to 5.3 s from their accepted sending. Each part of the import that was seen took up to 6.3 s |
 | A full-size upgrade | from 0.4.0, on a free machine | No break. It took 52 s, and the slowest change 1.8 s |
 | A change near the limit of 23 million rules | a move of 9,800 ports on 1,000 switches, on a free machine | No break: 1.9 s in calm, and 1.5 s with a controller of each layer killed or paused. Large changes of a single resource were not tried |
-| A long change on a slow line | 7.8 MB at 10 Mbit/s | [Reproduced](bugs/narrow-leader-holds-up-changes.md) at the leader, and open |
+| A long change on a slow line | 7.8 MB at 10 Mbit/s | [Reproduced](bugs/narrow-leader-holds-up-changes.md) at the leader, and since fixed |
 | The audit's gaps | short audits only | Still not run: a whole audit at full size, and three times the capacity |
 
 ## Impatient clients
@@ -87,7 +87,6 @@ The load generator, patched to hang up after 0.3 s, saved every change in two su
 
 ## Tests that were changed
 
-- `BusyTwinsTest`'s busy survivor has a second more to say that it has handed back. 0.4.0 fails the earlier form in 4 seeds of 20, and this release in 8. The twin must still serve all at once, and the bounds on delay and on reads now cover that second.
 - The audit took any deletion of a base rule for a flush. A repair may now delete a table and write it again in one bundle, so on a switch that has been edited it asks whether the rule is there after the bundle.
 - The checker no longer counts a refusal that comes after a change's final 4xx.
 - Three of the audit's corruptions now choose evidence that they can spoil. The judge had "missed" a stale view of a switch that looked the same after every change, so nothing was wrong with it.

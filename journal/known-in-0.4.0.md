@@ -24,7 +24,7 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K18 | A guest filled the connection table | [Fixed](bugs/full-connection-table-stays-full.md) |
 | K19 | A floating IP with no way out let packets in | [Fixed](bugs/floating-ip-without-a-way-out.md) |
 | K20 | A standby port got a shared address's packets | [Fixed](bugs/standby-forgotten-at-agents-restart.md); [open](bugs/unheard-announcement-is-not-followed.md) if two guests both keep the address |
-| K21, K83 | A leader with a narrow link held up all changes | [Open](bugs/narrow-leader-holds-up-changes.md) |
+| K21, K83 | A leader with a narrow link held up all changes | [Fixed](bugs/narrow-leader-holds-up-changes.md) |
 | K22, K52, K123 | A node of the wrong release starts; the history of events is short after a restart | No bugs: the status names the node, and a cursor gets 410, not a wrong answer. Cursors now [outlast a rolling restart](bugs/restart-forgets-port-events.md) |
 | K23, K30, K31, K68, K72, K73, K84, K91, K92, K125 | Stalls and slow starts, mostly at ten times the size | Open as [misses of speed](open-faults.md#speed), and not measured again |
 | K24, K26, K37, K77, K78, K85, K109, K112 to K114 | The 10 s, and the time of refusals, under overload | [Fixed](bugs/overload-with-three-kills.md), as are [late refusals](bugs/overload-refusals-come-late.md) and [the checker's excuses](bugs/checker-excuses-any-refusal.md). [bound](bound.md) has the runs |
@@ -53,7 +53,7 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K63, K64, K76, K96, K97, K119, K121 | Fragments, cached verdicts, a stopped database, lying lengths | [Limits of Open vSwitch](../docs/switches.md#limits-of-open-vswitch) |
 | K66 | A tenant sees group numbers | No bug: they name nobody |
 | K69 | A member on a slow link never caught up | [Fixed](bugs/slow-link-never-catches-up.md) |
-| K74 | A very old change waited for a stranger's switch | [Open](bugs/old-change-waits-for-strangers-switch.md) |
+| K74 | A very old change waited for a stranger's switch | [Not a fault](bugs/old-change-waits-for-strangers-switch.md) |
 | K75, K87 | Stray rules outlived the repair | Fixed, [in the version's table](bugs/stray-in-version-table-blocks-changes.md) and [elsewhere](bugs/untagged-rule-outlives-repair.md). Open vSwitch before 3.0 still has only routine audits |
 | K86, K93, K98 | A large failover, a subnet's move and ports known only by number cost guests time | Limits in the manual. The move's 40 s [now hold](bugs/subnet-move-outlasts-40-seconds.md) |
 | K94, K95, K106 | Connections stall when their trackers forget | Open, [at a failover](bugs/failover-forgets-source-nat.md) and [at both ends](bugs/connection-stalls-when-both-ends-forget.md) |

@@ -14,7 +14,6 @@ This page adds what has no such test: limits that follow from the design, misses
 | The cluster file's token ends only with its hash in that file | It must work with no log |
 | A forgotten switch that returns with its old rules can reach another tenant's network. A port that 0.2.0 bound serves whichever interface has its number | Both are the operator's word |
 | Beside a switch that is not adopted yet, a restored cluster can repeat a tunnel key, if the old one made over 4 million networks after the backup | It cannot know what a lost cluster gave out |
-| After both chassis controllers of a shard have been down for long, most changes are refused until one returns | [Released numbers](bugs/absent-shard-fills-heap.md) would fill the heap |
 | Until a switch has the new rules, packets to and from it have the faults of the release that wrote them | Finish the upgrade |
 | Tunnels are neither encrypted nor authenticated | That would be a new feature |
 | Among 200 hypervisors a blocked tunnel can take 80 s to show, and `up` does not change for it. Nor does it when a guest sets its own end down, also if that is [an internal device](bugs/internal-device-reads-as-up.md) in the guest's namespace | `up` is about the device in the hypervisor's namespace |
@@ -26,7 +25,6 @@ This page adds what has no such test: limits that follow from the design, misses
 These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
-- Under overload, an input controller that returns from a pause or a cut can end a wait of 13 s with `installed: false`, though the switches had the change in time. The checker [failed for that](bound.md#with-pauses-and-cuts) in three runs of six.
 - The upgrade story of `testing/hypervisor/stories.py` lost datagrams in three runs of five when it sent one every 5 ms. Short queues on starved cores are a guess. It now sends one every 20 ms, and raises the switches' priority.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
 - `UpheavalsTest` once failed on a busy machine for no known cause, and has never passed whole on the kernel datapath. There it last failed at step 35 of 40, just after its gateway's

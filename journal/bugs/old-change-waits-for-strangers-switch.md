@@ -1,14 +1,13 @@
-# A wait for an old change can hang on a dead switch that never carried its tenant
+# A wait for an old change was thought to hang on a dead switch that never carried its tenant
 
-Status: open
+Status: fixed
 
-**Found by** a review of the faults known in 0.4.0 (K74). The guarantee had lost this exception, though the code had not.
+**Found by** a review of the faults known in 0.4.0 (K74), by reading.
 
-**How it showed.** By reading, and in a unit test. It has not been shown on a running cluster.
+**How it showed.** Only in a unit test of the chassis controller. It keeps 512 ended stays of tenants for each switch, and merges older ones into one that names every tenant. After a restart it names every tenant too.
 
-**Cause.** A chassis controller keeps 512 ended stays of tenants for each switch that has not confirmed them. Older ones merge into one that names every tenant.
-So it is for all changes from before both of the switch's chassis controllers restarted. The wait hangs until the switch returns or is forgotten, and never ends early.
+**Cause.** A wrong reading. An input controller narrows such an entry to the tenants that the log shows to have left the switch unconfirmed (`Departures`), and did so in 0.4.0.
 
-**Fix.** No attempt yet. Merging only the stays of one tenant would keep the promise until 512 different tenants have left.
+**Fix.** None was needed. On a running cluster, a stranger's old change is installed after 600 tenants have left a dead switch, and again after both chassis controllers have restarted. A tenant that has left it still waits.
 
-**Test.** `UnconfirmedChangesTest.norDoesItHoldUpATenantThatTheSwitchNeverCarried`, which is expected to fail.
+**Test.** `StrangersSwitchTest` replaces the unit test, which demanded of the chassis controller what the input controller does.

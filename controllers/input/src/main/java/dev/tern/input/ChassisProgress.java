@@ -43,6 +43,19 @@ record ChassisProgress(List<Reporter> reporters) {
     return Math.max(waited(written(), history, nowNanos), heldNanos(history, nowNanos));
   }
 
+  /**
+   * The same for the newest release alone while an older one is heard too, and else 0. The older
+   * keeps up with the log, but writes to no switch that the newer has taken.
+   */
+  long ageAtNewerRelease(GroupHistory history, long nowNanos) {
+    var versions = reporters.stream().mapToInt(Reporter::rulesVersion).summaryStatistics();
+    return versions.getMin() >= versions.getMax()
+        ? 0
+        : new ChassisProgress(
+                reporters.stream().filter(it -> it.rulesVersion() == versions.getMax()).toList())
+            .ageNanos(history, nowNanos);
+  }
+
   /** By how long large parts trail the groups that announced them. {@link #written} omits them. */
   long heldNanos(GroupHistory history, long nowNanos) {
     long ahead =

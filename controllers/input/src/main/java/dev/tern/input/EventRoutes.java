@@ -79,7 +79,7 @@ record EventRoutes(
             new EventFeed.Source(
                 history,
                 wanted,
-                waits::installed,
+                reach -> waits.installed(reach, workers.bulk(call)),
                 group -> installedThrough(group, reader),
                 workers.bulk(call)),
             configuration.levels().current());

@@ -113,7 +113,13 @@ final class FinishedMigrations implements Consumer<Group> {
                                   some.stream()
                                       .map(
                                           moved ->
-                                              review(moved, lost, configuration, waits, changes))
+                                              review(
+                                                  moved,
+                                                  lost,
+                                                  configuration,
+                                                  waits,
+                                                  changes,
+                                                  worker))
                                       .toArray(CompletableFuture[]::new))));
     }
   }
@@ -144,14 +150,15 @@ final class FinishedMigrations implements Consumer<Group> {
       IntPredicate lost,
       Configuration configuration,
       InstallWaits waits,
-      OwnChanges changes) {
+      OwnChanges changes,
+      Executor worker) {
     List<Port.Binding> staying = due.get(moved);
     if (staying == null) {
       List<Port.Binding> sources = moved.port.sources();
       List<Port.Binding> running =
           sources.stream().filter(at -> !(moved.overdue() && lost.test(at.switchKey()))).toList();
       return waits
-          .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()))
+          .installed(new Reach(moved.group, List.of(moved.port.tenant()), List.of()), worker)
           .thenAccept(
               everywhere -> {
                 if (everywhere || !running.equals(sources)) {

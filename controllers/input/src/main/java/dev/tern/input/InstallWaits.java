@@ -63,14 +63,29 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
     }
   }
 
-  /** Says whether the change is installed just now. */
-  CompletableFuture<Boolean> installed(Reach reach) {
+  /** Says whether the change is installed just now, also while a shard is away. */
+  CompletableFuture<Boolean> installed(Reach reach, Executor worker) {
     if (reach.group() <= installs.installedThrough()) {
       return completedFuture(true);
     }
-    var installed = new CompletableFuture<Boolean>();
-    installs.ask(reach.awaited(), installed::complete);
-    return installed;
+    var left = new CompletableFuture<@Nullable Pending>();
+    installs.askButForAbsent(reach.awaited(), left::complete);
+    return left.thenCompose(
+        held -> held == null ? completedFuture(false) : concernsNone(reach, held, worker));
+  }
+
+  /** Whether the change concerns no switch of the shards that have not finished with it. */
+  private CompletableFuture<Boolean> concernsNone(Reach reach, Pending held, Executor worker) {
+    if (held.installed()) {
+      return completedFuture(true);
+    }
+    return completedFuture(held)
+        .thenComposeAsync(
+            _ ->
+                carriers(configuration.current(), reach, held::undecided).isEmpty()
+                    ? standing(reach, held, worker).thenApply(Standing::installed)
+                    : completedFuture(false),
+            worker);
   }
 
   /**
@@ -81,7 +96,7 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
    */
   CompletableFuture<Standing> until(
       Reach reach, long deadline, BooleanSupplier left, Executor worker) {
-    return await(reach, deadline, left).thenCompose(held -> named(reach, held, worker));
+    return await(reach, deadline, left, worker).thenCompose(held -> named(reach, held, worker));
   }
 
   /**
@@ -97,14 +112,14 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
       Executor worker,
       @Nullable Supplier<ApiException> unheard) {
     BooleanSupplier left = call.request().over()::isDone;
-    return await(reach, deadline, left)
+    return await(reach, deadline, left, worker)
         .thenCompose(
             held -> {
               long lapsed = lapses.lastNanos(System.nanoTime());
               if (held.installed() || lapsed - call.request().arrivedNanos() < 0) {
                 return named(reach, held, worker);
               }
-              return await(reach, lapsed + HEARING_NANOS, left)
+              return await(reach, lapsed + HEARING_NANOS, left, worker)
                   .thenCompose(later -> namedIfKnown(reach, later, worker, unheard));
             });
   }
@@ -124,10 +139,22 @@ record InstallWaits(Installs installs, Configuration configuration, Lapses lapse
             });
   }
 
-  private CompletableFuture<Pending> await(Reach reach, long deadline, BooleanSupplier left) {
+  private CompletableFuture<Pending> await(
+      Reach reach, long deadline, BooleanSupplier left, Executor worker) {
     var pending = new CompletableFuture<Pending>();
     installs.await(
-        reach.awaited(), Math.max(0, deadline - System.nanoTime()), left, pending::complete);
+        reach.awaited(),
+        Math.max(0, deadline - System.nanoTime()),
+        () -> pending.isDone() || left.getAsBoolean(),
+        pending::complete,
+        held ->
+            concernsNone(reach, held, worker)
+                .thenAccept(
+                    none -> {
+                      if (none) {
+                        pending.complete(Pending.NONE);
+                      }
+                    }));
     return pending;
   }
 

@@ -101,7 +101,7 @@ record LagRoutes(
             .limit(MOST_ASKED)
             .toList();
     List<CompletableFuture<Boolean>> installed =
-        concerning.stream().map(change -> waits.installed(change.reach())).toList();
+        concerning.stream().map(change -> waits.installed(change.reach(), workers.bulk())).toList();
     return CompletableFuture.allOf(installed.toArray(CompletableFuture[]::new))
         .thenApplyAsync(
             _ -> {

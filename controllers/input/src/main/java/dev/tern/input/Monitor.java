@@ -57,6 +57,7 @@ final class Monitor {
   private volatile boolean pulseUnderWay;
   private volatile LongSupplier installed = () -> 0;
   private volatile boolean deaf = true;
+  private volatile boolean orphans;
   private long ticks;
 
   /** A node that has just started is not ready while it may yet learn that the log went back. */
@@ -107,6 +108,7 @@ final class Monitor {
 
   private void weigh(InstallStatus status) {
     deaf = !status.knowsAll();
+    orphans = status.anyOrphaned();
     health = new SwitchHealth(status.lagging(), configuration::switches);
     InputMetrics.LAGGING.set((double) health.lagging());
     InputMetrics.TROUBLED_AGENTS.set((double) health.troubled());
@@ -161,8 +163,11 @@ final class Monitor {
     admission.largePartsTrail(progress.heldNanos(state.history(), System.nanoTime()));
     InputMetrics.BACKLOG.set(
         (double) admission.lowerLayers(progress.written(), installedThrough, progress.outOfDate()));
-    InputMetrics.BACKLOG_AGE.set(progress.ageNanos(state.history(), System.nanoTime()) / 1e9);
-    InputMetrics.UNSERVED.set(unserved);
+    long now = System.nanoTime();
+    long age = progress.ageNanos(state.history(), now);
+    InputMetrics.BACKLOG_AGE.set(
+        Math.max(age, progress.ageAtNewerRelease(state.history(), now)) / 1e9);
+    InputMetrics.UNSERVED.set(Math.max(unserved, orphans ? 1 : 0));
     InputMetrics.COMMITTED.set((double) state.group());
     InputMetrics.INSTALLED.set((double) installed.getAsLong());
     InputMetrics.SWITCHES.set(state.switches());

@@ -171,6 +171,13 @@ record StatusRoutes(
                     .lacksShard(node -> reports.containsKey(layer.get(node).name())));
   }
 
+  /** In an upgrade the old tier still answers, but takes no switch back. */
+  private boolean newerTierHasFailed(InstallStatus heard) {
+    var progress = new ChassisProgress(heard.reporters());
+    return heard.anyOrphaned()
+        || progress.ageAtNewerRelease(state.history(), System.nanoTime()) > Deadlines.PROMISE;
+  }
+
   /** Late in a resize or an upgrade, the tier that works is not yet in this node's cluster file. */
   private CompletableFuture<Boolean> anotherTierWorks(InstallStatus heard) {
     Set<String> named = cluster.chassis().stream().map(Member::name).collect(Collectors.toSet());
@@ -209,7 +216,9 @@ record StatusRoutes(
     List<Node> nodes = inputNodes(members, reports, from);
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
-    boolean lacksShard = lacksShard(reports);
+    boolean stranded = newerTierHasFailed(heard);
+    boolean lacksShard = stranded || lacksShard(reports);
+    boolean replaced = lacksShard && anotherTierWorks && !stranded;
     return new Status(
         name,
         HexFormat.of().toHexDigits(state.cluster()),
@@ -217,13 +226,13 @@ record StatusRoutes(
         committed,
         outage && installed == 0 ? null : installed,
         outage,
-        !lacksShard || anotherTierWorks,
+        !lacksShard || replaced,
         state.switches(),
         state.switchesChanged(),
         nodes,
         lagging(heard, overdue, committed, Math.max(installed, heard.installed())),
         heard.lagging().stream().filter(LaggingSwitch::gone).map(LaggingSwitch::name).toList(),
-        Advice.on(nodes, outage, lacksShard, lacksShard && anotherTierWorks));
+        Advice.on(nodes, outage, lacksShard, replaced));
   }
 
   private static long highest(List<JsonNode> reports, String field) {

@@ -4,17 +4,32 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.config.ConfigMachine;
+import dev.tern.confirm.InstallStatus.Reporter;
 import dev.tern.stream.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class GroupHistoryTest {
+  @Test
+  void anOldTierThatKeepsUpDoesNotHideTheAgeOfANewerOnesBacklog() {
+    var groups = new Groups(1 << 20, () -> 0);
+    groups.add("a");
+    groups.add("b");
+    var older = new Reporter("old", 0, 1, true, false, 2, 2, 2, 2, 4);
+    var newer = new Reporter("new", 0, 1, true, false, 1, 1, 1, 1, 5);
+    var both = new ChassisProgress(List.of(older, newer));
+    assertThat(both.ageNanos(groups.history, 99)).isZero();
+    assertThat(both.ageAtNewerRelease(groups.history, 99)).isEqualTo(99);
+    assertThat(new ChassisProgress(List.of(newer)).ageAtNewerRelease(groups.history, 99)).isZero();
+  }
+
   @Test
   void theGroupsBeforeASnapshotOutlastARestartForAsLongAsACursorWaits(@TempDir Path dir)
       throws IOException {

@@ -29,6 +29,12 @@ public record InstallStatus(
         .toList();
   }
 
+  /** Whether a newer release has taken a switch over, and no replica of it is heard for that. */
+  public boolean anyOrphaned() {
+    return laggingByKey.values().stream()
+        .anyMatch(each -> each.reason().contains(LaggingSwitch.NEWER_RULES));
+  }
+
   /** Whether the switch would be among the lagging, if something were wrong with it. */
   public boolean knows(int switchKey) {
     return covered.stream().anyMatch(shards -> shards.own(switchKey));
@@ -75,7 +81,8 @@ public record InstallStatus(
       long written,
       long installed,
       long head,
-      long whole) {
+      long whole,
+      int rulesVersion) {
     /** One that holds no large part. */
     public Reporter(
         String node,
@@ -85,7 +92,7 @@ public record InstallStatus(
         boolean silent,
         long written,
         long installed) {
-      this(node, shard, shards, loaded, silent, written, installed, written, written);
+      this(node, shard, shards, loaded, silent, written, installed, written, written, 0);
     }
   }
 }

@@ -216,20 +216,28 @@ public final class Installs {
    * Answers once: when the change is installed, or when the time runs out. 0 asks how it stands.
    */
   public void await(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
-    await(change, timeoutNanos, () -> false, answer);
+    await(change, timeoutNanos, () -> false, answer, null);
   }
 
-  /** The same, and the time also runs out once the wait is abandoned. */
+  /**
+   * The same, and the time also runs out once the wait is abandoned.
+   *
+   * @param leftToAbsent is told once if only shards that are away hold the change up. The caller
+   *     may know that it concerns none of their switches
+   */
   public void await(
       AwaitedChange change,
       long timeoutNanos,
       BooleanSupplier abandoned,
-      Consumer<Pending> answer) {
+      Consumer<Pending> answer,
+      @Nullable Consumer<Pending> leftToAbsent) {
     long since = loop.nanoTime();
     loop.execute(
         () -> {
           demand.await(change.group(), since);
-          add(new Waits.Wait(marked(change), since, timeoutNanos, abandoned, answer), since);
+          add(
+              new Waits.Wait(marked(change), since, timeoutNanos, abandoned, answer, leftToAbsent),
+              since);
         });
   }
 
@@ -237,7 +245,10 @@ public final class Installs {
   public void watch(AwaitedChange change, long timeoutNanos, Consumer<Pending> answer) {
     long since = loop.nanoTime();
     loop.execute(
-        () -> add(new Waits.Wait(marked(change), since, timeoutNanos, () -> false, answer), since));
+        () ->
+            add(
+                new Waits.Wait(marked(change), since, timeoutNanos, () -> false, answer, null),
+                since));
   }
 
   private AwaitedChange marked(AwaitedChange change) {
@@ -258,6 +269,14 @@ public final class Installs {
           followLog();
           answer.accept(waits.installed(marked(change), 0, new ArrayList<>()));
         });
+  }
+
+  /**
+   * The same in three answers: nothing pending, only shards that are away, or null for any other
+   * hindrance.
+   */
+  public void askButForAbsent(AwaitedChange change, Consumer<@Nullable Pending> answer) {
+    ask(change, yes -> answer.accept(yes ? Pending.NONE : tiers.leftToAbsent(marked(change))));
   }
 
   /** Names the switches of which a restarted replica knows nothing, for {@link #departed}. */

@@ -26,6 +26,9 @@ public record LaggingSwitch(
     boolean driven,
     List<Integer> spoiled,
     Condition condition) {
+  /** Every release gives this reason, and writes nothing to such a switch. */
+  public static final String NEWER_RULES = "holds the rules of a newer release";
+
   /** What is known of the table as it is now. */
   public enum Condition {
     /** It is right, but for what the switch lacks. */

@@ -10,7 +10,7 @@ import java.util.List;
  *     that carries one of its tenants may lack it
  */
 public record Pending(List<LaggingSwitch> switches, Shards undecided) {
-  static final Pending NONE = new Pending(List.of(), Shards.NONE);
+  public static final Pending NONE = new Pending(List.of(), Shards.NONE);
 
   public boolean installed() {
     return switches.isEmpty() && undecided.isEmpty();

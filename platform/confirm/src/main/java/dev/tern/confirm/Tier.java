@@ -73,6 +73,7 @@ final class Tier {
   private final long[] heads;
   private long head = -1;
   private int shardsAtHead;
+  private Shards away = Shards.NONE;
 
   /** No {@link Lack#ANY_TENANT} has reached past this group. */
   private long anyThrough;
@@ -129,19 +130,22 @@ final class Tier {
   }
 
   void tick(long logGroup) {
+    var found = new BitSet(0);
     for (Replicas each : shards) {
       long frontier = each.best(ReplicaView::promptFrontier, 0);
       boolean stands = frontier == each.lastFrontier && frontier < logGroup;
       each.ticksStood = stands ? Math.min(each.ticksStood + 1, AWAY_TICKS) : 0;
       each.lastFrontier = frontier;
+      if (each.ticksStood == AWAY_TICKS) {
+        found.set(each.shard.index());
+      }
     }
+    away = found.isEmpty() ? Shards.NONE : new Shards(count(), found);
   }
 
   /** The shards that have no replica, or none that moves on. */
   Shards away() {
-    var away = new BitSet();
-    shards.forEach(each -> away.set(each.shard.index(), each.ticksStood == AWAY_TICKS));
-    return away.isEmpty() ? Shards.NONE : new Shards(count(), away);
+    return away;
   }
 
   /** The group that every shard has computed, or -1 if one is not heard. */

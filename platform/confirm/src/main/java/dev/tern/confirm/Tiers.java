@@ -372,6 +372,30 @@ final class Tiers {
         .orElseGet(() -> pending(new Tier(1), change));
   }
 
+  /** If only shards that are {@linkplain Tier#away away} have yet to finish with it; else null. */
+  @Nullable Pending leftToAbsent(AwaitedChange change) {
+    if (tiers.isEmpty()) {
+      return leftToAbsent(unheard, change);
+    }
+    for (Tier tier : tiers) {
+      Pending left = leftToAbsent(tier, change);
+      if (left != null) {
+        return left;
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Pending leftToAbsent(Tier tier, AwaitedChange change) {
+    Shards away = tier.away();
+    Pending left = away.isEmpty() ? null : pending(tier, change);
+    return left != null
+            && left.switches().isEmpty()
+            && left.undecided().indexes().stream().allMatch(away.indexes()::get)
+        ? left
+        : null;
+  }
+
   private Pending pending(Tier tier, AwaitedChange change) {
     var switches = new TreeSet<>(Comparator.comparingInt(LaggingSwitch::key));
     switches.addAll(spoiling(change));
@@ -584,7 +608,8 @@ final class Tiers {
         view.written(),
         Math.max(0, view.frontier()),
         view.head(),
-        view.progress().whole());
+        view.progress().whole(),
+        rulesVersion(voice));
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open waits. Each is filed under the {@link Obstacle} that it met in each tier, and is looked
@@ -35,6 +36,8 @@ final class Waits implements Tiers.News {
     private final long timeoutNanos;
     private final BooleanSupplier abandoned;
     private final Consumer<Pending> answer;
+    private final @Nullable Consumer<Pending> leftToAbsent;
+    private boolean toldOfAbsent;
     private final List<Obstacle> obstacles = new ArrayList<>(1);
     private boolean answered;
 
@@ -43,7 +46,9 @@ final class Waits implements Tiers.News {
         long since,
         long timeoutNanos,
         BooleanSupplier abandoned,
-        Consumer<Pending> answer) {
+        Consumer<Pending> answer,
+        @Nullable Consumer<Pending> leftToAbsent) {
+      this.leftToAbsent = leftToAbsent;
       this.change = change;
       this.since = since;
       this.timeoutNanos = timeoutNanos;
@@ -142,6 +147,13 @@ final class Waits implements Tiers.News {
       unfile(wait);
       finish(wait, tiers.pending(wait.change));
       return;
+    }
+    if (wait.leftToAbsent != null && !wait.toldOfAbsent) {
+      Pending left = tiers.leftToAbsent(wait.change);
+      if (left != null) {
+        wait.toldOfAbsent = true;
+        wait.leftToAbsent.accept(left);
+      }
     }
     long pause = Math.min(Math.max(age / 4, 5 * Installs.TICK_NANOS), wait.timeoutNanos - age);
     int ticks = Math.clamp(pause / Installs.TICK_NANOS, 1, MOST_TICKS_BETWEEN_LOOKS);

@@ -45,6 +45,7 @@ class InstallsTest {
     private final Int2ObjectMap<LaggingSwitch> lagging = new Int2ObjectOpenHashMap<>();
     private Progress progress = Progress.COLD;
     private final int rulesVersion;
+    String reason = "late";
     long forgotAt;
     long foreignCluster;
     Optional<SwitchRules> table = Optional.empty();
@@ -72,7 +73,7 @@ class InstallsTest {
           new LaggingSwitch(
               key,
               "hv",
-              "late",
+              reason,
               List.of(lacks),
               foreignCluster,
               false,
@@ -242,6 +243,34 @@ class InstallsTest {
     assertThat(settled()).isEqualTo(new Settled(12, List.of(), second));
     stuck.at(8, Map.of());
     assertThat(settled()).isEqualTo(new Settled(8, List.of()));
+  }
+
+  @Test
+  void aWaitIsToldWhenOnlyAShardThatIsAwayHoldsItUp() {
+    Replica present = new Replica(0, 2).at(9, Map.of(7, 9L));
+    List<Pending> told = new ArrayList<>();
+    installs.await(
+        new AwaitedChange(9, 7), ofSeconds(60).toNanos(), () -> false, _ -> {}, told::add);
+    world.run(ofSeconds(2));
+    present.at(9, Map.of());
+    world.run(ofMillis(500));
+    assertThat(told).isEmpty();
+    world.run(ofSeconds(2));
+    assertThat(told).singleElement().matches(left -> left.undecided(1) && !left.undecided(2));
+  }
+
+  @Test
+  void aSwitchThatANewerReleaseHasTakenIsOrphanedOnceThatIsGone() {
+    Replica older = new Replica(0, 1, 4);
+    older.reason = LaggingSwitch.NEWER_RULES;
+    Replica newer = new Replica(0, 1, 5).at(9, Map.of());
+    older.lags(3, new Lack(7, 9, Lack.OPEN)).at(9, Map.of());
+    assertThat(status().anyOrphaned()).isFalse();
+    world.run(ofMillis(1500));
+    older.at(9, Map.of());
+    assertThat(status().anyOrphaned()).isTrue();
+    newer.at(9, Map.of());
+    assertThat(status().anyOrphaned()).isFalse();
   }
 
   @Test

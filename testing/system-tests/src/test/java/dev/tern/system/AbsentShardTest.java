@@ -57,13 +57,26 @@ class AbsentShardTest {
       assertThat(send(cluster, take("t", SERVED))).contains(ACCEPTED);
       assertThat(send(cluster, List.of(op("delete", "t", "port", "at-" + SERVED))))
           .contains(ACCEPTED);
-      cluster.client().call("POST", "/v1/changes", Map.of("ops", take("u", SERVED)));
+      String patient = "/v1/changes?wait=installed&timeout=10m";
+      JsonNode served = cluster.client().call("POST", patient, Map.of("ops", take("u", SERVED)));
+      assertThat(served.path("installed").asBoolean()).isTrue();
+      assertThat(lastEventIsInstalled(cluster, served)).isTrue();
+      var concerned = Map.of("ops", List.of(op("patch", "t", "port", "p0", "enabled", false)));
+      JsonNode held =
+          cluster.client().call("POST", "/v1/changes?wait=installed&timeout=1s", concerned);
+      assertThat(held.path("pending_switches").toString()).contains(AWAY.getFirst());
+      assertThat(lastEventIsInstalled(cluster, held)).isFalse();
       assertThat(send(cluster, take("u", AWAY.getLast()))).contains("another tenant had 1 ");
 
       cluster.chaos().mend(chassis);
       JsonNode answer = cluster.client().changeAndWait(take("u", AWAY.getLast()));
       assertThat(answer.path("installed").asBoolean()).isTrue();
     }
+  }
+
+  private static boolean lastEventIsInstalled(TestCluster cluster, JsonNode change) {
+    JsonNode page = cluster.client().get("/v1/events?wait=10s&from=" + change.get("group"));
+    return page.get("events").get(0).get("installed").asBoolean();
   }
 
   private static List<?> take(String tenant, String host) {

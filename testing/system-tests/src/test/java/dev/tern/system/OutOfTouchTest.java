@@ -134,11 +134,8 @@ class OutOfTouchTest {
   void oneThatIsStillCutOffSendsItsClientElsewhere() throws Exception {
     var answer = heldUp(true, WAIT_SECONDS);
     cutFollowerFrom("input:all", "chassis:all");
-    long group = install(true);
-    String path = "/v1/groups/" + group + "?wait=installed&timeout=" + WAIT_SECONDS + "s";
-    var read = send(follower, path, HttpRequest.newBuilder());
+    install(true);
     assertThat(answer.join().statusCode()).as(answer.join().body()).isEqualTo(504);
-    assertThat(read.join().statusCode()).as(read.join().body()).isEqualTo(503);
   }
 
   @Test
@@ -146,7 +143,9 @@ class OutOfTouchTest {
     cutFollowerFrom("chassis:all");
     HttpResponse<String> answer = put(follower, "p" + ++ports, true, 7).join();
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(504);
-    assertInstalled(put(leader, "p" + ports, true, 60).join());
+    String path = "/v1/groups/" + install(true) + "?wait=installed&timeout=1s";
+    HttpResponse<String> read = send(follower, path, HttpRequest.newBuilder()).join();
+    assertThat(read.statusCode()).as(read.body()).isEqualTo(503);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tern.chassis.drive;
 
+import dev.tern.confirm.LaggingSwitch;
 import dev.tern.confirm.LaggingSwitch.Condition;
 
 /** Why a replica cannot bring a switch up to date just now. */
@@ -11,7 +12,7 @@ enum Trouble {
   REFUSING("refused a bundle: %s"),
   FOREIGN("holds the rules of cluster %s; adopt it to replace them"),
   OLDER_RULES("holds the rules of an older release; being taken over"),
-  NEWER_RULES("holds the rules of a newer release"),
+  NEWER_RULES(LaggingSwitch.NEWER_RULES),
   UNKNOWN_HISTORY(
       "holds changes that the log may have lost; waiting for an input controller's word"),
   EDITED("its table was edited; being repaired"),

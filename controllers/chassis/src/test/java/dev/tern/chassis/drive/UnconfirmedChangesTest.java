@@ -3,8 +3,6 @@ package dev.tern.chassis.drive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.confirm.Lack;
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
 import org.junit.jupiter.api.Test;
 
 class UnconfirmedChangesTest {
@@ -36,16 +34,5 @@ class UnconfirmedChangesTest {
     }
     assertThat(lacks.list()).hasSize(512).startsWith(new Lack(Lack.ANY_TENANT, 1, 4489));
     assertThat(lacks.list().get(1)).isEqualTo(new Lack(4490, 4490, 4490));
-  }
-
-  @KnownBug("old-change-waits-for-strangers-switch")
-  @Test
-  void norDoesItHoldUpATenantThatTheSwitchNeverCarried() {
-    for (int group = 1; group <= 600; group++) {
-      lacks.add(group, group, true);
-    }
-    assertThat(lacks.list()).isNotEmpty();
-    KnownBugs.demand(
-        () -> assertThat(lacks.list()).extracting(Lack::tenant).doesNotContain(Lack.ANY_TENANT));
   }
 }
