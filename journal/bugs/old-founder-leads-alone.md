@@ -9,6 +9,6 @@ Status: open
 **Cause.** Nothing on that machine names another member. Members of 0.4.0 or earlier do not say enough either.
 
 **Fix.** None is possible. It has the same bytes, and hears the same, as the only member of a cluster that never grew, which must come back from a reboot. Once it hears the
-chassis layer's evidence it stops, and the others go on without it. A cluster that was founded with three members has no such image.
+chassis layer's evidence it stops, and the others go on without it. A cluster that has never had only one member has no such image.
 
 **Test.** `OldFounderTest.itSavesNothingWhileTheOthersAreAway`, which is expected to fail.

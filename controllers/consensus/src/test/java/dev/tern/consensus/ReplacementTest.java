@@ -109,9 +109,14 @@ class ReplacementTest {
 
   /** The peer meets the second process first, since the one that serves is held up meanwhile. */
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes(boolean restarts, boolean upgraded)
-      throws IOException {
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "true, true, false",
+    "true, false, true"
+  })
+  void aSecondProcessDoesNotGetInByAPeerThatRestartsOrWakes(
+      boolean restarts, boolean upgraded, boolean copied) throws IOException {
     if (upgraded) {
       members.stop("a", "b", "c");
       for (String name : List.of("a", "b", "c")) {
@@ -123,9 +128,17 @@ class ReplacementTest {
     var woken = new CompletableFuture<Void>();
     Loop first = members.part("b", "loop", Loop.class);
     members.stop("c");
+    Path folder = members.data("b");
+    var oldFile = members.cluster;
     Members.Running serving = members.disown("b");
     try {
+      if (copied) {
+        copyFolder(folder, members.data("b"));
+      }
       members.start("b");
+      if (copied) {
+        members.cluster = oldFile;
+      }
       Loop peer = members.part("a", "loop", Loop.class);
       if (restarts) {
         members.stop("a");

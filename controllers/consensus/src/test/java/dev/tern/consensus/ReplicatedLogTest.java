@@ -205,7 +205,8 @@ class ReplicatedLogTest {
     assertThatThrownBy(() -> members.start("a")).hasMessageContaining("is older than");
     members.loseNote("a");
     members.describe("a", "b", "c");
-    assertThatThrownBy(() -> members.start("a")).hasMessageContaining("as the only member");
+    assertThatThrownBy(() -> members.start("a"))
+        .hasMessageContainingAll("as the only member", "if the others were removed, take them out");
     members.describe("a");
     members.start("a");
     assertThat(members.read("a")).containsExactly(ListMachine.BREAK);

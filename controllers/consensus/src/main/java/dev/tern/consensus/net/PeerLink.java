@@ -49,6 +49,10 @@ public final class PeerLink implements LinkHandler {
       boolean offersSnapshot) {}
 
   private final Peers peers;
+
+  /** Whether the peer answers at the address that this member's cluster file gives it. */
+  private final boolean dialed;
+
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
   private boolean pongs;
@@ -86,8 +90,9 @@ public final class PeerLink implements LinkHandler {
 
   long pingedAtTick = -1;
 
-  PeerLink(Peers peers) {
+  PeerLink(Peers peers, boolean dialed) {
     this.peers = peers;
+    this.dialed = dialed;
     congestedUntilNanos = fetchedNanos = peers.loop.nanoTime();
   }
 
@@ -346,7 +351,8 @@ public final class PeerLink implements LinkHandler {
       long known = peers.lives().of(name);
       boolean otherFolder = succeeds != known && succeeds != life;
       // A voter that was upgraded with no reboot has no life, just like an empty folder.
-      otherFolder |= hello.cluster() == 0 && succeeds != life && peers.isVoter(name);
+      // And only its address tells a copy of a folder from the folder.
+      otherFolder |= (hello.cluster() == 0 || !dialed) && succeeds != life && peers.isVoter(name);
       if (life > known && peers.nameIsInUse(this, otherFolder)) {
         close("another process has the name");
         return;

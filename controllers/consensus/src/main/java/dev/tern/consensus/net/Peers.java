@@ -120,11 +120,14 @@ public final class Peers {
     listed = cluster.inputs();
     handles.add(
         Links.serve(
-            loop, cluster.endpoint(self, Service.RAFT), _ -> true, () -> new PeerLink(this)));
+            loop,
+            cluster.endpoint(self, Service.RAFT),
+            _ -> true,
+            () -> new PeerLink(this, false)));
     for (Member peer : cluster.inputs()) {
       if (!peer.equals(self)) {
         handles.add(
-            Links.dial(loop, cluster.endpoint(peer, Service.RAFT), () -> new PeerLink(this)));
+            Links.dial(loop, cluster.endpoint(peer, Service.RAFT), () -> new PeerLink(this, true)));
       }
     }
   }
@@ -402,8 +405,9 @@ public final class Peers {
    * Whether another process of this link's name is still answering. Then a later life must wait, or
    * a replaced machine that boots again would put out a voter before it could take its place.
    *
-   * @param otherFolder whether the process has another folder than the name's last holder, which
-   *     may then still run. It gets time to link, since this member may just have started or woken
+   * @param otherFolder whether the process may have another folder than the name's last holder,
+   *     which may then still run. It gets time to link, since this member may just have started or
+   *     woken
    */
   boolean nameIsInUse(PeerLink link, boolean otherFolder) {
     boolean inUse =
