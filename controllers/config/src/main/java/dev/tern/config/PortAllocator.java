@@ -32,7 +32,7 @@ final class PortAllocator {
   private final Store store;
   private final Numbers numbers;
   private final Courtesy courtesy;
-  private final int rest;
+  private final int level;
 
   /** What the ports have so far. A lone port cannot clash with itself, and needs none. */
   private @Nullable Set<Claim> claimed;
@@ -47,7 +47,7 @@ final class PortAllocator {
     this.store = state.store;
     this.numbers = state.numbers;
     this.courtesy = new Courtesy(state.levels);
-    this.rest = ReleasedOfports.rest(state.levels.current());
+    this.level = state.levels.current();
   }
 
   /** Notes the ports' ofports, while the store is still as it was before the change. */
@@ -94,7 +94,7 @@ final class PortAllocator {
         numbers.ofports.release(vacated.key(i), vacated.value(i), group, revision);
       }
     }
-    numbers.ofports.age(revision, rest);
+    numbers.ofports.age(revision, ReleasedOfports.rest(level), ReleasedOfports.mostResting(level));
     numbers.lastOffsets.putAll(lastOffsets);
     numbers.lastOfports.putAll(lastOfports);
   }

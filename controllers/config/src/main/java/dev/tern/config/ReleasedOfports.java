@@ -36,6 +36,9 @@ final class ReleasedOfports {
   /** A port takes its ofport along. At 100,000 changes a second this is eight settling periods. */
   static final int LONG_REST = 200_000;
 
+  /** One change may release thousands. Past this many, the oldest rest no longer. */
+  static final int MOST_RESTING = 2 * LONG_REST;
+
   private static final long OFPORT_BITS = 0xffff;
 
   /**
@@ -82,6 +85,10 @@ final class ReleasedOfports {
     return level < FeatureLevel.GUESTS ? SHORT_REST : LONG_REST;
   }
 
+  static int mostResting(int level) {
+    return level < FeatureLevel.MENDED ? Integer.MAX_VALUE : MOST_RESTING;
+  }
+
   void release(long slot, int tenant, long group, long revision) {
     releases.add(slot, tenant, group, revision);
     if (held(slot) != null) {
@@ -90,9 +97,14 @@ final class ReleasedOfports {
   }
 
   /** Called after every accepted change. */
-  void age(long revision, int rest) {
-    rested = Math.max(rested, revision - rest);
+  void age(long revision, int rest, int mostResting) {
+    rested = releases.endRest(Math.max(rested, revision - rest), mostResting);
     releases.expire(settledUntil, rested);
+  }
+
+  /** How many releases take up memory. */
+  long stored() {
+    return releases.end() - releases.start();
   }
 
   /** The revisions that a new history skips are no changes, so they give no rest. */

@@ -175,7 +175,7 @@ final class Seating {
         }
       }
     }
-    seats.released.age(revision, ReleasedOfports.SHORT_REST);
+    seats.released.age(revision, ReleasedOfports.SHORT_REST, ReleasedOfports.mostResting(level));
     seats.last.putAll(last);
   }
 
