@@ -188,6 +188,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [port-stays-up-while-no-chassis-is-heard](port-stays-up-while-no-chassis-is-heard.md): While no chassis controller of its shard was heard, a dead guest's port read as up
 - [prune-cannot-repeat-its-key](prune-cannot-repeat-its-key.md): The advised repeat of `--prune` exited with 1, though its change was saved
 - [prune-key-reports-unsent-deletes](prune-key-reports-unsent-deletes.md): `apply --prune` under a used key printed deletes that it never sent
+- [prune-lists-a-tenant-twice](prune-lists-a-tenant-twice.md): `apply --prune` failed if a tenant's name had a combining accent
 - [prune-rerun-never-sees-up](prune-rerun-never-sees-up.md): The repeat of `apply --prune --wait-up` under its key said that a running port was not up
 - [prune-skips-emptied-tenant](prune-skips-emptied-tenant.md): `--prune` chose the wrong tenants and files
 - [reboot-while-agent-restarts-stays-dark](reboot-while-agent-restarts-stays-dark.md): A guest that rebooted while the agent was away stayed dark
@@ -270,7 +271,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [status-misses-expiring-certificates](status-misses-expiring-certificates.md): The status did not warn of a switch's expiring certificate, nor of the answering node's
 - [status-page-misleads](status-page-misleads.md): The status page called a paused or deleted switch up to date, and hid that nothing was installed
 - [status-wrong-after-replacing-input](status-wrong-after-replacing-input.md): After an input controller was replaced, the status advised starting the removed one
-- [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): A router's `external_ip` with no `external_network` took its way out away, and the repeat got a 400
+- [stray-external-ip-is-refused-only-when-repeated](stray-external-ip-is-refused-only-when-repeated.md): An outside address that a put named was dropped or replaced, and the repeat got a 400
 - [stray-in-version-table-blocks-changes](stray-in-version-table-blocks-changes.md): A rule in the version's table that no dump can spell kept its switch from getting changes
 - [subnet-move-outlasts-40-seconds](subnet-move-outlasts-40-seconds.md): Guests were back 53 s after a subnet's move, not 40
 - [switch-follows-forked-history](switch-follows-forked-history.md): Once a log that had gone back had grown again, switches followed it, and the loss went unnoticed

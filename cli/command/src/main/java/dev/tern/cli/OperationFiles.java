@@ -225,7 +225,7 @@ final class OperationFiles {
               + " was given");
     }
     if (named != null && !named.isNull()) {
-      tenants.add(named.text());
+      tenants.add(ResourceFinder.composed(named.text()));
     }
     wrapper
         .members()

@@ -47,7 +47,11 @@ record ResourceFinder(TernClient client, String filter) {
 
   /** As the cluster reads a name. */
   static String composed(JsonNode name) {
-    return Normalizer.normalize(name.asString("").strip(), Normalizer.Form.NFC);
+    return composed(name.asString(""));
+  }
+
+  static String composed(String name) {
+    return Normalizer.normalize(name.strip(), Normalizer.Form.NFC);
   }
 
   JsonNode get(ResourceName name) {

@@ -19,10 +19,11 @@ final class TenantOption {
   static final class NotEmpty implements ITypeConverter<String> {
     @Override
     public String convert(String text) {
-      if (text.isEmpty()) {
+      String name = ResourceFinder.composed(text);
+      if (name.isEmpty()) {
         throw new TypeConversionException("it, or TERN_TENANT, is empty");
       }
-      return text;
+      return name;
     }
   }
 }

@@ -160,6 +160,13 @@ class ApplyCommandTest {
   }
 
   @Test
+  void pruningReadsATenantOnceHoweverItIsSpelt() throws IOException {
+    String file = "tenant: cafe\u0301\nresources: [{kind: network, name: n}]";
+    assertThat(apply(file, "--prune=by=git", "--tenant= cafe\u0301")).isZero();
+    assertThat(read).filteredOn(path -> path.endsWith("/networks")).hasSize(1);
+  }
+
+  @Test
   void pruningSparesATenantThatOnlyTheVariableNames() throws IOException {
     variables = Map.of("--tenant", "prod");
     assertThat(apply(ports(1) + "---\nitems: []", "--prune=by=git")).isZero();

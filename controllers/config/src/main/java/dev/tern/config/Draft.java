@@ -37,6 +37,12 @@ final class Draft {
   /** An operation gave its address, which a subnet move then leaves alone. */
   boolean pinned;
 
+  /**
+   * The last operation to speak of its outside address or external network gave the address, which
+   * is then used or refused. It is false below feature level 6.
+   */
+  boolean namesOutside;
+
   /** The revision that an operation says it was read at, if it has another by now; or else 0. */
   long staleRead;
 

@@ -375,6 +375,8 @@ final class Drafts {
       writePort(draft, old, given);
     } else if (op.target().kind() == Kind.SECURITY_GROUP) {
       draft.set(SecurityGroupSchema.edited(draft.fields()));
+    } else if (level >= FeatureLevel.MENDED && (op.target().kind() == Kind.ROUTER || op.target().kind() == Kind.FLOATING_IP)) {
+      Outlets.write(draft, op);
     } else if (level >= FeatureLevel.GUESTS) {
       draft.pinned |= given.mentions(SubnetSchema.GATEWAY_IP);
     } else if (last.get(SubnetSchema.CIDR) != null

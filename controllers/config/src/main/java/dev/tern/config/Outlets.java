@@ -99,6 +99,17 @@ final class Outlets {
         .about("The switch that translates its addresses.");
   }
 
+  /** Notes whether an operation on a router or a floating IP gives its address, or keeps it. */
+  static void write(Draft draft, Operation op) {
+    boolean router = op.target().kind() == Kind.ROUTER;
+    Field<Integer> address = router ? RouterSchema.EXTERNAL_IP : FloatingIpSchema.IP;
+    if (op.verb() == Operation.Verb.PUT
+        || op.fields().mentions(address)
+        || op.fields().mentions(router ? RouterSchema.EXTERNAL_NETWORK : FloatingIpSchema.EXTERNAL_NETWORK)) {
+      draft.namesOutside = op.fields().get(address) != null;
+    }
+  }
+
   /** The list may be added to. */
   static List<Claim> claims(Outlet outlet) {
     List<Claim> claims = new ArrayList<>(3);
@@ -120,7 +131,7 @@ final class Outlets {
     Integer ip = it.fields().get(address);
     boolean had = old != null && ip != null && old.ip() == ip;
     boolean moved = old != null && old.network() != network.key();
-    if (ip == null || (had && moved && !serves(network, ip))) {
+    if (ip == null || (had && moved && !serves(network, ip) && !it.draft().namesOutside)) {
       ip = avoidHeld(it, network, address, allocate(it, network, reference));
     } else if (!serves(network, ip)) {
       String pool = level < FeatureLevel.MENDED || drafts.byOperator() ? network.pool() + ", " : "";

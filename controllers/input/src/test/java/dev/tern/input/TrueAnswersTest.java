@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
@@ -199,6 +200,24 @@ class TrueAnswersTest {
     for (int i = 0; i < 2; i++) {
       assertThat(api.send("PUT", path, "{}").ok().at("/resources/0").has("external_ip")).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"routers, external_ip", "floating-ips, ip"})
+  void anOutsideAddressThatIsNamedIsNotReplacedInAnotherNetwork(String kinds, String field) {
+    api.addTenant("strays");
+    api.change("",
+            put("external_network", "old", "'cidr': '192.0.2.0/25', 'switches': ['hv-0']"),
+            put("external_network", "new", "'cidr': '192.0.2.128/25', 'switches': ['hv-0']"))
+        .ok();
+    String path = "/v1/tenants/strays/" + kinds + "/it";
+    JsonNode ip = api.send("PUT", path, "{'external_network': 'old'}").ok().at("/resources/0/" + field);
+    String named = "{'external_network': 'new', '%s': '%s'}".formatted(field, ip.asString());
+    for (String method : List.of("PUT", "PATCH")) {
+      assertThat(api.send(method, path, named).expect(400).get("field").asString()).isEqualTo(field);
+    }
+    JsonNode moved = api.send("PUT", path, "{'external_network': 'new'}").ok().at("/resources/0");
+    assertThat(moved.get(field)).isNotEqualTo(ip);
   }
 
   @Test
