@@ -218,7 +218,7 @@ final class Drafts {
       throw missing(op.target());
     }
     if (!access.isOperator() && op.target().kind() == Kind.PORT) {
-      checkLock(op, draft);
+      PortEdits.checkLock(op, draft);
     }
     checkRevision(op, draft);
     draft.writtenBy = index;
@@ -280,26 +280,6 @@ final class Drafts {
     }
   }
 
-  private static void checkLock(Operation op, Draft port) {
-    boolean locked = port.live && port.fields().getOr(PortSchema.LOCKED, false);
-    Fields given = op.fields();
-    if (given.mentions(PortSchema.LOCKED) && given.getOr(PortSchema.LOCKED, false) != locked) {
-      throw Access.operatorsOnly(PortSchema.LOCKED);
-    }
-    if (locked && op.verb() == Verb.DELETE) {
-      throw new Refusal(
-          Code.FORBIDDEN, "an operator has locked it, so only operators may delete it");
-    }
-    if (locked
-        && !port.fields().getOr(PortSchema.ENABLED, true)
-        && (op.verb() == Verb.PUT || given.mentions(PortSchema.ENABLED))
-        && given.getOr(PortSchema.ENABLED, true)) {
-      throw new Refusal(
-              Code.FORBIDDEN, "an operator has locked it, so only operators may enable it")
-          .in(PortSchema.ENABLED);
-    }
-  }
-
   /** A tenant's put cannot name the port's switch, and so must not unbind the port. */
   private static Operation asOperator(Operation op, Draft draft) {
     if (op.fields().mentions(TenantSchema.QUOTA)
@@ -327,33 +307,11 @@ final class Drafts {
         dependant.live = false;
         dependant.replaced = true;
       } else {
-        Fields left = without(draft.name.name(), dependant.fields());
+        Fields left = PortEdits.without(draft.name.name(), dependant.fields());
         dependant.revised |= !left.equals(dependant.fields());
         dependant.set(left);
       }
     }
-  }
-
-  /** What is left of a port's or an external network's fields once a switch is gone. */
-  private static Fields without(String switchName, Fields fields) {
-    Fields left = fields;
-    if (switchName.equals(fields.get(PortSchema.SWITCH))) {
-      left =
-          left.with(PortSchema.SWITCH, null)
-              .with(PortSchema.OFPORT, null)
-              .with(PortSchema.MIGRATING_TO, null);
-    }
-    for (Field<String> field : List.of(PortSchema.MIGRATING_TO, PortSchema.MIGRATED_FROM)) {
-      left = switchName.equals(left.get(field)) ? left.with(field, null) : left;
-    }
-    for (Field<List<String>> field :
-        List.of(PortSchema.EARLIER_SOURCES, ExternalNetworkSchema.SWITCHES)) {
-      List<String> names = left.get(field);
-      if (names != null) {
-        left = left.with(field, names.stream().filter(name -> !name.equals(switchName)).toList());
-      }
-    }
-    return left;
   }
 
   private void write(Draft draft, Operation op) {
@@ -372,10 +330,12 @@ final class Drafts {
       }
     }
     if (op.target().kind() == Kind.PORT) {
-      writePort(draft, old, given);
+      PortEdits.write(draft, old, given, level);
+      mentionParents(draft);
     } else if (op.target().kind() == Kind.SECURITY_GROUP) {
       draft.set(SecurityGroupSchema.edited(draft.fields()));
-    } else if (level >= FeatureLevel.MENDED && (op.target().kind() == Kind.ROUTER || op.target().kind() == Kind.FLOATING_IP)) {
+    } else if (level >= FeatureLevel.MENDED
+        && (op.target().kind() == Kind.ROUTER || op.target().kind() == Kind.FLOATING_IP)) {
       Outlets.write(draft, op);
     } else if (level >= FeatureLevel.GUESTS) {
       draft.pinned |= given.mentions(SubnetSchema.GATEWAY_IP);
@@ -385,62 +345,16 @@ final class Drafts {
     }
   }
 
-  private void writePort(Draft port, Fields old, Fields given) {
-    keepAllocated(port, old, given, PortSchema.IP, PortSchema.SUBNET);
-    keepAllocated(port, old, given, PortSchema.MAC, PortSchema.SUBNET);
-    keepAllocated(port, old, given, PortSchema.OFPORT, PortSchema.SWITCH);
-    port.shifted &= given.get(PortSchema.IP) == null;
-    port.pinned |= given.get(PortSchema.IP) != null;
-    String switchName = port.fields().get(PortSchema.SWITCH);
-    if (!old.sameIn(port.fields(), PortSchema.SWITCH)) {
-      endMigration(port, old, given);
-    }
-    if (given.clears(PortSchema.MIGRATED_FROM)) {
-      port.set(port.fields().with(PortSchema.EARLIER_SOURCES, null));
-    }
+  private void mentionParents(Draft port) {
     String destination = port.fields().get(PortSchema.MIGRATING_TO);
     if (destination != null) {
       mention(ResourceName.ofSwitch(destination), port);
     }
+    String switchName = port.fields().get(PortSchema.SWITCH);
     if (switchName != null) {
       mention(ResourceName.ofSwitch(switchName), port);
-    } else if (given.get(PortSchema.OFPORT) == null) {
-      port.set(port.fields().with(PortSchema.OFPORT, null));
     }
     mention(port.name.referent(Kind.SUBNET, port.fields().require(PortSchema.SUBNET)), port);
-  }
-
-  /**
-   * The port has gone to another switch. If that is not where it was migrating, it gives that up.
-   */
-  private void endMigration(Draft port, Fields old, Fields given) {
-    String destination = old.get(PortSchema.MIGRATING_TO);
-    if (destination != null) {
-      if (given.get(PortSchema.MIGRATING_TO) == null
-          || given.sameIn(old, PortSchema.MIGRATING_TO)) {
-        port.set(port.fields().with(PortSchema.MIGRATING_TO, null));
-      }
-      if (destination.equals(port.fields().get(PortSchema.SWITCH))
-          && !given.clears(PortSchema.MIGRATED_FROM)) {
-        port.set(port.fields().with(PortSchema.MIGRATED_FROM, old.get(PortSchema.SWITCH)));
-        String last = old.get(PortSchema.MIGRATED_FROM);
-        if (last != null && level >= FeatureLevel.MENDED) {
-          var earlier = new ArrayList<>(old.getOr(PortSchema.EARLIER_SOURCES, List.of()));
-          earlier.addFirst(last);
-          port.set(port.fields().with(PortSchema.EARLIER_SOURCES, List.copyOf(earlier)));
-        }
-      }
-    }
-  }
-
-  private static void keepAllocated(
-      Draft port, Fields old, Fields given, Field<?> field, Field<?> scope) {
-    if (given.get(field) != null) {
-      port.loose &= ~field.bit();
-    } else {
-      port.set(port.fields().orFrom(old, field));
-      port.loose |= old.sameIn(port.fields(), scope) ? 0 : field.bit();
-    }
   }
 
   /**

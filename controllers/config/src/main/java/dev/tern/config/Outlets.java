@@ -105,7 +105,8 @@ final class Outlets {
     Field<Integer> address = router ? RouterSchema.EXTERNAL_IP : FloatingIpSchema.IP;
     if (op.verb() == Operation.Verb.PUT
         || op.fields().mentions(address)
-        || op.fields().mentions(router ? RouterSchema.EXTERNAL_NETWORK : FloatingIpSchema.EXTERNAL_NETWORK)) {
+        || op.fields()
+            .mentions(router ? RouterSchema.EXTERNAL_NETWORK : FloatingIpSchema.EXTERNAL_NETWORK)) {
       draft.namesOutside = op.fields().get(address) != null;
     }
   }

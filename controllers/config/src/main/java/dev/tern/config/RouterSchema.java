@@ -72,7 +72,8 @@ final class RouterSchema extends Schema<Router> {
     if (it.fields().get(EXTERNAL_NETWORK) != null) {
       outlet = it.resolver().outlets().of(it, EXTERNAL_NETWORK, EXTERNAL_IP, true, true);
     } else if (it.fields().get(EXTERNAL_IP) != null
-        && (it.draft().namesOutside || !(it.draft().before instanceof Router old && old.outlet() != null))) {
+        && (it.draft().namesOutside
+            || !(it.draft().before instanceof Router old && old.outlet() != null))) {
       throw Refusal.invalid("needs an external_network").in(EXTERNAL_IP);
     }
     return new Router(it.tenant(), it.key(), it.name(), it.revision(), routes(it, ROUTES), outlet);

@@ -206,15 +206,18 @@ class TrueAnswersTest {
   @CsvSource({"routers, external_ip", "floating-ips, ip"})
   void anOutsideAddressThatIsNamedIsNotReplacedInAnotherNetwork(String kinds, String field) {
     api.addTenant("strays");
-    api.change("",
+    api.change(
+            "",
             put("external_network", "old", "'cidr': '192.0.2.0/25', 'switches': ['hv-0']"),
             put("external_network", "new", "'cidr': '192.0.2.128/25', 'switches': ['hv-0']"))
         .ok();
     String path = "/v1/tenants/strays/" + kinds + "/it";
-    JsonNode ip = api.send("PUT", path, "{'external_network': 'old'}").ok().at("/resources/0/" + field);
+    JsonNode ip =
+        api.send("PUT", path, "{'external_network': 'old'}").ok().at("/resources/0/" + field);
     String named = "{'external_network': 'new', '%s': '%s'}".formatted(field, ip.asString());
     for (String method : List.of("PUT", "PATCH")) {
-      assertThat(api.send(method, path, named).expect(400).get("field").asString()).isEqualTo(field);
+      assertThat(api.send(method, path, named).expect(400).get("field").asString())
+          .isEqualTo(field);
     }
     JsonNode moved = api.send("PUT", path, "{'external_network': 'new'}").ok().at("/resources/0");
     assertThat(moved.get(field)).isNotEqualTo(ip);
