@@ -216,7 +216,9 @@ final class OperationFiles {
   private void addWrapped(YamlValue wrapper, @Nullable String fallback) {
     YamlValue named = wrapper.members().get("tenant");
     String tenant = named == null ? fallback : named.text();
-    if (named != null && fallback != null && !fallback.equals(tenant)) {
+    if (named != null
+        && fallback != null
+        && !fallback.equals(ResourceFinder.composed(named.text()))) {
       throw named.error(
           "this says tenant "
               + Suggestions.quote(named.text())
