@@ -90,7 +90,7 @@ class ReleasedOfportsTest {
       byte[] before = Wire.toBytes(shown::write);
       for (ReleasedOfports each : List.of(released, loaded)) {
         each.age(revision, REST / 2, most);
-        each.settle(settled, LongStream.of());
+        each.settle(settled, LongStream.of(), FeatureLevel.TOP);
         assertThat(each.stored()).isLessThan(10_000);
         for (int i = 0; i < 100; i++) {
           long slot = ReleasedOfports.slot(1, 1 + random.nextInt(slots));
