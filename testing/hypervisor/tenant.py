@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import datetime
+import json
 import os
 import socket
 import threading
@@ -14,13 +15,36 @@ SWITCHES = 3
 _NETWORK_NAMESPACE = 0x40000000
 
 
+def _on(host, switch, line):
+    return sh(f"export OVS_RUNDIR={host.folder}/cluster/ovs/{switch}; {line}")
+
+
+def _lay_cables(host):
+    """Joins the switches by a Linux bridge. Their own dummy wires carry one packet in two turns of a switch's main loop, which
+    is too few while it commits bundles, and drop the rest uncounted."""
+    sh("ip link add lan up type bridge")
+    for number in range(SWITCHES):
+        cable = f"cable{number}"
+        _on(host, f"hv-{number}",
+            f"set -e; ovs-vsctl add-port br-phys {cable} -- set interface {cable} type=tap; ip link set {cable} master lan up;"
+            f" ovs-ofctl add-flow br-phys priority=5,in_port={cable},actions=LOCAL;"
+            f" ovs-ofctl add-flow br-phys priority=4,actions=output:{cable}")
+
+
+def _overflows():
+    """The taps whose queues to a switch have dropped packets."""
+    devices = json.loads(sh("ip -s -j link"))
+    for name in os.listdir("/run/netns"):
+        devices += json.loads(sh(f"ip -n {name} -s -j link"))
+    return {each["ifname"]: count for each in devices if (count := each["stats64"]["tx"]["dropped"])}
+
+
 class Stack:
     """A network namespace with one interface on a switch."""
 
     def __init__(self, host, switch, name, label):
         self.name = name
-        sh(f"OVS_RUNDIR={host.folder}/cluster/ovs/{switch} ovs-vsctl add-port br-int {name}"
-           f" -- set interface {name} type=tap external_ids:iface-id={label}")
+        _on(host, switch, f"ovs-vsctl add-port br-int {name} -- set interface {name} type=tap external_ids:iface-id={label}")
 
     def configure(self, ip, gateway, mac=None):
         self.ip = ip
@@ -84,8 +108,7 @@ class Tenant:
         self.host, self.own = host, {"tenant": "shop"}
         os.makedirs("/run/netns", exist_ok=True)
         sh("mount -t tmpfs tmpfs /run/netns")
-        # The wires between these switches hold only 100 packets, so no switch may wait long for a core.
-        sh("renice -n -15 -p $(ps -L -o tid= -C ovs-vswitchd)")
+        _lay_cables(host)
         host.change(
             {"kind": "tenant", "name": "shop"}, {"kind": "router", "name": "r", **self.own},
             *({"kind": "network", "name": f"n{n}", **self.own} for n in (1, 2)),
@@ -118,11 +141,11 @@ class Tenant:
 
     @contextlib.contextmanager
     def talking(self):
-        """Servers send every 20 ms. Yields a list, which afterwards names the connections that lost any."""
+        """Servers send every 5 ms. Yields a list, which afterwards names the connections that lost any."""
         connections, stop, losses = self.connect(), threading.Event(), []
 
         def run():
-            while not stop.wait(0.02):
+            while not stop.wait(0.005):
                 for each in connections:
                     each.speak()
 
@@ -136,6 +159,8 @@ class Tenant:
         self.host.until(lambda: not any(each.missing() for each in connections), 3)
         losses += [f"{each.name} lost {len(lost)} of {len(each.sent)}, from {lost[0]} to {lost[-1]}"
                    for each in connections if (lost := each.missing())]
+        if losses:
+            losses.append(f"dropped by taps: {_overflows()}")
 
     def revocation_holds(self):
         """Takes the server's group away, with a connection open."""
