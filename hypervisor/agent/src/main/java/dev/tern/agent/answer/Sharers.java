@@ -267,7 +267,7 @@ final class Sharers {
       after = new Standing(nextClaim(sharer, latest), Role.OWNER, now);
       send(CLAIM, sharer, after.claim(), now, out);
     } else {
-      after = before.told(claim, ours == Finding.SILENT && theirs == Finding.HOLDS, now);
+      after = before.told(ours, claim, theirs, now);
     }
     put(sharer, after, out);
     if (before == null || (before.owns() && now - before.crossingUntil() >= 0)) {

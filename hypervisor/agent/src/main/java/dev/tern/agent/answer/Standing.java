@@ -70,14 +70,17 @@ record Standing(Claim claim, Role role, boolean wasAway, long heardAt, long cros
   }
 
   /**
-   * An owner whose agent listened throughout would have heard this port announce the address.
-   *
-   * @param proven whether only the owner's guest has answered
+   * An owner whose agent listened throughout would have heard this port announce the address,
+   * unless this switch had no rules. So an absence counts until the guest has been asked.
    */
-  Standing told(Claim theirs, boolean proven, long now) {
-    boolean same = theirs.stamp == claim.stamp && theirs.absences == claim.absences;
-    return wasAway && theirs.absences > 0 && !same && !proven
-        ? as(Role.UNSURE, now)
-        : new Standing(theirs.beats(claim) ? theirs : claim, Role.STANDBY, now);
+  Standing told(Finding ours, Claim owner, Finding theirs, long now) {
+    boolean same = owner.stamp == claim.stamp && owner.absences == claim.absences;
+    boolean onlyTheirs = ours == Finding.SILENT && theirs == Finding.HOLDS;
+    boolean onlyOurs = ours == Finding.HOLDS && theirs != Finding.HOLDS;
+    if (wasAway && (onlyOurs || (owner.absences > 0 && !same && !onlyTheirs))) {
+      return as(Role.UNSURE, now);
+    }
+    Claim latest = owner.beats(claim) ? owner : claim;
+    return new Standing(latest, Role.STANDBY, wasAway && ours == Finding.OPEN, now, now);
   }
 }

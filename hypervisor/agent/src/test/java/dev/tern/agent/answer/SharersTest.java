@@ -278,6 +278,34 @@ class SharersTest {
   }
 
   @Test
+  void aPortWhoseSwitchWasAwayGetsThePacketsAsSoonAsOnlyItsGuestHasAnswered() {
+    hosts.getFirst().announce();
+    pass(2, hosts);
+    Host next = hosts.get(1);
+    next.holds = true;
+    next.sharers.connected(now, Tallies.NONE);
+    pass(1, hosts);
+    for (int second = 0; second < 10; second++) {
+      pass(1, hosts);
+      assertThat(receivers()).contains(next).doesNotContain(hosts.getLast());
+    }
+    assertThat(receivers()).containsExactly(next);
+  }
+
+  @Test
+  void aPortWhoseSwitchWasAwayStandsByAgainIfTheOwnersGuestAnswersToo() {
+    hosts.forEach(host -> host.holds = true);
+    hosts.getFirst().announce();
+    pass(2, hosts);
+    hosts.get(1).sharers.connected(now, Tallies.NONE);
+    pass(2, hosts);
+    for (int second = 0; second < 60; second++) {
+      pass(1, hosts);
+      assertThat(receivers()).containsExactly(hosts.getFirst());
+    }
+  }
+
+  @Test
   void anOwnerThatMovesNeverStandsByForTheClaimThatAFormerOneLeftBehind() {
     Host former = hosts.getFirst();
     Host owner = hosts.get(1);

@@ -9,13 +9,16 @@ import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
 import dev.tern.node.Pause;
-import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,15 +58,12 @@ class AgentMemoryTest {
     Vm late = sharer("late", "10.0.1.4", "hv-2");
     awaitOnly(owner, late);
 
-    String claim = claimAt("hv-2");
+    Set<String> claim = cookiesAt("hv-2");
     site.withoutAgent("hv-1", () -> {});
-    Site.await("the owner's new agent is heard", () -> !claimAt("hv-2").equals(claim));
+    // The rule's actions change without that, once the owner has been silent for 5 s.
+    Site.await("the owner's new agent is heard", () -> !cookiesAt("hv-2").equals(claim));
     site.withoutAgent("hv-2", () -> {});
-    if (Rack.KERNEL) {
-      awaitOnly(owner, late); // Under emulation an agent starts too slowly to keep a port quiet.
-    } else {
-      assertThat(receivers(owner, late)).containsExactly(owner);
-    }
+    assertThat(receivers(owner, late)).containsExactly(owner);
     site.restart("hv-2");
     awaitOnly(owner, late);
 
@@ -105,7 +105,8 @@ class AgentMemoryTest {
     awaitOnly(former, next);
     site.withoutAgent("hv-1", () -> announce(next));
     Site.await("it gets the packets", () -> !receivers(next).isEmpty());
-    awaitOnly(next, former);
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> receivers(former).isEmpty())).isTrue();
+    assertThat(receivers(next, former)).containsExactly(next);
   }
 
   @Test
@@ -134,6 +135,7 @@ class AgentMemoryTest {
     announce(next);
     site.startControllers();
     awaitAnswer(next, client.port().ip());
+    assertThat(Waiting.until(Duration.ofSeconds(3), () -> !receivers(next).isEmpty())).isTrue();
     awaitOnly(next, former);
   }
 
@@ -362,6 +364,14 @@ class AgentMemoryTest {
 
   private static String claimAt(String switchName) {
     return site.shell(switchName, "ovs-ofctl -O OpenFlow15 --no-stats dump-flows br-int table=244");
+  }
+
+  private static Set<String> cookiesAt(String switchName) {
+    return Pattern.compile("cookie=\\w+")
+        .matcher(claimAt(switchName))
+        .results()
+        .map(MatchResult::group)
+        .collect(Collectors.toSet());
   }
 
   private static void awaitAnswer(Vm vm, String ip) {

@@ -11,6 +11,7 @@ import dev.tern.node.KnownBugs;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -77,9 +78,14 @@ class SavedRulesTest {
     site.startControllers();
     near.port().awaitUp();
     server.port().awaitUp();
-    Site.await(
-        "both are mapped again",
-        () -> near.mappedAs(near.port().label()) && server.mappedAs(server.port().label()));
+    BooleanSupplier mappedAgain =
+        () -> {
+          assertThat(reached(server)).isZero();
+          return near.mappedAs(near.port().label()) && server.mappedAs(server.port().label());
+        };
+    assertThat(Waiting.until(Duration.ofSeconds((long) Site.PATIENCE_SECONDS), mappedAgain))
+        .as("both are mapped again")
+        .isTrue();
     assertThat(reached(server)).isZero();
     server.port().allow(ALL_IN);
     near.connect("tcp", server, 25);
