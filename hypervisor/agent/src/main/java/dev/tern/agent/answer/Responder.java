@@ -99,6 +99,8 @@ public final class Responder implements Runnable {
       link.flush(); // From here on, what the tallies would count is heard.
       Tallies tallies = Tallies.read(ovs);
       sharers.connected(now(), tallies);
+      long connectedAt = now();
+      boolean counted = false;
       long tickedAt = 0;
       while (true) {
         Reply reply = link.receive(busy() ? BUSY_MILLIS : IDLE_MILLIS);
@@ -115,6 +117,10 @@ public final class Responder implements Runnable {
           tables.forEach(TableWatch::tick);
           addresses.tick(now);
           neighbours.tick(now);
+          if (!counted && sharers.busy() && now - connectedAt >= Tallies.LAG_MILLIS) {
+            counted = true;
+            sharers.counted(Tallies.read(ovs));
+          }
           sharers.tick(now, out);
           claims.keep(sharers.claims());
         }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * answered. An owner yields only if its guest is silent. A port whose guest may hold the address
  * sends a <em>doubt</em>, which has the owner's asked, and takes over if only its own answers.
  * Until then it gets the packets if its agent and the owner's may have been away together, unless
- * the {@link Tallies} show that it has announced nothing.
+ * the {@link Tallies} show that it has announced nothing. An owner also yields if those show that
+ * it was not the last to announce, unless only its guest answers.
  *
  * <p>All messages are ARP frames with no target address, which no guest can send to a slot. Each
  * port's standing is also a rule, from which the next agent learns it.
@@ -104,6 +106,7 @@ final class Sharers {
   private final Map<Sharer, Standing> standings = new HashMap<>();
   private final Inquiries inquiries = new Inquiries();
   private Tallies tallies = Tallies.NONE;
+  private Tallies complete = Tallies.NONE;
   private boolean adopting;
   private long checkedAt;
 
@@ -140,9 +143,15 @@ final class Sharers {
   /** Nothing could be heard without the switch. */
   void connected(long now, Tallies found) {
     tallies = found;
+    complete = Tallies.NONE;
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
     standings.forEach((sharer, standing) -> doubt(sharer, standing, now));
     adopting = true;
+  }
+
+  /** Takes a reading from {@link Tallies#LAG_MILLIS} after it connected, or later. */
+  void counted(Tallies found) {
+    complete = found;
   }
 
   /** Makes the table agree with what is known, after a restart or a restoring of saved rules. */
@@ -150,6 +159,7 @@ final class Sharers {
     if (adopting) {
       rules.forEach(rule -> rule.decode().ifPresent(known -> adopt(known, now)));
       adopting = false;
+      checkedAt = now - CHECK_MILLIS;
     }
     Set<EncodedRule> wanted = new HashSet<>();
     standings.forEach((sharer, standing) -> wanted.addAll(rules(sharer, standing)));
@@ -161,10 +171,30 @@ final class Sharers {
     return tallies.of(sharer.match(), sharer.mac);
   }
 
+  private List<EncodedRule> tallies(Sharer sharer, Standing standing) {
+    if (standing.owns()) {
+      return List.of(tally(sharer), tallies.ofOthers(sharer.match()));
+    }
+    return standing.silent() ? List.of(tally(sharer)) : List.of();
+  }
+
   private List<EncodedRule> rules(Sharer sharer, Standing standing) {
-    return standing.silent()
-        ? List.of(tally(sharer), sharer.rule(standing))
-        : List.of(sharer.rule(standing));
+    return Stream.concat(tallies(sharer, standing).stream(), Stream.of(sharer.rule(standing)))
+        .toList();
+  }
+
+  /** Whether another port has announced an owner's address unheard, and the owner has not. */
+  private boolean overtaken(Sharer sharer) {
+    return complete.sawNothing(tally(sharer))
+        && complete.sawAnnouncement(tallies.ofOthers(sharer.match()));
+  }
+
+  /** Starts a port's tallies from 0. That of the others never stands without its own. */
+  private void recount(Sharer sharer, Standing before, Standing after, Outbox out) {
+    List<EncodedRule> old = tallies(sharer, before);
+    old.reversed().forEach(out::remove);
+    complete = complete.without(old);
+    tallies(sharer, after).forEach(out::add);
   }
 
   private void adopt(Rule rule, long now) {
@@ -176,11 +206,11 @@ final class Sharers {
     long cookie = rule.cookie();
     Role role =
         (cookie & 1) != 0 ? Role.OWNER : rule.actions().isEmpty() ? Role.UNSURE : Role.STANDBY;
-    if (sharer.mac != 0 && rule.priority() != Tallies.PRIORITY) {
+    if (sharer.mac != 0 && rule.priority() == 0) {
       var claim = new Claim(cookie >>> 16, (cookie & 0xffff) >>> 1, sharer.mac);
       var found = new Standing(claim, role, now);
       boolean silent = !found.owns() && tallies.sawNothing(tally(sharer));
-      if (tallies.sawAnnouncement(tally(sharer))) {
+      if (!found.owns() && tallies.sawAnnouncement(tally(sharer))) {
         found = new Standing(nextClaim(sharer, claim), Role.OWNER, now);
       }
       if (standings.putIfAbsent(sharer, silent ? found : found.afterAbsence(now)) == null
@@ -260,7 +290,14 @@ final class Sharers {
     Standing after;
     if (before == null) {
       after = new Standing(claim, Role.STANDBY, now);
+    } else if (before.owns()
+        && (theirs == Finding.HOLDS || ours != Finding.HOLDS)
+        && overtaken(sharer)) {
+      after = new Standing(claim, Role.STANDBY, now);
     } else if (before.owns()) {
+      if (theirs == Finding.SILENT && overtaken(sharer)) {
+        recount(sharer, before, before, out); // The other has stepped back since.
+      }
       after = before.contested(ours, claim, theirs, now);
     } else if (ours == Finding.HOLDS && theirs == Finding.SILENT) {
       Claim latest = claim.beats(before.claim()) ? claim : before.claim();
@@ -284,6 +321,9 @@ final class Sharers {
       Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
     Claim latest = before == null ? Claim.NONE : before.claim();
     inquiries.close(sharer.subject());
+    if (before != null && before.owns()) {
+      recount(sharer, before, before, out);
+    }
     if (own) {
       Claim claim = nextClaim(sharer, latest);
       put(sharer, new Standing(claim, Role.OWNER, false, now, now + CROSSING_MILLIS), out);
@@ -299,11 +339,16 @@ final class Sharers {
 
   private void put(Sharer sharer, Standing standing, Outbox out) {
     Standing before = standings.put(sharer, standing);
-    if (before != null && before.silent() && !standing.silent()) {
-      out.remove(tally(sharer));
+    if (before == null) {
+      rules(sharer, standing).forEach(out::add);
+      return;
     }
-    List<EncodedRule> there = before == null ? List.of() : rules(sharer, before);
-    rules(sharer, standing).stream().filter(rule -> !there.contains(rule)).forEach(out::add);
+    if (before.owns() != standing.owns() || before.silent() != standing.silent()) {
+      recount(sharer, before, standing, out);
+    }
+    if (!sharer.rule(standing).equals(sharer.rule(before))) {
+      out.add(sharer.rule(standing));
+    }
   }
 
   void tick(long now, Outbox out) {

@@ -12,6 +12,7 @@ import dev.tern.openflow.Rule;
 import dev.tern.universal.Question;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -19,16 +20,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Rules that only count a port's own announcements of a shared address. One that has counted none
- * shows the next agent that the port did not take the address while no agent listened, and any
- * other that it did.
+ * Rules that only count announcements of a shared address: a port's own, and for an owner those of
+ * the others too. They show the next agent who took the address while no agent listened.
  *
  * @param run tells this run of the switch from others, since saved rules come back with no count
  * @param counted by cookie, whether each had counted any when the agent connected
  */
 record Tallies(long run, Map<Long, Boolean> counted) {
-  static final int PRIORITY = 1;
   static final Tallies NONE = new Tallies(0, Map.of());
+
+  /** A packet that the datapath's cache has handled is counted up to half of this later. */
+  static final long LAG_MILLIS = 1000;
 
   private static final Logger LOG = LoggerFactory.getLogger(Tallies.class);
   private static final int ARP = 0x0806;
@@ -64,13 +66,28 @@ record Tallies(long run, Map<Long, Boolean> counted) {
 
   /** For the frames that this match gives a port with this MAC. ARP is never hushed. */
   EncodedRule of(Match sharer, long mac) {
-    Match own =
+    return tally(2, sharer.with(MatchField.ETH_SRC, mac));
+  }
+
+  /** For those that the port's own tally leaves over. */
+  EncodedRule ofOthers(Match sharer) {
+    return tally(1, sharer);
+  }
+
+  private EncodedRule tally(int priority, Match sharer) {
+    Match announcements =
         sharer
             .with(MatchField.ETH_TYPE, ARP)
-            .with(MatchField.ETH_SRC, mac)
             .with(MatchField.ARP_TPA, sharer.value(MatchField.ETH_DST) & 0xffff_ffffL);
-    Rule rule = Rule.of(Question.STANDBY, PRIORITY, own);
+    Rule rule = Rule.of(Question.STANDBY, priority, announcements);
     return rule.withCookie(Sha256.mark(run + " " + rule)).encode();
+  }
+
+  /** As if these had not been read. */
+  Tallies without(List<EncodedRule> tallies) {
+    var rest = new HashMap<>(counted);
+    tallies.forEach(tally -> rest.remove(tally.cookie()));
+    return new Tallies(run, rest);
   }
 
   boolean sawNothing(EncodedRule tally) {

@@ -106,7 +106,7 @@ class SharersTest {
         int length = message.writerIndex();
         if (message.getByte(1) == PACKET_OUT) {
           send(ByteBufUtil.getBytes(message, length - FRAME_BYTES, FRAME_BYTES));
-        } else if (message.getByte(1) == FLOW_MOD && message.getShort(30) != Tallies.PRIORITY) {
+        } else if (message.getByte(1) == FLOW_MOD && message.getShort(30) == 0) {
           standsBy = length > 48 + ((message.getUnsignedShort(50) + 7) & ~7) + 8;
         }
       }

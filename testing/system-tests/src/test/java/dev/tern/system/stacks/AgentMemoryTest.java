@@ -109,17 +109,53 @@ class AgentMemoryTest {
     assertThat(receivers(next, former)).containsExactly(next);
   }
 
-  @Test
-  @KnownBug("unheard-announcement-is-not-followed")
-  void aFormerOwnerThatKeepsTheAddressStandsByAfterATakeoverThatNoAgentHeard() {
+  @ParameterizedTest
+  @ValueSource(strings = {"hv-1", "hv-2"})
+  void aFormerOwnerThatKeepsTheAddressStandsByAfterATakeoverThatItsAgentMissed(String nextsSwitch) {
     Vm former = sharer("former", "10.0.1.3", "hv-1");
-    Vm next = sharer("next", "10.0.1.4", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", nextsSwitch);
     List.of(former, next).forEach(AgentMemoryTest::hold);
     announce(former);
     awaitOnly(former, next);
-    site.withoutAgent("hv-1", () -> announce(next));
-    Site.await("it gets the packets", () -> !receivers(next).isEmpty());
-    boolean alone = Waiting.until(Duration.ofSeconds(5), () -> receivers(former).isEmpty());
+    whileNoAgentListensOnHv1(() -> announce(next));
+    assertThat(Waiting.until(Duration.ofSeconds(5), () -> receivers(former).isEmpty())).isTrue();
+    assertThat(receivers(next, former)).containsExactly(next);
+  }
+
+  @Test
+  void anOwnerThatTookItsAddressBackWhileItsAgentWasAwayKeepsIt() {
+    Vm owner = sharer("owner", "10.0.1.3", "hv-1");
+    Vm other = sharer("other", "10.0.1.4", "hv-1");
+    List.of(owner, other).forEach(AgentMemoryTest::hold);
+    announce(owner);
+    awaitOnly(owner, other);
+    whileNoAgentListensOnHv1(() -> List.of(other, owner).forEach(AgentMemoryTest::announce));
+    assertThat(Waiting.until(Duration.ofSeconds(5), () -> receivers(owner).isEmpty())).isFalse();
+  }
+
+  /** Returns once the next agent has taken up the owner's claim. */
+  private static void whileNoAgentListensOnHv1(Runnable work) {
+    Site.await("the owner has both its tallies", () -> claimAt("hv-1").contains("priority=1,"));
+    Set<String> before = cookiesAt("hv-1");
+    site.withoutAgent("hv-1", work);
+    Site.await("the next agent is there", () -> !cookiesAt("hv-1").equals(before));
+  }
+
+  @Test
+  @KnownBug("unheard-announcement-is-not-followed")
+  void aPortGetsAnAddressThatItAnnouncedWhileItsSwitchHadNoRulesThoughTheFormerOwnerKeepsIt() {
+    Vm former = sharer("former", "10.0.1.3", "hv-1");
+    Vm next = sharer("next", "10.0.1.4", "hv-2");
+    List.of(former, next).forEach(AgentMemoryTest::hold);
+    announce(former);
+    awaitOnly(former, next);
+    site.killControllers();
+    site.rack().restart("hv-2");
+    announce(next);
+    site.startControllers();
+    awaitAnswer(next, client.port().ip());
+    boolean alone =
+        Waiting.until(Duration.ofSeconds(5), () -> receivers(next, former).equals(List.of(next)));
     KnownBugs.demand(() -> assertThat(alone).isTrue());
   }
 
