@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.sim.Seeds;
 import dev.tern.system.Fabric.Plug;
-import dev.tern.system.Rack;
 import dev.tern.system.packets.Conversation.Turn;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
@@ -41,7 +40,7 @@ import tools.jackson.databind.JsonNode;
  */
 @RealStacks
 class UpheavalsTest {
-  private static final int STEPS = Integer.getInteger("tern.steps", Rack.KERNEL ? 40 : 100);
+  private static final int STEPS = Integer.getInteger("tern.steps", 100);
   private static final int NEW_EACH_STEP = 30;
   private static final int MOST_OPEN = 100;
 

@@ -11,12 +11,14 @@ import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.node.Pause;
 import dev.tern.system.Cli;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -451,6 +453,43 @@ class PluggingTest {
           });
     } finally {
       site.shell("hv-1", "ovs-vsctl del-port inner");
+    }
+  }
+
+  /** Open vSwitch looks a device up by its name, and only the kernel tells it where to look. */
+  @ParameterizedTest
+  @ValueSource(strings = {"inner", "eth0"})
+  void anInternalDeviceInAnotherNamespaceIsFollowedAsFarAsTheSwitchSeesIt(String nameThere) {
+    database.bind("hv-1");
+    String guest = site.shell("hv-1", "unshare --net sleep 600 >/dev/null 2>&1 & echo $!").strip();
+    String there = "nsenter --target " + guest + " --net ip link set ";
+    String report =
+        "ovs-vsctl get interface inner admin_state link_state link_resets ifindex;"
+            + "ovs-ofctl -O OpenFlow15 dump-ports-desc br-int inner";
+    try {
+      site.shell(
+          "hv-1",
+          """
+          while [ /proc/%1$s/ns/net -ef /proc/self/ns/net ]; do sleep 0.01; done
+          ovs-vsctl add-port br-int inner -- set interface inner type=internal %2$s
+          ip link set inner netns %1$s name %3$s
+          %4$s %3$s up
+          """
+              .formatted(guest, labelled(database.label()), nameThere, there));
+      database.awaitUp();
+      Pause.sleep(Duration.ofSeconds(1));
+      String whileUp = site.shell("hv-1", report);
+      site.shell("hv-1", there + nameThere + " down");
+      if (Rack.KERNEL && nameThere.equals("inner")) {
+        database.awaitDown();
+        site.shell("hv-1", there + nameThere + " up");
+      } else {
+        Pause.sleep(Duration.ofSeconds(1));
+        assertThat(site.shell("hv-1", report)).isEqualTo(whileUp);
+      }
+      database.awaitUp();
+    } finally {
+      site.shell("hv-1", "ovs-vsctl --if-exists del-port inner; kill " + guest);
     }
   }
 

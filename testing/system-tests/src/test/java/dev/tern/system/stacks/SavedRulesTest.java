@@ -71,8 +71,19 @@ class SavedRulesTest {
     site.forgetCachedVerdicts();
   }
 
+  /** Under emulation a new agent bars the guests long before it has read the database. */
+  private static void awaitWholeAgent() {
+    site.shell("hv-1", "ovs-vsctl set interface tern-tunnel options:in_key=7");
+    Site.await(
+        "the agent mends the bridge",
+        () ->
+            !site.shell("hv-1", "ovs-vsctl get interface tern-tunnel options").contains("in_key"));
+  }
+
   private void assertGuestsWaitForAController() {
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
+    assertThat(reached(server)).isZero();
+    awaitWholeAgent();
     assertThat(reached(server)).isZero();
 
     site.startControllers();
