@@ -25,7 +25,6 @@ This page adds what has no such test: limits that follow from the design, misses
 These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
-- The upgrade story of `testing/hypervisor/stories.py` lost datagrams in three runs of five when it sent one every 5 ms. Short queues on starved cores are a guess. It now sends one every 20 ms, and raises the switches' priority.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
 - `UpheavalsTest` once failed on a busy machine for no known cause, and has never passed whole on the kernel datapath. There it last failed at step 35 of 40, just after its gateway's
   agent had restarted: an allowed SYN-ACK came out one batch late, or twice. The emulated agent may have held it for its next hop.

@@ -15,5 +15,7 @@ Going by its MAC would not do: on the kernel datapath a renamed device keeps tha
 **Limit.** Inside another namespace the device is the guest's own end, whose state `up` does not follow for a VM either. With Open vSwitch 3.1 in user space, or renamed on the
 kernel datapath, its OpenFlow description and its row were the same whether it was up or down there. Following it by netlink events was considered and not built: it
 needs a listener on every hypervisor, which would still miss whatever moved while the agent was away.
+The switch asks Linux for a device by its name, and learns its namespace only from the kernel's datapath (`netdev_linux_update_via_netlink` and `netdev_linux_netnsid_update__` in `lib/netdev-linux.c`).
+So `up` does follow a device that keeps its name on that datapath. The rest breaks no promise: 0.4.0's manual says that such a device "counts as up while it exists".
 
-**Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, and `MapperTest`.
+**Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, `anInternalDeviceInAnotherNamespaceIsFollowedAsFarAsTheSwitchSeesIt`, and `MapperTest`.

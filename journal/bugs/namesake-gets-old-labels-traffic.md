@@ -14,6 +14,7 @@ libvirt's. That knowledge now outlasts the agent, though not a boot. The window 
 
 Waiting for a frame from the port's own MAC would not do: a guest can forge that, and a rightful one that only listens would stay dark.
 Entries that expire without the agent would close the last case, but then a dead agent cuts off every guest.
+[A gate on the port's liveness](replaced-tap-keeps-its-number.md) was tried: user space keeps it open for a namesake, and a new row, which has no BFD, is live from the start.
 
 **Test.** `PluggingTest.anotherGuestsTapGetsNothingEvenIfItIsSetUpBeforeItIsLabelled` has the closed cases, of which two failed before.
 `aTapThatIsSetUpUnderTheLabelOfOneWithNoKnownMacGetsNothing` and `withNeitherAgentNorControllerATapsNextUserGetsNothingOfItsLast` are expected to fail.

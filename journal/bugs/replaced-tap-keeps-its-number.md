@@ -14,4 +14,15 @@ story fails there: 7 to 14 crossed in 3 tries of 4.
 anything of the device that a packet goes to. The switch does reset the port's flags, but each of them only forbids, so a new port gets more and never less.
 A group that watches the port finds it live again at once. A hypervisor that labels a tap before it sets it up, as libvirt does, is safe.
 
+**Tried.** One permission does end with a port: `bfd/set-forwarding`, on an interface with BFD. On a bare Open vSwitch 3.1, a rule delivered only while that kept the port live,
+and the tap was replaced while the switch was paused. These frames, sent each millisecond, reached the new tap in three tries:
+
+| | Kernel, under emulation | User space |
+| --- | --- | --- |
+| with that gate | 15, 8 and 6 | all, for good |
+| and with `flow-limit=0`, so no cache | none | all, for good |
+
+The kernel's cached verdicts name a place in the datapath, which the new tap takes before any rule is looked at again. User space never removes the port, so the permission stays.
+So no rule can close the window, unless every packet for a guest goes through `ovs-vswitchd`.
+
 **Test.** `PluggingTest.aTapThatIsReplacedBeforeTheSwitchHasMissedItGetsNothing` pauses the switch meanwhile, and is expected to fail.

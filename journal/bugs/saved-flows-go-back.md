@@ -13,4 +13,8 @@ back after it. Controllers are shut out until the rules are back (`bridge_config
 And if no agent ran from the change until the restart, the next one takes the saved rules for the newest, until a controller reconnects. Only a controller
 could tell it otherwise. Waiting for one, or making rules that cannot be saved, would end the promise that this restart needs no controller.
 
+That holds too for waiting only where the agent was away. Take two restarts with no agent and no controller, one with a revocation after the dump and one without. A controller writes only rules,
+and those end with the daemon, so the next agent finds the same rules, database and notes after both. It must stop the guests in both or in neither, and the second is
+`SavedRulesTest.aGuestThatTakesAnothersNumberWhileTheAgentIsAwayGetsNothingAndTheRestNeedNoController`.
+
 **Test.** `SavedRulesTest.theTableDoesNotGoBack` and `aRevocationThatNoAgentSawIsNotUndone` are expected to fail.
