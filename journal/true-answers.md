@@ -82,3 +82,9 @@ The manual moved `/opt/tern` in an upgrade, so an old logical controller came ba
 second while it said `ready`. Releases and cluster files now lie side by side, and each node names its own. Stopping such a node was
 rejected: it learns of the mismatch only from a caller, so one stray chassis controller could stop a healthy tier. It says that it is not
 ready while it serves nobody and refuses somebody. A dialer that is turned away without a word waits longer each time, up to a second.
+
+## The record's model
+
+`testing/record` began as a tester's script for 0.4.0, and that script fails on 0.5.0. It demands that `gateway_switch` and `migrated_from` change only with a revision, but its own model
+gives them none, so no product could pass it. Nor does it know `earlier_sources`, or the 412 for a stale write that would revive a resource. The model here has those three, and lost the options that excused findings.
+It took an event with no `ops` on a tenant's feed to speak for every tenant, which gave one false alarm. The manual says "your feed".

@@ -490,10 +490,11 @@ class Judge:
                 )
                 for event in line["answer"]["events"] if line["status"] == 200 else ():
                     keys = frozenset(map(key_of, event["ops"]))
-                    if not keys and "time" not in event:  # It stands for changes that have left the history.
+                    if not keys and "time" not in event:  # It stands for the feed's changes that left the history.
                         self.claims += [
                             (r, True, None, 0, line["t1"], "empty event")
                             for r in range(self.last_of[through] + 1, self.last_of[event["group"]] + 1)
+                            if feed in ("all", "copy") or any(map(mine, self.changes[r]["altered"]))
                         ]
                         through = max(through, event["group"])
                     if (
