@@ -221,6 +221,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [restart-forgets-port-events](restart-forgets-port-events.md): After a rolling restart, a cursor that was seconds old got 410 everywhere
 - [restarted-client-cannot-reconnect-after-failover](restarted-client-cannot-reconnect-after-failover.md): A restarted client could not connect to the outside from its old port after a failover
 - [resting-numbers-fill-heap](resting-numbers-fill-heap.md): Moves of many ports ran the input controllers of a healthy cluster out of memory
+- [restore-drops-guard-of-running-guests](restore-drops-guard-of-running-guests.md): Between a restore and the adoption, running guests could be cut off without `--force`
 - [restore-in-mid-upgrade-raises-level](restore-in-mid-upgrade-raises-level.md): A restore in the middle of an upgrade ended the older members for good
 - [restore-on-other-machines-fails-tls](restore-on-other-machines-fails-tls.md): A restore onto other machines never started with TLS
 - [resumed-gateway-draws-traffic-it-drops](resumed-gateway-draws-traffic-it-drops.md): A gateway that woke from a pause drew its former tenants' traffic

@@ -16,6 +16,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -194,13 +195,22 @@ public final class ConfigMachine {
 
   /** Tries a change on the caller's thread, in a copy, or throws its {@link Refusal}. */
   public DryRun dryRun(Caller caller, List<Operation> ops, @Nullable Precondition precondition) {
+    return dryRun(caller, ops, precondition, Map.of());
+  }
+
+  /** The same, beside switches that hold another cluster's rules: see {@link DryRun#on}. */
+  public DryRun dryRun(
+      Caller caller,
+      List<Operation> ops,
+      @Nullable Precondition precondition,
+      Map<Integer, Long> foreign) {
     Access access;
     State copy;
     synchronized (this) {
       access = authenticate(caller);
       copy = state.toTryOn();
     }
-    return DryRun.on(copy, access, ops, precondition);
+    return DryRun.on(copy, access, ops, precondition, foreign);
   }
 
   private void showApplied() {

@@ -6,6 +6,7 @@ import dev.tern.model.Port;
 import dev.tern.model.Port.Binding;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,19 @@ public record Cutoff(String tenant, String name, String reason) {
    *
    * @param now null if it is deleted
    * @param store holds the change's end state
+   * @param running whether the guest is plugged in there
    * @param blind takes every migrating port to be plugged in at both ends, as old entries did
    */
   static @Nullable String reason(
-      Port old, @Nullable Port now, Store store, UpPorts up, boolean blind) {
+      Port old,
+      @Nullable Port now,
+      Store store,
+      Predicate<@Nullable Binding> running,
+      boolean blind) {
     Binding was = old.binding();
     Binding to = old.migratingTo();
-    boolean arrived = blind ? to != null : up.isTaken(to);
-    if (was == null || !(up.isTaken(was) || arrived)) {
+    boolean arrived = blind ? to != null : running.test(to);
+    if (was == null || !(running.test(was) || arrived)) {
       return null;
     }
     if (now == null) {
@@ -45,7 +51,7 @@ public record Cutoff(String tenant, String name, String reason) {
       return "would end its migration before it is plugged in at the destination";
     } else if (to != null
         && now.bindings().stream().noneMatch(at -> at.switchKey() == to.switchKey())
-        && (up.isTaken(to) || !store.has(Kind.SWITCH, to.switchKey()))) {
+        && (running.test(to) || !store.has(Kind.SWITCH, to.switchKey()))) {
       return "would lose the switch that it is migrating to";
     } else if (!Objects.equals(old.ifaceId(), now.ifaceId())) {
       return "would get another iface_id";

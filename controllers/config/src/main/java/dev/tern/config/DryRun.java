@@ -1,9 +1,13 @@
 package dev.tern.config;
 
 import dev.tern.model.ConfigRecord;
+import dev.tern.model.Kind;
 import dev.tern.model.Resource;
+import dev.tern.model.Switch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +25,30 @@ public record DryRun(
     List<View> alsoChanged,
     List<ResourceName> alsoDeleted,
     List<Cutoff> cutsOff) {
-  /** Makes the change in a copy of the state, or throws its {@link Refusal}. */
+  /**
+   * Makes the change in a copy of the state, or throws its {@link Refusal}.
+   *
+   * @param foreign by a switch's key, the other cluster whose rules it held a moment ago
+   */
   static DryRun on(
-      State copy, Access access, List<Operation> ops, @Nullable Precondition precondition) {
+      State copy,
+      Access access,
+      List<Operation> ops,
+      @Nullable Precondition precondition,
+      Map<Integer, Long> foreign) {
     Store before = copy.store.copy();
     if (precondition != null) {
       precondition.check(copy, access, ops.getFirst());
     }
     Transaction transaction = copy.begin(access, ops, 0);
+    transaction.unadopted =
+        foreign.entrySet().stream()
+            .filter(
+                it ->
+                    before.find(Kind.SWITCH, it.getKey()) instanceof Switch node
+                        && node.adoptFrom() != it.getValue())
+            .map(Map.Entry::getKey)
+            .collect(Collectors.toSet());
     transaction.run(ops);
     NetEffect effect = new NetEffect();
     transaction.adoptDeleted(effect);

@@ -74,6 +74,11 @@ final class Transaction {
   /** See {@link Command.Sparing#BLIND_TYPE}. */
   boolean sparesBlindly;
 
+  /**
+   * Switches whose guests Tern cannot see. The log does not know them, so only dry runs have any.
+   */
+  Set<Integer> unadopted = Set.of();
+
   /** There is no room for its answer, so it may only take permissions away. */
   boolean mustTakeAway;
 
@@ -343,7 +348,19 @@ final class Transaction {
   }
 
   private void judge(String tenant, Resource old, @Nullable Resource now, List<Cutoff> found) {
-    String reason = Cutoff.reason((Port) old, (Port) now, store, upPorts, sparesBlindly);
+    var was = (Port) old;
+    String reason = Cutoff.reason(was, (Port) now, store, upPorts::isTaken, sparesBlindly);
+    if (reason == null && was.enabled() && !unadopted.isEmpty()) {
+      String assumed =
+          Cutoff.reason(
+              was,
+              (Port) now,
+              store,
+              at -> upPorts.isTaken(at) || (at != null && unadopted.contains(at.switchKey())),
+              false);
+      reason =
+          assumed == null ? null : assumed + " (it counts as running until its switch is adopted)";
+    }
     if (reason != null && !(sparesOnlyEnabled && now instanceof Port port && !port.enabled())) {
       found.add(new Cutoff(tenant, old.name(), reason));
     }

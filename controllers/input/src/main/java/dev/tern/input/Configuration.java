@@ -22,6 +22,7 @@ import dev.tern.model.Resource;
 import dev.tern.node.FeatureLevel;
 import dev.tern.node.http.Conditions;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -126,11 +127,11 @@ final class Configuration {
   }
 
   /** Tries a change after all that this node has applied. Call it on a worker. */
-  DryRun dryRun(Call call, List<Operation> ops) {
+  DryRun dryRun(Call call, List<Operation> ops, Map<Integer, Long> foreign) {
     Conditions conditions = call.request().conditions();
     try {
       return machine.dryRun(
-          call.caller(), ops, conditions.any() ? Etags.precondition(conditions) : null);
+          call.caller(), ops, conditions.any() ? Etags.precondition(conditions) : null, foreign);
     } catch (Refusal refusal) {
       throw new Refusal(current().explain(call.access(), refusal.problem(), ops));
     }

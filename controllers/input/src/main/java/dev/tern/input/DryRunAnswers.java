@@ -26,9 +26,15 @@ import tools.jackson.core.JsonGenerator;
  * Answers dry runs. What a change does to rules is compiled here, except for an adoption: only the
  * switch can tell what it holds of another cluster. The counts follow from where ports are placed,
  * so a tenant gets none.
+ *
+ * @param foreign see {@link SwitchHealth#foreign}
  */
 record DryRunAnswers(
-    Configuration configuration, Installs installs, PortStates ports, Workers workers) {
+    Configuration configuration,
+    Installs installs,
+    PortStates ports,
+    Map<Integer, Long> foreign,
+    Workers workers) {
   CompletableFuture<Response> answer(Call call, List<Operation> ops) {
     return configuration
         .caughtUp()
@@ -47,7 +53,7 @@ record DryRunAnswers(
                     workers.bulk(call),
                     () -> {
                       try {
-                        return configuration.dryRun(call, ops).cutsOff();
+                        return configuration.dryRun(call, ops, foreign).cutsOff();
                       } catch (Refusal refusal) {
                         if (refusal.problem().temporary()) {
                           throw refusal;
@@ -58,7 +64,7 @@ record DryRunAnswers(
   }
 
   private CompletableFuture<Response> tryOut(Call call, List<Operation> ops) {
-    DryRun run = configuration.dryRun(call, ops);
+    DryRun run = configuration.dryRun(call, ops, foreign);
     return call.access().isOperator() ? counted(run) : completedFuture(print(run, _ -> {}));
   }
 

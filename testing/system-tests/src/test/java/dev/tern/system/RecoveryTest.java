@@ -195,7 +195,22 @@ class RecoveryTest {
     assertThat(preview.has("uncounted_switches")).isFalse();
     assertThat(switchLog).hasSize(applied);
 
+    // Nobody can tell whether its guest runs.
+    String delete = "/v1/tenants/shop/ports/kept?dry_run=true";
+    for (int i = 0; i < cluster.local().access().api().size(); i++) {
+      try (var one = new TernClient(cluster.local().access().only(i), LIMIT)) {
+        assertThat(
+                Waiting.until(
+                    LIMIT, () -> one.call("DELETE", delete, null).path("dry_run").has("cuts_off")))
+            .isTrue();
+      }
+    }
+    assertThat(cluster.cli("drain", "hv-0", "--unbind").err())
+        .contains("shop/kept", "adopted", "--force");
+    assertThat(client.get("/v1/tenants/shop/ports/kept").has("switch")).isTrue();
+
     cluster.cli("adopt", "--all", "--wait").ok();
+    assertThat(client.call("DELETE", delete, null).path("dry_run").has("cuts_off")).isFalse();
     assertThat(Files.size(switchLog)).isGreaterThan(applied);
     assertThat(client.get("/v1/switches/hv-0/rules").path("rules")).isEqualTo(rules);
     var again = client.changeAndWait(List.of(port("after-the-backup"))).path("resources").get(0);
