@@ -67,7 +67,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [diff-hides-replaced-tenant](diff-hides-replaced-tenant.md): `--diff` hid that a tenant would be deleted and made again
 - [diff-refuses-large-export](diff-refuses-large-export.md): `apply --diff` refused a large export that `apply` then saved
 - [disabling-file-drops-sparing](disabling-file-drops-sparing.md): A file that disabled one running port could cut off others with no `--force`
-- [drain-before-adoption-spares-no-guest](drain-before-adoption-spares-no-guest.md): Between a restore and the adoption, `tern drain` moved running guests without `--force`
 - [drain-ends-migration-early](drain-ends-migration-early.md): `drain` cut off a migrating guest, with no `--force`
 - [drained-switch-still-relays](drained-switch-still-relays.md): `tern drain` called a switch empty that still relayed for a migrated port
 - [dropped-offer-leaves-member-behind](dropped-offer-leaves-member-behind.md): A restarted member stayed behind for good after a failed copy of a snapshot

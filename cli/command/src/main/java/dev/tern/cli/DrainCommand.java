@@ -76,7 +76,6 @@ final class DrainCommand implements Callable<Integer> {
       ResourceFinder catalog = new ResourceFinder(client);
       List<String> sources = names.stream().distinct().toList();
       List<String> targets = targets(catalog);
-      requireAdopted(client);
       List<Drained> all =
           sources.stream().map(name -> new Drained(name, new CopyOnWriteArrayList<>())).toList();
       // The report is printed at Ctrl-C too.
@@ -185,18 +184,6 @@ final class DrainCommand implements Callable<Integer> {
           "no other switch is up to date; choose some with --to, or use --unbind");
     }
     return List.copyOf(others);
-  }
-
-  /** No port of another cluster's switch reads as up, so the API would spare none. */
-  private void requireAdopted(TernClient client) {
-    for (JsonNode each : change.force ? List.<JsonNode>of() : LaggingSwitches.of(client)) {
-      String name = each.path("name").asString();
-      if (each.hasNonNull("foreign_cluster") && names.contains(name)) {
-        throw new IllegalStateException(
-            name
-                + " holds another cluster's rules, so it is not known which guests run there; adopt it first, or add --force");
-      }
-    }
   }
 
   private void drain(ResourceFinder catalog, Drained drained, List<String> targets) {

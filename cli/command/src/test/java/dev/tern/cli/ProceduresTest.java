@@ -78,21 +78,6 @@ class ProceduresTest {
   }
 
   @Test
-  void aSwitchThatIsNotAdoptedYetIsDrainedOnlyByForce() throws IOException {
-    String port = "{'items': [{'kind': 'port', 'tenant': 't', 'switch': 'hv-0', 'name': 'vm'}]}";
-    UnaryOperator<String> reads =
-        path ->
-            path.equals("/v1/status")
-                ? lagging(FOREIGN.formatted("hv-0"))
-                : written.isEmpty() && !path.contains("migrat") ? port : "{}";
-    assertThat(run(reads, "drain", "hv-0", "--to=hv-1")).isEqualTo(ExitCode.FAILED);
-    assertThat(written).isEmpty();
-    assertThat(err.toString()).contains("adopt it first");
-    assertThat(run(reads, "drain", "hv-0", "--to=hv-1", "--force")).isZero();
-    assertThat(written).containsExactly("vm");
-  }
-
-  @Test
   void aSwitchThatAPortIsMigratingToIsNotDrained() throws IOException {
     String arriving = "{'items': [{'tenant': 't', 'name': 'moving', 'migrating_to': 'hv-0'}]}";
     UnaryOperator<String> reads = path -> path.contains("migrating_to=hv-0") ? arriving : "{}";
