@@ -12,4 +12,4 @@ appliance was not.
 
 **Fix.** ICMP errors leave a gateway's entry as it is. An address that no port has counts as the outside's, on any network.
 
-**Test.** `GatewayTest.anAppliancesErrorsReachBothEndsAndCutNoConnection`. It fails without the fix.
+**Test.** `IcmpTest.anAppliancesErrorsReachBothEndsAndCutNoConnection`. It fails without the fix.

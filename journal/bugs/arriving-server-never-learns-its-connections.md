@@ -12,4 +12,4 @@ such a server depended on the other end for the whole migration.
 
 **Fix.** There such a packet makes an entry with no owner. It proves nothing, but shows that the guest has arrived, so the next incoming packet is remembered.
 
-**Test.** `GatewayTest.aConnectionFromOutsideSurvivesAFailoverInTheMiddleOfAMigration`. It fails without the fix.
+**Test.** `GatewayMemoryTest.aConnectionFromOutsideSurvivesAFailoverInTheMiddleOfAMigration`. It fails without the fix.

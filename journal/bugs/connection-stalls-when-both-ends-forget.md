@@ -7,7 +7,8 @@ Status: open
 **How it showed.** Both ends of an idle connection migrate, or lose their Open vSwitch. What the server then sends is dropped, until the client sends again.
 
 **Cause.** Only the guests still know who opened it, and a switch must not believe a guest: any could then reach a closed port by choosing its source port.
-OpenFlow has no message that exports or imports a tracked connection. A reply in fragments proves nothing either; see [connections](../connections.md).
+Open vSwitch cannot import a tracked connection: in 3.1 and 3.7, `include/openvswitch/ofp-msgs.h` has only two messages that flush, and `lib/dpif-provider.h` can dump,
+flush and limit a datapath's connections, but not add one. A reply in fragments proves nothing either; see [connections](../connections.md).
 
 **Fix.** None is known that lets nothing forbidden through.
 

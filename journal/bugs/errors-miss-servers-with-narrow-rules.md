@@ -20,4 +20,4 @@ that was unfiltered then, and those that began in fragments, since the user-spac
 **What is left.** An error needs the entry, so a switch that has forgotten the connection drops it until the client has sent again. On the user-space datapath a flow whose
 answers all come in fragments gets no note, and its errors need a rule for every protocol, as before.
 
-**Test.** In `GatewayTest`: `aServerThatIsLetInByPortIsToldToo`, `anErrorForAServerIsJudgedAsItsConnectionNotAsItsSender` and `errorsPassBothWaysBetweenNarrowRulesUntilEitherIsRevoked`. Each fails without the fix.
+**Test.** `IcmpTest.aServerThatIsLetInByPortIsToldToo`, `anErrorForAServerIsJudgedAsItsConnectionNotAsItsSender` and `errorsPassBothWaysBetweenNarrowRulesUntilEitherIsRevoked`. Each fails without the fix.

@@ -7,9 +7,10 @@ Status: open
 **How it showed.** An idle connection to the outside hears nothing from its server after a failover, or after the move back. It goes on once the guest
 sends, as the packet model demands. If the old gateway had given it another port, because two guests used the same, it is lost.
 
-**Cause.** Only the old gateway knew which guest an outside port stood for. OpenFlow has no message that exports or imports a tracked connection, and
+**Cause.** Only the old gateway knew which guest an outside port stood for. Open vSwitch [cannot import a tracked connection](connection-stalls-when-both-ends-forget.md), and
 a gateway that has died could not send one.
 
-**Fix.** None. It needs a standby gateway that sees every connection open. A floating IP avoids it.
+**Fix.** None. The reply names only the router's address and a port, so no rule on a new gateway can tell whose it is. Offering it to all of the router's guests would show one guest's data to
+another that used the same port. It needs a standby gateway that sees every connection open, or a range of outside ports for each guest, and either is a new feature. A floating IP avoids it.
 
-**Test.** `GatewayTest.aServerReachesItsClientThroughARoutersAddressAfterAFailover`, which is expected to fail.
+**Test.** `GatewayMemoryTest.aServerReachesItsClientThroughARoutersAddressAfterAFailover`, which is expected to fail.

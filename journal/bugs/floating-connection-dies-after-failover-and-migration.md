@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** The gateway's entry records what the port's switch says of the opener, and that outranks the tracker's direction.
 
-**Test.** `GatewayTest.aConnectionFromOutsideSurvivesAFailoverAndThenAMigration`. It fails without the fix.
+**Test.** `GatewayMemoryTest.aConnectionFromOutsideSurvivesAFailoverAndThenAMigration`. It fails without the fix.

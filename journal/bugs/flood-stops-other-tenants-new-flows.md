@@ -7,7 +7,7 @@ Status: open
 **How it showed.** While a guest sent packets of ever new kinds, another tenant's new connections did not open. Cached flows went on.
 
 **Cause.** Open vSwitch 3.1 takes the kernel's cache misses from one queue for each CPU, whatever port they came from, and the kernel drops what does
-not fit (`dpif_netlink_recv_cpu_dispatch` in `dpif-netlink.c`). `dpif_netlink_open` asks for that mode whenever the kernel has it, with no setting.
+not fit (`dpif_netlink_recv_cpu_dispatch` in `dpif-netlink.c`). `dpif_netlink_open` asks for that mode whenever the kernel has it, with no setting, and still does in 3.7.
 The loss comes before any rule is consulted.
 
 **Fix.** None in the rules. [Meters](../ordinary-hypervisors.md#meters) were tried: they cannot stop packets of new kinds, and they broke `ovs-ctl restart`.

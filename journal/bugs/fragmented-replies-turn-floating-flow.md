@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Fragments count too. A guest that forged one from two datagrams could only put its own flow under its ingress rules.
 
-**Test.** `GatewayTest.repliesInFragmentsTellANewGatewayWhoOpenedTheFlow`. It fails without the fix.
+**Test.** `GatewayMemoryTest.repliesInFragmentsTellANewGatewayWhoOpenedTheFlow`. It fails without the fix.

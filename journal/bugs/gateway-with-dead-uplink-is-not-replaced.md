@@ -17,4 +17,4 @@ for good. The tester of the packet fixes found it. Now an uplink is reported onl
 **What is left.** A fault beyond a link that stays up is not seen, nor one behind a patch port. A gateway that is cut off from the controllers, but
 alive, still answers ARP. It cannot tell that from an outage of the controllers, during which it must go on.
 
-**Test.** `GuestsTest.aGatewayWhoseUplinkLosesItsLinkIsReplaced` fails without the fix. `GatewayHealthTest` shows that another network's uplink does not count.
+**Test.** `WayOutTest.aGatewayWhoseUplinkLosesItsLinkIsReplaced` fails without the fix. `GatewayHealthTest` shows that another network's uplink does not count.

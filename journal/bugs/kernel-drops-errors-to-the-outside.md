@@ -11,5 +11,5 @@ Status: fixed
 
 **Fix.** They are committed again, and still write nothing in the entry.
 
-**Test.** `GatewayTest.anAppliancesErrorsReachBothEndsAndCutNoConnection`, with `tools/kernel-test`. It fails there without the fix.
+**Test.** `IcmpTest.anAppliancesErrorsReachBothEndsAndCutNoConnection`, with `tools/kernel-test`. It fails there without the fix.
 It passed there once with the fix. The cause comes from knowledge of the kernel's code, not from a trace.

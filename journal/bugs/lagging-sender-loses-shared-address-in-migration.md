@@ -11,6 +11,6 @@ the port's home.
 
 **Fix.** Both switches of a migration take a slot's frames, and then treat them as the port's own.
 
-**Test.** `GuestsTest.aSenderThatLagsAWholeMigrationBehindLosesNothing`. It fails without the fix.
+**Test.** `LiveMigrationTest.aSenderThatLagsAWholeMigrationBehindLosesNothing`. It fails without the fix.
 
 **Cost.** One more rule for each shared address while a migration lasts.

@@ -18,4 +18,4 @@ no longer stopped the stream, and it was undone.
 **What is left.** A server with no egress rule still [waits for its client](connection-stalls-when-both-ends-forget.md). On the user-space datapath, so does one whose client
 is another guest, if both run on the gateway: their fragments would need a seventh visit to the tracker, and six are allowed.
 
-**Test.** `GatewayTest.aServerThatHasMigratedGoesOnInFragmentsUntilItsRuleIsRevoked`. It fails without the fix.
+**Test.** `GatewayMemoryTest.aServerThatHasMigratedGoesOnInFragmentsUntilItsRuleIsRevoked`. It fails without the fix.

@@ -11,4 +11,4 @@ that it has seen.
 
 **Fix.** The SYN-ACK is judged by the ingress rules, from its own headers.
 
-**Test.** `GatewayTest.aMigratingPortAnswersOnlyWhatItsGroupsLetIn`. It fails without the fix.
+**Test.** `GatewayMemoryTest.aMigratingPortAnswersOnlyWhatItsGroupsLetIn`. It fails without the fix.

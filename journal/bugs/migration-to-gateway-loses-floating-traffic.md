@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** A translated packet no longer counts as coming from the tunnel, and the destination also relays to the source.
 
-**Test.** `GatewayTest.otherGuestsReachAFloatingIpWhosePortIsAboutToMigrateToTheGateway`. It fails without the fix.
+**Test.** `GatewayMemoryTest.otherGuestsReachAFloatingIpWhosePortIsAboutToMigrateToTheGateway`. It fails without the fix.

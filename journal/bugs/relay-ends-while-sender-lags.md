@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** After that minute it gives up only if the source itself is out of reach.
 
-**Test.** `GuestsTest.aSenderThatLagsOverAMinuteLosesNothingWhileTheSourceRuns`, which runs on request. It fails without the fix.
+**Test.** `LiveMigrationTest.aSenderThatLagsOverAMinuteLosesNothingWhileTheSourceRuns`, which runs on request. It fails without the fix.
 
 **Cost.** While any switch of the tenant is away, a running source keeps the tenant's rules. Patching `migrated_from` to `null` ends that.

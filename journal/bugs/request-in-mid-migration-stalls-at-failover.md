@@ -21,4 +21,4 @@ of that entry. The agent could tell the rules that a port has arrived, but that 
 **What is left.** The user-space tracker keeps an entry for only 30 s until each end has acknowledged a segment of the other (`CT_TM_TCP_OPENING`). So there an answer that takes longer
 can still meet two ends that have forgotten, as after any migration.
 
-**Test.** `GatewayTest.aRequestInTheMiddleOfAMigrationIsAnsweredAfterAFailover` fails without the fix. `anUploadBeforeTheGuestHasMovedSpoilsNoConnection` tries it for stalls and leaks.
+**Test.** `GatewayMemoryTest.aRequestInTheMiddleOfAMigrationIsAnsweredAfterAFailover` fails without the fix. `anUploadBeforeTheGuestHasMovedSpoilsNoConnection` tries it for stalls and leaks.

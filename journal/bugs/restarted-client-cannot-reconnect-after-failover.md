@@ -18,7 +18,7 @@ Passing invalid segments was rejected: anybody outside who guessed a port could 
 the client failed again. Now the client's reset leaves although both trackers call it invalid, if the egress rules allow the connection. An invalid SYN-ACK ends the
 gateway's entry too, and the test waits 4 s again.
 
-**Test.** `GatewayTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort` fails without the fix. `aStrayAckFromOutsideEndsNoOpenConnection`
+**Test.** `GatewayMemoryTest.aClientThatStartsAgainAfterAFailoverConnectsFromTheSamePort` fails without the fix. `GatewayTest.aStrayAckFromOutsideEndsNoOpenConnection`
 shows that an open connection is safe from it.
 
 **Cost.** The connection opens with the fourth SYN, after 2 s on Linux 6.5 or later.

@@ -12,5 +12,5 @@ Status: fixed
 gateway then claims that the outside opened it, and drops what claims the opposite. Marking at an inbound SYN was rejected: a forged SYN would cut a
 guest's own connection. An entry with no mark behaves as before, so an upgrade cuts nothing.
 
-**Test.** `GatewayTest.aRevokedConnectionFromOutsideStopsAfterAMigration` and `aRevokedConnectionStopsThatWasOpenedInTheMiddleOfAMigration`. They fail
+**Test.** `GatewayMemoryTest.aRevokedConnectionFromOutsideStopsAfterAMigration` and `aRevokedConnectionStopsThatWasOpenedInTheMiddleOfAMigration`. They fail
 without the fix.

@@ -12,7 +12,8 @@ Status: fixed
 directions. It proves nothing more, as the server may be answering a forged source. A reply to an address that is itself known to be the server's is dropped.
 
 **What is left.** Between two gateways the packet crosses the external network, which carries no claim. There each tenant sees only the outside, and its own groups are kept:
-the client's let in just such a packet from anybody, and the server's let it answer.
+the client's let in just such a packet from anybody, and the server's let it answer. That was tried with two tenants on the user-space datapath. Either's revocation stopped the flow, also after the
+client's gateway had forgotten it. It went on only once the client's switch had forgotten it too, and stopped again when the client's ingress rule went.
 
-**Test.** `GatewayTest.aRevokedFlowBetweenFloatingIpsStaysShutWhenItsClientAndTheGatewayForget` and `anAllowedFlowBetweenFloatingIpsGoesOnWhenItsClientAndTheGatewayForget`.
+**Test.** `GatewayMemoryTest.aRevokedFlowBetweenFloatingIpsStaysShutWhenItsClientAndTheGatewayForget` and `anAllowedFlowBetweenFloatingIpsGoesOnWhenItsClientAndTheGatewayForget`.
 They fail without the fix.

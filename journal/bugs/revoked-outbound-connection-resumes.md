@@ -13,4 +13,4 @@ had noted that the guest was the opener, but did not look at that note here. Any
 **Fix.** The gateway refuses an unproven reply of a connection that was opened inside. It notes that once, when the tracker has it the other way round, and
 never clears it.
 
-**Test.** `GatewayTest.aRevokedConnectionToTheOutsideStopsAfterAFailoverAndAMigration`. It fails without the fix.
+**Test.** `GatewayMemoryTest.aRevokedConnectionToTheOutsideStopsAfterAFailoverAndAMigration`. It fails without the fix.

@@ -17,7 +17,7 @@ called it answered. The packet model showed that. And the bits were at first the
 tester of the packet fixes found. They are now a hash of it; two pings still collide about once in 30,000 pairs.
 The tester of clients and connectors found that a ping in fragments was still shut out. All of its fragments now go to the agent.
 
-**Test.** `GatewayTest.twoGuestsPingOneHostWithOneId`, `twoGuestsSendOneHostLargePingsWithOneId`, `neighboursWithNeighbouringPingIdsAreAllAnswered` and
+**Test.** `IcmpTest.twoGuestsPingOneHostWithOneId`, `twoGuestsSendOneHostLargePingsWithOneId`, `neighboursWithNeighbouringPingIdsAreAllAnswered` and
  `anErrorAboutAPingWhoseIdWasTakenQuotesTheGuestsOwn`. They fail without the fix.
 
 **Cost.** Such pings need the agent, and count towards the outside address's 1,000 a second.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** Each of a migrating port's switches relays to wherever else the guest may be. A relayed frame is still never relayed again.
 
-**Test.** `GuestsTest.aSenderThatLagsAWholeMigrationBehindLosesNothing`. It fails without the fix.
+**Test.** `LiveMigrationTest.aSenderThatLagsAWholeMigrationBehindLosesNothing`. It fails without the fix.

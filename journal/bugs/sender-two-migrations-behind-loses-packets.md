@@ -14,6 +14,6 @@ an earlier source, so a later one passes on what is relayed to its old seat. A s
 It could not happen in the manual's order, where step 1 of the second migration waits for the sender. Refusing the second end was rejected: one dead switch
 would then stop all of a tenant's second migrations.
 
-**Test.** `GuestsTest.aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing` and `theFirstSourceStillRelaysAfterASecondMigration`, which fail without the fix.
+**Test.** `LiveMigrationTest.aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing` and `theFirstSourceStillRelaysAfterASecondMigration`, which fail without the fix.
 
 **Cost.** A new field, of at most 15 switches; the oldest gives way. While it is set, a guest may get a packet twice just as a migration ends.

@@ -14,4 +14,4 @@ The error [between networks](large-packets-vanish-between-networks.md) met the s
 **A mistake on the way.** At first that held for any port of the switch, so an appliance that posed as a closed port got errors through to it. The same tester found that.
 Only the port that sent the large packet is spared now: see `SwitchCachesTest.anErrorThatAnApplianceCausesMeetsItsReceiversGroups`.
 
-**Test.** `GatewayTest.aServerThatAnswersWithTooMuchForTheExternalNetworkIsTold` and `SwitchCachesTest.aServerThatAnswersWithTooMuchForAnotherNetworkIsTold`.
+**Test.** `IcmpTest.aServerThatAnswersWithTooMuchForTheExternalNetworkIsTold` and `SwitchCachesTest.aServerThatAnswersWithTooMuchForAnotherNetworkIsTold`.

@@ -12,6 +12,6 @@ nothing got out, and the status was clean.
 **Fix.** It also reports one that its rules need and its bridge lacks, and remembers either kind until it works again. The status shows a missing one only while
 the rules need it, since nobody may want it any more.
 
-**Test.** `GuestsTest.aGatewayWithNoUplinkIsReplaced`, and `UplinksTest`.
+**Test.** `WayOutTest.aGatewayWithNoUplinkIsReplaced`, and `UplinksTest`.
 
 **Cost.** A boot clears that memory. Tenants then return once, and leave again after a second or two.

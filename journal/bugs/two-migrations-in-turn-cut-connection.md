@@ -12,4 +12,4 @@ so the client's claims never corrected that.
 
 **Fix.** Incoming TCP still makes no entry there, but it corrects one that the guest has made.
 
-**Test.** `GuestsTest.aConnectionThatWasUsedOnlyDuringAMigrationSurvivesTheOtherEnds`. It fails without the fix.
+**Test.** `LiveMigrationTest.aConnectionThatWasUsedOnlyDuringAMigrationSurvivesTheOtherEnds`. It fails without the fix.

@@ -34,6 +34,12 @@ final class Frames {
     return sealed(frame.array());
   }
 
+  /** A UDP datagram's bytes, passed off as ESP. */
+  static byte[] esp(Datagram udp) {
+    var frame = ByteBuffer.wrap(udp.bytes());
+    return sealed(frame.put(IP_AT + 9, (byte) 50).putShort(IP_AT + 10, (short) 0).array());
+  }
+
   private static byte[] sealed(byte[] bytes) {
     var frame = ByteBuffer.wrap(bytes);
     int sum = IntStream.range(0, 10).map(word -> frame.getChar(IP_AT + 2 * word)).sum();

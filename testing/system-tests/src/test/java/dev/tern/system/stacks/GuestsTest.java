@@ -30,24 +30,20 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** What a stock guest needs: an address, a way out, live migration, and addresses that move. */
+/** A guest's addresses: from DHCP, of appliances, and those that move. */
 @RealStacks
 class GuestsTest {
   private static final String SHARED = "10.0.1.100";
-  private static final String RELAYING = "clone(set_field:02:74:72:01";
 
   @RegisterExtension static final Site site = new Site();
-
-  private static final Outside outside = new Outside(site);
 
   /** It lies in the source tree's target folder, which a kernel's guest can read. */
   private static Path files;
 
   @BeforeAll
-  static void addOutside() throws IOException {
+  static void prepare() throws IOException {
     files = Files.createDirectories(Path.of("target/guests").toAbsolutePath());
     site.fixTunnelRoutes();
-    outside.build();
   }
 
   @BeforeEach
@@ -127,252 +123,13 @@ class GuestsTest {
   }
 
   @Test
-  void twinTenantsReachTheOutsideAndGetOnlyTheirOwnReplies() {
-    site.tenant("blue");
-    outside.open("['hv-1']");
-    outside.connect("blue", "203.0.113.20");
-    Vm red = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm blue = site.vm("blue", "vm", "10.0.1.2", "hv-1", ALL_OUT);
-    assertThat(red.pings(FAR, 56)).isTrue();
-    Connection reds = outside.from(red, "tcp", "203.0.113.10");
-    assertThat(reds.ways()).allMatch(way -> way.carries(300_000));
-    assertThat(blue.overheard()).isEmpty();
-    assertThat(outside.from(blue, "tcp", "203.0.113.20").ways())
-        .allMatch(way -> way.carries(300_000));
-    assertThat(reds.ways()).allMatch(way -> way.carries(100));
-    assertThat(outside.from(red, "udp", "203.0.113.10").ways()).allMatch(way -> way.carries(100));
-    assertThat(outside.enter(red, "203.0.113.10", 22, Site.SILENCE_SECONDS)).isEmpty();
-    assertThat(
-            site.client()
-                .get("/v1/tenants/red/ports/vm/trace?to=" + FAR)
-                .get("trace")
-                .findValuesAsString("reason"))
-        .containsExactlyInAnyOrder(
-            "it leaves for the outside, from 203.0.113.10", "it reaches port vm");
-    red.port().allow(PINGS_IN);
-    assertThat(Connection.leaking(reds.ways())).isEmpty();
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"hv-0", "hv-1"})
-  void aFloatingIpLetsInWhatTheGroupsAllowAndMovesToAnotherPort(String switchName) {
-    outside.open("['hv-1']");
-    Vm first = site.vm("red", "first", "10.0.1.2", switchName, in("tcp", 22), ALL_OUT);
-    Vm second = site.vm("red", "second", "10.0.2.2", "hv-2", in("tcp", 22), ALL_OUT);
-    outside.floatTo("first");
-    Connection open = outside.enter(first, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
-    assertThat(open.ways()).allMatch(way -> way.carries(300_000));
-    assertThat(outside.enter(first, "203.0.113.30", 23, Site.SILENCE_SECONDS)).isEmpty();
-    assertThat(outside.from(first, "udp", "203.0.113.30").ways()).allMatch(way -> way.carries(100));
-    assertThat(
-            site.rack()
-                .call(
-                    "connect",
-                    "tcp",
-                    second.device(),
-                    "",
-                    0,
-                    first.device(),
-                    "203.0.113.30",
-                    22,
-                    Site.PATIENCE_SECONDS)
-                .isNull())
-        .isFalse();
-    outside.floatTo("second");
-    assertThat(Connection.leaking(open.ways())).isEmpty();
-    assertThat(outside.enter(second, "203.0.113.30", 22, Site.PATIENCE_SECONDS)).isPresent();
-  }
-
-  @Test
-  void whoeverSendsTooMuchAcrossAGatewayIsToldOrHasItCutUp() {
-    outside.open("['hv-1'],'mtu':1300");
-    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_IN, ALL_OUT);
-    outside.floatTo("vm");
-    assertThat(outside.from(vm, "tcp", "203.0.113.30").forwards().carries(100_000)).isTrue();
-    assertThat(vm.run("ip route get " + FAR)).contains("mtu 1300");
-
-    outside.open("['hv-1']");
-    vm.run("ip link set eth0 mtu 1500"); // Its segment size now hides the limit from the other end.
-    assertThat(
-            outside
-                .enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS)
-                .orElseThrow()
-                .forwards()
-                .carries(100_000))
-        .isTrue();
-    assertThat(outside.run("ip route get 203.0.113.30")).contains("mtu 1450");
-
-    outside.run("ip route flush cache");
-    vm.run("ip link set eth0 mtu 1450");
-    assertThat(outside.pings("203.0.113.30", 3000, Site.PATIENCE_SECONDS)).isTrue();
-  }
-
-  @Test
-  void aGatewayThatFallsSilentIsReplaced() {
-    outside.open("['hv-1','hv-2']");
-    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 22), ALL_OUT);
-    outside.floatTo("vm");
-    Connection open = outside.enter(vm, "203.0.113.30", 22, Site.PATIENCE_SECONDS).orElseThrow();
-    assertThat(vm.pings(FAR, 56)).isTrue();
-    String dead = outside.gateway();
-    try {
-      JsonNode pings =
-          vm.pingDuring(
-              FAR,
-              0,
-              () -> {
-                site.rack().call("signal_switch", dead, "SIGSTOP");
-                Site.await(
-                    "another takes over",
-                    () ->
-                        !outside.gateway().equals(dead)
-                            && site.rack().call("ping", vm.device(), FAR, 56, 0.2).asBoolean());
-              });
-      System.out.println("the outside was out of reach for " + pings.get("gap") + " s");
-      assertThat(open.ways()).allMatch(way -> way.carries(1000));
-    } finally {
-      site.rack().call("signal_switch", dead, "SIGCONT");
-    }
-  }
-
-  @Test
-  void aGatewayWhoseUplinkLosesItsLinkIsReplaced() {
-    outside.open("['hv-1','hv-2']");
-    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
-    assertThat(vm.pings(FAR, 56)).isTrue();
-    String dead = outside.gateway();
-    // A spare with no link is no reason to doubt a gateway.
-    String spare = dead.equals("hv-1") ? "hv-2" : "hv-1";
-    site.shell(
-        spare,
-        "ip link add spare type veth peer spare-end; ovs-vsctl add-port br-int spare -- set interface spare external_ids:iface-id=uplink/public");
-    site.shell(dead, "ip link set out down");
-    try {
-      Site.await("another takes over", () -> !outside.gateway().equals(dead) && pings(vm, FAR));
-      assertThat(site.troubles()).contains("its uplink/public has no link");
-    } finally {
-      site.shell(dead, "ip link set out up");
-      site.shell(spare, "ovs-vsctl del-port spare; ip link delete spare");
-    }
-    Site.await("the link is back", () -> !site.troubles().contains("has no link"));
-  }
-
-  @Test
-  void aGatewayWithNoUplinkIsReplaced() {
-    outside.open("['hv-1','hv-2']");
-    Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", ALL_OUT);
-    String bare = outside.gateway();
-    site.shell(bare, "ovs-vsctl remove interface out external_ids iface-id");
-    try {
-      Site.await("another takes over", () -> !outside.gateway().equals(bare) && pings(vm, FAR));
-    } finally {
-      site.shell(bare, "ovs-vsctl set interface out external_ids:iface-id=uplink/public");
-    }
-  }
-
-  @Test
-  void aLiveMigrationLosesNothingWhileTheSenderLags() {
-    migrate(/* lagging= */ true);
-  }
-
-  @Test
-  @OnRequest
-  void aLiveMigrationLosesNothingWhileAControllerFails() {
-    migrate(/* lagging= */ false);
-  }
-
-  private static void migrate(boolean lagging) {
-    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", in("tcp", 80), ALL_OUT);
-    Vm vm =
-        site.migrant(
-            site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22), Rules.out("tcp", 80))
-                .bind("hv-1"));
-    List<Connection> open =
-        new ArrayList<>(List.of(client.connect("tcp", vm, 22), vm.connect("tcp", client, 80)));
-    Runnable talk =
-        () -> {
-          open.add(client.connect("tcp", vm, 22));
-          // More than a tracker's window in all, but no burst that fills a queue and drops a ping.
-          for (int round = 0; round < 10; round++) {
-            open.forEach(each -> assertThat(each.ways()).allMatch(way -> way.carries(10_000)));
-          }
-        };
-    site.rack().call("hold_controllers", "hv-0", lagging);
-    try {
-      JsonNode pings =
-          client.pingDuring(
-              vm.port().ip(),
-              Site.PATIENCE_SECONDS,
-              () -> {
-                vm.port().save("'migrating_to':'hv-2'");
-                vm.prepare("hv-2");
-                awaitRule("hv-1", RELAYING);
-                awaitRule("hv-2", "dl_dst=02:74:72:01");
-                talk.run();
-                vm.switchOver();
-                if (!lagging) {
-                  site.cluster()
-                      .chaos()
-                      .inflict(
-                          Fault.KILL,
-                          site.cluster().local().controllers().reversed().subList(0, 1));
-                }
-                talk.run();
-                vm.port().save("'switch':'hv-2'");
-                Site.await("the source has let go", () -> !rules("hv-1").contains(RELAYING));
-                talk.run();
-                site.rack().call("hold_controllers", "hv-0", false);
-                Site.await("all know", () -> !vm.port().read().has("migrated_from"));
-                talk.run();
-              });
-      assertThat(pings.get("lost")).isEmpty();
-      assertThat(vm.port().up()).isTrue();
-    } finally {
-      site.rack().call("hold_controllers", "hv-0", false);
-    }
-  }
-
-  @Test
-  void aConnectionThatWasUsedOnlyDuringAMigrationSurvivesTheOtherEnds() {
-    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", in("tcp", 22), ALL_OUT).bind("hv-1"));
-    Connection open = client.connect("tcp", vm, 22);
-    vm.port().patch("'migrating_to':'hv-2'");
-    vm.prepare("hv-2");
-    vm.switchOver();
-    assertThat(open.ways().reversed()).allMatch(way -> way.carries(100));
-    vm.port().bind("hv-2");
-    client.migrate("hv-1");
-    assertThat(open.backwards().carries(100)).isTrue();
-  }
-
-  @Test
-  void anAbandonedMigrationLeavesTheSourceWorking() {
-    Vm client = site.vm("red", "client", "10.0.1.2", "hv-2", ALL_OUT);
-    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN, in("tcp", 22)).bind("hv-1"));
-    Connection open = client.connect("tcp", vm, 22);
-    JsonNode pings =
-        client.pingDuring(
-            vm.port().ip(),
-            Site.PATIENCE_SECONDS,
-            () -> {
-              vm.port().patch("'migrating_to':'hv-2'");
-              vm.prepare("hv-2");
-              assertThat(open.ways()).allMatch(way -> way.carries(10_000));
-              vm.port().patch("'migrating_to':null");
-              assertThat(open.ways()).allMatch(way -> way.carries(10_000));
-            });
-    assertThat(pings.get("lost")).isEmpty();
-  }
-
-  @Test
   void anApplianceCarriesAStaticRouteBothWays() {
     site.install(
         "{'op':'patch','kind':'router','tenant':'red','name':'r','routes':[{'destination':'192.168.5.0/24','nexthop':'10.0.1.9'}]}");
     Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
     Vm appliance = site.vm("red", "appliance", "10.0.1.9", "hv-1", ALL_IN);
     appliance.run("ip address add 192.168.5.5/32 dev eth0");
-    assertThat(pings(client, "192.168.5.5")).isFalse();
+    assertThat(client.pingsAtOnce("192.168.5.5")).isFalse();
     appliance.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
     assertThat(client.pings("192.168.5.5", 56)).isTrue();
   }
@@ -426,99 +183,6 @@ class GuestsTest {
     assertThat(vm.overheard()).isEmpty();
   }
 
-  @ParameterizedTest(name = "and on to {0}")
-  @ValueSource(strings = {"hv-1", "hv-0"})
-  void aSenderThatLagsAWholeMigrationBehindLosesNothing(String next) {
-    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
-    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1"));
-    vm.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}],'migrating_to':'hv-2'");
-    vm.run("ip address add " + SHARED + "/24 dev eth0");
-    vm.prepare("hv-2");
-    vm.switchOver();
-    site.rack().call("hold_controllers", "hv-0", true);
-    try {
-      vm.port().save("'switch':'hv-2'");
-      Site.await("the source has let go", () -> !rules("hv-1").contains(RELAYING));
-      site.forgetCachedVerdicts();
-      assertThat(List.of(vm.port().ip(), SHARED)).allMatch(ip -> client.pings(ip, 56));
-      vm.port().save("'migrating_to':'%s'".formatted(next));
-      awaitRule("hv-1", RELAYING);
-      awaitRule("hv-2", RELAYING);
-      assertThat(List.of(vm.port().ip(), SHARED)).allMatch(ip -> client.pings(ip, 56));
-    } finally {
-      site.rack().call("hold_controllers", "hv-0", false);
-    }
-  }
-
-  @Test
-  @OnRequest
-  void aSenderThatLagsOverAMinuteLosesNothingWhileTheSourceRuns() {
-    Vm client = site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
-    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1"));
-    vm.port().patch("'migrating_to':'hv-2'");
-    vm.prepare("hv-2");
-    vm.switchOver();
-    site.rack().call("hold_controllers", "hv-0", true);
-    try {
-      vm.port().save("'switch':'hv-2'");
-      Pause.sleep(Duration.ofSeconds(65));
-      assertThat(client.pings(vm)).isTrue();
-      site.rack().call("hold_controllers", "hv-1", true);
-      Site.await(
-          "a source that is out of reach is given up",
-          () -> !vm.port().read().has("migrated_from"));
-    } finally {
-      List.of("hv-0", "hv-1").forEach(name -> site.rack().call("hold_controllers", name, false));
-    }
-  }
-
-  /** The sender's switch is the first source, and knows neither end. */
-  @Test
-  void aSenderThatLagsPastTheEndOfASecondMigrationLosesNothing() {
-    Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", ALL_OUT);
-    Vm vm = site.vm("red", "vm", "10.0.1.3", "hv-0", ALL_IN);
-    vm.port().patch("'migrating_to':'hv-1'");
-    site.rack().call("hold_controllers", "hv-0", true);
-    try {
-      vm.port().save("'switch':'hv-1'");
-      long begun = vm.port().save("'migrating_to':'hv-2'");
-      awaitRule("hv-2", RELAYING);
-      vm.moveTo("hv-2");
-      Site.await("it is mapped there", () -> vm.mappedAs(vm.port().label()));
-      assertThat(site.client().get("/v1/groups/" + begun).get("installed").asBoolean())
-          .as("the wait of step 1")
-          .isFalse();
-      vm.port().save("'switch':'hv-2'");
-      Site.await("the second source has let go", () -> !rules("hv-1").contains(RELAYING));
-      site.forgetCachedVerdicts();
-      assertThat(client.pings(vm)).isTrue();
-    } finally {
-      site.rack().call("hold_controllers", "hv-0", false);
-    }
-    Site.await("no source is left", () -> !vm.port().read().has("migrated_from"));
-    assertThat(vm.port().read().has("earlier_sources")).isFalse();
-  }
-
-  /** The guest cannot run on the held switch, so this one looks for the first source's relay. */
-  @Test
-  void theFirstSourceStillRelaysAfterASecondMigration() {
-    site.vm("red", "client", "10.0.2.2", "hv-0", ALL_OUT);
-    Port port = site.port("red", "vm", "10.0.1.3", PINGS_IN).bind("hv-1");
-    port.patch("'migrating_to':'hv-2'");
-    site.rack().call("hold_controllers", "hv-0", true);
-    try {
-      port.save("'switch':'hv-2'");
-      port.save("'migrating_to':'hv-0'");
-      awaitRule("hv-1", RELAYING);
-      port.save("'switch':'hv-0'");
-      Site.await("the first source knows", () -> !rules("hv-1").contains(RELAYING));
-      assertThat(rules("hv-1"))
-          .containsPattern("in_port=65279,dl_dst=" + port.mac() + ".*198.18.0.1->tun_dst");
-    } finally {
-      site.rack().call("hold_controllers", "hv-0", false);
-    }
-  }
-
   @Test
   void aSharedAddressGoesToWhoeverAnnouncedItLast() {
     Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);
@@ -542,7 +206,7 @@ class GuestsTest {
           "only " + owner + " gets its packets",
           () -> {
             other.overheard();
-            return pings(neighbour, SHARED) && other.overheard().isEmpty();
+            return neighbour.pingsAtOnce(SHARED) && other.overheard().isEmpty();
           });
     }
   }
@@ -579,7 +243,7 @@ class GuestsTest {
     site.killControllers();
     assertThat(dhclient(neighbour)).contains("bound to 10.0.1.2");
     int process = keepalived(master, 200);
-    Site.await("the master has it", () -> pings(neighbour, SHARED));
+    Site.await("the master has it", () -> neighbour.pingsAtOnce(SHARED));
     keepalived(backup, 100);
     Pause.sleep(
         Duration.ofMillis(
@@ -594,12 +258,12 @@ class GuestsTest {
             SHARED,
             0,
             () -> {
-              Site.await("it is answered", () -> pings(routed, SHARED));
+              Site.await("it is answered", () -> routed.pingsAtOnce(SHARED));
               master.run("kill " + process);
               Site.await(
                   "the backup has it",
-                  () -> backup.run("ip address").contains(SHARED) && pings(routed, SHARED));
-              Site.await("the neighbour reaches it", () -> pings(neighbour, SHARED));
+                  () -> backup.run("ip address").contains(SHARED) && routed.pingsAtOnce(SHARED));
+              Site.await("the neighbour reaches it", () -> neighbour.pingsAtOnce(SHARED));
             });
     System.out.println("the shared address was out of reach for " + pings.get("gap") + " s");
   }
@@ -624,7 +288,7 @@ class GuestsTest {
     String echo = "{'direction':'%s','protocol':1,'icmp_type':%d,'icmp_code':0}";
     Vm client = site.vm("red", "client", "10.0.1.2", "hv-0", echo.formatted("egress", 8));
     Vm server = site.vm("red", "server", "10.0.1.3", "hv-1", echo.formatted("ingress", 13));
-    assertThat(pings(client, server.port().ip())).isFalse();
+    assertThat(client.pingsAtOnce(server.port().ip())).isFalse();
     assertThat(client.pings("10.0.1.1", 56)).isTrue();
     assertThat(client.pings("10.0.1.1", 3000)).isTrue();
     server.port().allow(echo.formatted("ingress", 8));
@@ -696,18 +360,5 @@ class GuestsTest {
     Path script = Files.writeString(files.resolve("print"), "#!/bin/sh\nenv >&2\n");
     return Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwxr-xr-x"))
         .toString();
-  }
-
-  private static boolean pings(Vm vm, String ip) {
-    return site.rack().call("ping", vm.device(), ip, 56, Site.SILENCE_SECONDS).asBoolean();
-  }
-
-  private static String rules(String switchName) {
-    return site.rack().appctl(switchName, "bridge/dump-flows", "br-int");
-  }
-
-  private static void awaitRule(String switchName, String text) {
-    Site.await(switchName + " has " + text, () -> rules(switchName).contains(text));
-    site.forgetCachedVerdicts();
   }
 }

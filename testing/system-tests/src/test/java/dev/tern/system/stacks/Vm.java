@@ -172,6 +172,11 @@ final class Vm {
     return rack.call("ping", device, ip, bytes, Site.PATIENCE_SECONDS).asBoolean();
   }
 
+  /** Waits only as long as for a ping that should be refused. */
+  boolean pingsAtOnce(String ip) {
+    return rack.call("ping", device, ip, 56, Site.SILENCE_SECONDS).asBoolean();
+  }
+
   boolean pings(Vm other) {
     return pings(other.port.ip(), 56);
   }
