@@ -14,13 +14,16 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [namesake-gets-old-labels-traffic](namesake-gets-old-labels-traffic.md): A device that is set up under a vanished one's name gets that port's traffic until it is labelled
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
+- [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
+- [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
+- [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address
 
 ## Fixed
@@ -112,6 +115,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [gone-heir-holds-up-changes](gone-heir-holds-up-changes.md): A gone switch held up older changes for good, if it had been registered again
 - [group-is-read-without-barrier](group-is-read-without-barrier.md): A member with no majority told how a group stands from its old state
 - [healed-partition-darkens-shared-address](healed-partition-darkens-shared-address.md): A shared address went dark when its backup's partition healed
+- [heirs-fragmented-replies-never-arrive](heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrived after a server's address passed to a new port
 - [hint-names-external-network](hint-names-external-network.md): A refusal told a tenant the name of an external network
 - [holder-waits-for-owners-silence](holder-waits-for-owners-silence.md): A guest that alone answered for a shared address stayed dark for 4 s after its switch had been away
 - [hung-switches-stall-others](hung-switches-stall-others.md): When most switches hung, tenants on the healthy ones were refused for 6 s
@@ -263,6 +267,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [small-changes-outrun-one-switch](small-changes-outrun-one-switch.md): A stream of small changes outran one switch, with no 429
 - [small-export-half-applied](small-export-half-applied.md): A refused export of seven resources was saved in part
 - [spare-running-misses-port-coming-up](spare-running-misses-port-coming-up.md): `spare_running` cut off a port that had read as up
+- [stale-arp-darkens-shared-address](stale-arp-darkens-shared-address.md): A stale ARP cache darkened an address that stopped or started being shared
 - [stale-chassis-blocks-installed](stale-chassis-blocks-installed.md): A chassis replica that was cut off from the log blocked `installed` for good
 - [stale-chassis-reports-ports-down](stale-chassis-reports-ports-down.md): A chassis replica that was cut off from the log reported running ports as down
 - [stale-logical-wedges-starting-chassis](stale-logical-wedges-starting-chassis.md): A starting chassis controller never loaded while one logical controller was cut off from the input layer

@@ -2,10 +2,10 @@
 
 Status: open
 
-**Found by** the developer of the rules, from a lead.
+**Found by** the developer of the rules, from a lead, and the tester of clients and connectors.
 
-**How it showed.** Two guests with no floating IP sent GRE, ESP or SCTP to one outside host, on the user-space datapath. Only the first one's packets left, and only it got
-the replies. The second reached any other host. It can take over once the first flow has been silent both ways for the tracker's timeout.
+**How it showed.** Two guests with no floating IP sent GRE, ESP or SCTP to one outside host, on the user-space datapath. Only the first one's packets left, and it got
+all that the host sent, also with the second's key, index or port. The second reached any other host. It can take over once the first flow has been silent both ways for the tracker's timeout.
 
 **Cause.** The two flows would have the same addresses outside, and the tracker knows no ports for them. `nat_get_unique_tuple` in Open vSwitch's `lib/conntrack.c` then makes
 no entry. Open vSwitch reads SCTP's ports from 3.2 on (commit `501f665a5`), which was not tried.

@@ -26,7 +26,7 @@ class RulesVersionTest {
           4,
           "bac09d61980d8bb4",
           5,
-          "5effc5af099b115d");
+          "95268384852218b2");
   private static final Shard WHOLE = new Shard(0, 1);
 
   private static final String TENANT =

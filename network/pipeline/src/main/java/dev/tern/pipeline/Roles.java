@@ -211,6 +211,21 @@ final class Roles {
             IDENTITY.copyFrom(Connections.LABEL),
             Action.set(IDENTITY.bits(IN_TRANSIT.offset(), 1), 1),
             VERDICT),
+        // The address may have passed to another port, whose fragments could not teach the entry.
+        Table.ROLE.rule(
+            4,
+            sure.and(Register.DIFFERENT.is(1)).and(Register.FORWARDED.is(0)).with(IN_TRANSIT, 0),
+            Register.LEFT.set(0),
+            Register.RIGHT.set(0),
+            Register.LEFT.copyFrom(Register.MAC),
+            Register.RIGHT.copyFrom(MatchField.ETH_DST),
+            Register.DIFFERENT.set(0),
+            Table.COMPARE.call(),
+            Table.HEIR.call(),
+            opener,
+            JUDGE,
+            VERDICT),
+        Table.HEIR.rule(Register.DIFFERENT.is(0), STORE.set(1)),
         Table.ROLE.rule(3, sure, opener, JUDGE, VERDICT),
         Table.ROLE.rule(2, syn, INGRESS.set(0), opener, JUDGE, ifUnknown, VERDICT),
         Table.ROLE.rule(

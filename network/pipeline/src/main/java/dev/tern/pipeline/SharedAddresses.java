@@ -36,7 +36,7 @@ final class SharedAddresses {
 
   private SharedAddresses() {}
 
-  static Match isShared(MatchField mac) {
+  private static Match isShared(MatchField mac) {
     return Match.ANY.with(mac, SHARED_PREFIX, PREFIX_MASK);
   }
 
@@ -49,7 +49,23 @@ final class SharedAddresses {
     Action[] pass = {Register.MAC.copyTo(ETH_DST), Table.LOCATE.call()};
     Action[] probe = {Table.ASK.call(), Table.DELIVER.call()};
     return List.of(
-        Table.FORWARD.rule(2, isShared(ETH_DST), Table.FILTER.call()),
+        // A frame for another IP than the MAC's has the shared address as its next hop.
+        Table.FORWARD.rule(
+            2,
+            Packets.IP.and(isShared(ETH_DST)),
+            Register.LEFT.set(0),
+            Register.RIGHT.set(0),
+            Register.LEFT.copyFrom(ETH_DST.slice(0, Integer.SIZE)),
+            Register.RIGHT.copyFrom(MatchField.IP_DST),
+            Table.COMPARE.call(),
+            Register.ADDRESS.copyFrom(MatchField.IP_DST),
+            Table.ADDRESSES.call(),
+            Table.READDRESS.call(),
+            Table.FILTER.call()),
+        Table.READDRESS.rule(1, Register.DIFFERENT.is(1)),
+        // A load balancer may pick one of the ports by its MAC.
+        Table.READDRESS.rule(
+            1, isShared(Register.MAC.slice().field()).and(Register.FORWARDED.is(1))),
         new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
         Table.HOLDER.rule(
             Register.LOOKING.is(0),

@@ -2,37 +2,17 @@ package dev.tern.system.stacks;
 
 import static dev.tern.system.stacks.Outside.FAR;
 import static dev.tern.system.stacks.Outside.FLOATING;
-import static dev.tern.system.stacks.Outside.ROUTER;
-import static dev.tern.system.stacks.Rules.ALL_IN;
-import static dev.tern.system.stacks.Rules.ALL_OUT;
-import static dev.tern.system.stacks.Rules.PINGS_IN;
 import static dev.tern.system.stacks.Rules.in;
-import static dev.tern.system.stacks.Site.PATIENCE_SECONDS;
-import static dev.tern.system.stacks.Site.SILENCE_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.node.KnownBug;
-import dev.tern.node.KnownBugs;
-import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
-import dev.tern.system.packets.Oddity;
-import java.util.ArrayList;
 import java.util.HexFormat;
-import java.util.List;
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test starts with the tenant red, whose way out is on hv-1. */
 abstract class AtAGateway {

@@ -4,6 +4,7 @@ import dev.tern.system.packets.Datagram;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 
 /** Fragments to send, and questions about frames that were overheard. */
 final class Frames {
@@ -38,6 +39,22 @@ final class Frames {
   static byte[] esp(Datagram udp) {
     var frame = ByteBuffer.wrap(udp.bytes());
     return sealed(frame.put(IP_AT + 9, (byte) 50).putShort(IP_AT + 10, (short) 0).array());
+  }
+
+  /** The first packet of an SCTP association between a UDP datagram's ends. */
+  static byte[] sctpInit(Datagram udp) {
+    byte[] bytes = Arrays.copyOf(udp.bytes(), UDP_AT + 32);
+    var frame = ByteBuffer.wrap(bytes);
+    frame
+        .putShort(IP_AT + 2, (short) 52)
+        .put(IP_AT + 9, (byte) 132)
+        .putShort(IP_AT + 10, (short) 0);
+    frame.position(UDP_AT + 4).putLong(0).putInt(0x0100_0014).putInt(7).putInt(0xffff);
+    frame.putInt(0x0001_0001).putInt(1);
+    var sum = new CRC32C();
+    sum.update(bytes, UDP_AT, 32);
+    frame.putInt(UDP_AT + 8, Integer.reverseBytes((int) sum.getValue()));
+    return sealed(bytes);
   }
 
   private static byte[] sealed(byte[] bytes) {

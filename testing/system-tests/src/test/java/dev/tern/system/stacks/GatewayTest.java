@@ -13,26 +13,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
-import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import dev.tern.system.packets.Oddity;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What crosses a gateway, and what must not, as ports come and go and lose rules. */
 @RealStacks
@@ -122,6 +113,19 @@ class GatewayTest extends AtAGateway {
     outside.inject(Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1))));
     assertThat(first.overheard()).anyMatch(Frames::isIp);
     assertThat(second.overheard()).noneMatch(Frames::isIp);
+    KnownBugs.demand(() -> assertThat(left).isTrue());
+  }
+
+  @Test
+  @KnownBug("portless-flow-outlives-its-address")
+  void aGuestSendsEspFromItsNewAddress() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    End peer = new End(GATEWAY_MAC, "198.51.100.8", 1);
+    assertThat(sendsEsp(vm, peer)).isTrue();
+    vm.poseAs(vm.port().patch("'ip':'10.0.1.77'"));
+    assertThat(vm.pings(FAR, 56)).isTrue();
+    outside.inject(Frames.esp(packet(Kind.UDP, Outside.as(peer.ip(), 1), Outside.router(1))));
+    boolean left = sendsEsp(vm, peer);
     KnownBugs.demand(() -> assertThat(left).isTrue());
   }
 

@@ -1,13 +1,11 @@
 package dev.tern.system.stacks;
 
-import static dev.tern.system.stacks.Outside.FAR;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
 import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.launcher.Fault;
 import dev.tern.node.Pause;
 import dev.tern.system.OnRequest;
 import dev.tern.system.Rack;
@@ -19,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 @RealStacks
 class GuestsTest {
   private static final String SHARED = "10.0.1.100";
+  private static final String SHARED_MAC = "0e:74:0a:00:01:64";
 
   @RegisterExtension static final Site site = new Site();
 
@@ -220,8 +218,7 @@ class GuestsTest {
       each.run("ip address flush dev eth0"); // So that it answers nothing.
     }
     var ask =
-        new Datagram(
-            Kind.UDP, client.port().end(9), new End("0e:74:0a:00:01:64", SHARED, 53), Datagram.TTL);
+        new Datagram(Kind.UDP, client.port().end(9), new End(SHARED_MAC, SHARED, 53), Datagram.TTL);
     var answer =
         new Datagram(Kind.UDP, ask.to().withMac(server.port().mac()), ask.from(), Datagram.TTL);
     client.inject(ask.bytes());
@@ -281,6 +278,48 @@ class GuestsTest {
     old.overheard();
     assertThat(neighbour.pings(heir)).isTrue();
     assertThat(old.overheard()).isEmpty();
+  }
+
+  @Test
+  void aNeighbourReachesAnAddressThatStopsOrStartsBeingShared() {
+    Vm neighbour = site.vm("red", "neighbour", "10.0.1.2", "hv-0", ALL_OUT);
+    Vm one = sharer("one", "10.0.1.3", "hv-1");
+    Vm two = site.vm("red", "two", "10.0.1.4", "hv-2", PINGS_IN);
+    List.of(one, two).forEach(each -> each.run("ip address add " + SHARED + "/24 dev eth0"));
+    String pin = "ip neighbour replace " + SHARED + " dev eth0 lladdr ";
+    neighbour.run(pin + SHARED_MAC);
+    one.port().patch("'ip':'" + SHARED + "','allowed_address_pairs':[]");
+    one.poseAs(one.port());
+    assertThat(neighbour.pings(SHARED, 56)).isTrue();
+
+    neighbour.run(pin + one.port().mac());
+    one.port().patch("'ip':'10.0.1.3'");
+    two.port().patch("'allowed_address_pairs':[{'ip':'" + SHARED + "'}]");
+    one.overheard();
+    assertThat(neighbour.pings(SHARED, 56)).isTrue();
+    assertThat(one.overheard()).noneMatch(Frames::isIp);
+  }
+
+  @Test
+  void theMacDecidesForASharedNextHopAndForALoadBalancer() {
+    Vm balancer = site.vm("red", "balancer", "10.0.1.2", "hv-0", ALL_OUT);
+    balancer.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    Vm one = sharer("one", "10.0.1.3", "hv-1");
+    Vm two = sharer("two", "10.0.1.4", "hv-2");
+    End client = new End(balancer.port().mac(), "192.168.0.1", 1);
+    List.of(one, two).forEach(Vm::overheard);
+    balancer.inject(
+        new Datagram(Kind.PING, client, new End(two.port().mac(), SHARED, 1), Datagram.TTL)
+            .bytes());
+    assertThat(two.overheard()).anyMatch(Frames::isIp);
+    assertThat(one.overheard()).noneMatch(Frames::isIp);
+
+    Vm far = site.vm("red", "far", "10.0.1.5", "hv-0", ALL_IN);
+    End viaShared = far.port().end(2).withMac(SHARED_MAC);
+    balancer.inject(
+        new Datagram(Kind.PING, balancer.port().end(2), viaShared, Datagram.TTL).bytes());
+    assertThat(one.overheard()).anyMatch(Frames::isIp);
+    assertThat(far.overheard()).noneMatch(Frames::isIp);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.tern.system.stacks;
 
-import static dev.tern.system.stacks.Outside.FAR;
 import static dev.tern.system.stacks.Rules.ALL_IN;
 import static dev.tern.system.stacks.Rules.ALL_OUT;
 import static dev.tern.system.stacks.Rules.PINGS_IN;
@@ -10,17 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Fault;
 import dev.tern.node.Pause;
 import dev.tern.system.OnRequest;
-import dev.tern.system.Rack;
-import dev.tern.system.packets.Datagram;
-import dev.tern.system.packets.Datagram.End;
-import dev.tern.system.packets.Datagram.Kind;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;

@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -121,6 +123,78 @@ class SwitchCachesTest {
     peer.port().allow(ALL_OUT);
     peer.inject(large(peer, client));
     assertThat(client.overheard()).noneMatch(Frames::isIp);
+  }
+
+  @Test
+  void aServersHeirAnswersInFragmentsOnceTheClientHasAskedIt() {
+    Vm old = site.vm("blue", "old", "10.0.1.4", "hv-1", Rules.in("udp", 4500));
+    assertThat(client.connect("udp", 4500, old, 4500).backwards().carries(100)).isTrue();
+    old.port().delete();
+    Vm heir = site.boot(site.port("blue", "heir", "10.0.1.4", ALL_IN, ALL_OUT).bind("hv-2"));
+    heir.run("ip address flush dev eth0"); // So that it answers nothing.
+    client.overheard();
+    heir.inject(large(heir, client));
+    assertThat(client.overheard()).as("before it was asked").noneMatch(Frames::isIp);
+
+    client.inject(large(client, heir));
+    heir.inject(large(heir, client));
+    assertThat(client.overheard()).anyMatch(Frames::isIp);
+    client.port().allow();
+    heir.inject(large(heir, client));
+    assertThat(client.overheard()).noneMatch(Frames::isIp);
+  }
+
+  @Test
+  @KnownBug("unfiltered-fragments-correct-no-guess")
+  void aServerThatHasForgottenLearnsItsPartFromAnUnfilteredAppliancesFragments() {
+    Vm peer = site.vm("blue", "peer", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
+    peer.run("ip address flush dev eth0"); // So that it answers nothing.
+    Vm box = site.vm("blue", "box", "10.0.1.9", "hv-2");
+    box.port().patch("'filtered':false,'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
+    var ask = new Datagram(Kind.UDP, client.port().end(9), peer.port().end(53), Datagram.TTL);
+    var passedOn =
+        new Datagram(Kind.UDP, ask.from().withMac(box.port().mac()), ask.to(), Datagram.TTL);
+    byte[][] answer = Frames.fragments(ask.reply(), 2, 1_200);
+    client.inject(ask.bytes());
+    client.overheard();
+    peer.inject(answer);
+    assertThat(client.overheard()).anyMatch(Frames::isIp);
+
+    site.rack().appctl("hv-1", "dpctl/flush-conntrack");
+    peer.inject(answer);
+    peer.overheard();
+    box.inject(Frames.fragments(passedOn, 2, 1_200));
+    assertThat(peer.overheard()).anyMatch(Frames::isIp);
+    client.overheard();
+    peer.inject(answer);
+    KnownBugs.demand(() -> assertThat(client.overheard()).anyMatch(Frames::isIp));
+  }
+
+  @Test
+  @DisabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  @KnownBug("sctp-ports-pass-as-one-flow")
+  void anSctpServerOpensNoAssociationToItsClient() {
+    List<String> intruded = sctpFromTheServer();
+    KnownBugs.demand(() -> assertThat(intruded).noneMatch(Frames::isIp));
+  }
+
+  @Test
+  @EnabledIfSystemProperty(named = "tern.datapath", matches = "kernel")
+  void onTheKernelAnSctpServerOpensNoAssociationToItsClient() {
+    assertThat(sctpFromTheServer()).noneMatch(Frames::isIp);
+  }
+
+  /** What reaches the client of an association that the server begins, between other ports. */
+  private List<String> sctpFromTheServer() {
+    var init = new Datagram(Kind.UDP, client.port().end(9), server.port().end(2905), Datagram.TTL);
+    client.run("ip address flush dev eth0"); // So that it answers nothing.
+    client.inject(Frames.sctpInit(init));
+    assertThat(server.overheard()).anyMatch(Frames::isIp);
+    client.overheard();
+    server.inject(
+        Frames.sctpInit(
+            new Datagram(Kind.UDP, server.port().end(10), client.port().end(3868), Datagram.TTL)));
+    return client.overheard();
   }
 
   private static byte[][] large(Vm from, Vm to) {

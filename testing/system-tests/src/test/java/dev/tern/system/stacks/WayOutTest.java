@@ -7,21 +7,6 @@ import static dev.tern.system.stacks.Rules.PINGS_IN;
 import static dev.tern.system.stacks.Rules.in;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tern.launcher.Fault;
-import dev.tern.node.Pause;
-import dev.tern.system.OnRequest;
-import dev.tern.system.Rack;
-import dev.tern.system.packets.Datagram;
-import dev.tern.system.packets.Datagram.End;
-import dev.tern.system.packets.Datagram.Kind;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HexFormat;
-import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,7 +155,8 @@ class WayOutTest {
         "ip link add spare type veth peer spare-end; ovs-vsctl add-port br-int spare -- set interface spare external_ids:iface-id=uplink/public");
     site.shell(dead, "ip link set out down");
     try {
-      Site.await("another takes over", () -> !outside.gateway().equals(dead) && vm.pingsAtOnce(FAR));
+      Site.await(
+          "another takes over", () -> !outside.gateway().equals(dead) && vm.pingsAtOnce(FAR));
       assertThat(site.troubles()).contains("its uplink/public has no link");
     } finally {
       site.shell(dead, "ip link set out up");
@@ -186,7 +172,8 @@ class WayOutTest {
     String bare = outside.gateway();
     site.shell(bare, "ovs-vsctl remove interface out external_ids iface-id");
     try {
-      Site.await("another takes over", () -> !outside.gateway().equals(bare) && vm.pingsAtOnce(FAR));
+      Site.await(
+          "another takes over", () -> !outside.gateway().equals(bare) && vm.pingsAtOnce(FAR));
     } finally {
       site.shell(bare, "ovs-vsctl set interface out external_ids:iface-id=uplink/public");
     }

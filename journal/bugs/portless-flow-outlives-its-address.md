@@ -1,0 +1,13 @@
+# A GRE or ESP flow through a router's address stays dead after its guest gets another address
+
+Status: open
+
+**Found by** the tester of clients and connectors.
+
+**How it showed.** After a patch of the port's `ip`, or a subnet's move, nothing of the tunnel left for as long as its peer kept sending. It was back 40 s after the peer fell silent, or at once with a new `external_ip`.
+
+**Cause.** The old address's entry holds [the only outside tuple](portless-flows-share-no-outside-address.md). Each of the peer's packets renews it, though it is then dropped: `other_conn_update` in Open vSwitch's `lib/conntrack-other.c` always does.
+
+**Fix.** None yet.
+
+**Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which is expected to fail.

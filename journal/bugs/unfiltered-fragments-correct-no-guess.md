@@ -1,0 +1,14 @@
+# After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
+
+Status: open
+
+**Found by** the tester of clients and connectors.
+
+**How it showed.** The questions passed an unfiltered appliance, and the answers went direct. Both had 2,000 bytes. The server, whose group allows both directions, spoke first after its move.
+Then 0 of 40 answers arrived. With a filtered appliance all did.
+
+**Cause.** The new switch guesses that the server opened the flow. An unfiltered port's fragments are not tracked and claim nothing, so they do not correct the guess. The client's switch then refuses the server's claim.
+
+**Fix.** None yet.
+
+**Test.** `SwitchCachesTest.aServerThatHasForgottenLearnsItsPartFromAnUnfilteredAppliancesFragments`, which is expected to fail.
