@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** The old address's entry holds [the only outside tuple](portless-flows-share-no-outside-address.md). Each of the peer's packets renews it, though it is then dropped: `other_conn_update` in Open vSwitch's `lib/conntrack-other.c` always does.
 
-**Fix.** None yet.
+**Tried and undone.** The gateway ended the entry when a reply found its port gone, with `ct(commit,force)`, the only action that removes one. The test still failed. `process_one` in
+`lib/conntrack.c` then makes an entry for the reply itself, which takes up the same tuple.
+
+**Rejected.** A new zone for the router would cut all of its tenant's connections at each change of an address. A flush of one tuple by the agent needs Open vSwitch 3.1, and was not built.
 
 **Test.** `GatewayTest.aGuestSendsEspFromItsNewAddress`, which is expected to fail.

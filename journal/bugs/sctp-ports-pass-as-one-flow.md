@@ -9,6 +9,9 @@ Status: open
 **Cause.** That tracker reads no ports for SCTP: see `extract_l4` in `lib/conntrack.c`. So all that comes back from the host is a reply. It reads them from 3.2 on (commit `501f665a5`), which was not tried.
 It reads none for DCCP or UDP-Lite in any release.
 
-**Fix.** None yet.
+**Tried and undone.** One rule judged every SCTP packet as a first packet, if its entry had no ports. That closed the leak, and dropped the true replies too: no association
+worked between an egress rule and an ingress rule. The label has room for one pair of ports, but two hosts share one entry for all their associations.
+
+**Remedy.** Use the kernel datapath or a later Open vSwitch, or let the guest listen only on SCTP ports that its peers may reach.
 
 **Test.** `SwitchCachesTest.anSctpServerOpensNoAssociationToItsClient`, which is expected to fail. `onTheKernelAnSctpServerOpensNoAssociationToItsClient` demands the same of the kernel.
