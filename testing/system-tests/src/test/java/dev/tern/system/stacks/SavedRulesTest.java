@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.launcher.Waiting;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
+import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.Kind;
 import java.time.Duration;
@@ -83,8 +84,10 @@ class SavedRulesTest {
   private void assertGuestsWaitForAController() {
     Site.await("the guests wait", () -> !server.mappedAs(server.port().label()));
     assertThat(reached(server)).isZero();
-    awaitWholeAgent();
-    assertThat(reached(server)).isZero();
+    if (Rack.KERNEL) {
+      awaitWholeAgent();
+      assertThat(reached(server)).isZero();
+    }
 
     site.startControllers();
     near.port().awaitUp();
