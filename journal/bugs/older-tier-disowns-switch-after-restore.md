@@ -17,3 +17,5 @@ chassis controller, since a switch may then hold one unseen. In those cases, and
 **Test.** `HistoryOpeningTest.atLevel5TheNumbersFitTheOlderVersionRule`, and the run above, both of which fail without the fix. `atLevel5TheNumbersStillPassAnEarlierRecoveryOfRelease040` holds the exceptions.
 
 **Cost.** A restore of 0.4.0's backup can have lower numbers than the cluster that it replaces, if that went through a recovery after the backup. They never repeat.
+The tester of this fix showed that such a group then got a 404, and a feed from it stayed silent, as with level 4's 14 digits before. After a jump, a group over twice the newest now gets a 410,
+and such a revision revives no deleted resource (`NewHistoryTest`, `HistoryOpeningTest.aRevisionOfAWiderHistoryRevivesNothing`).

@@ -270,7 +270,11 @@ final class Drafts {
         throw Revisions.stale(op.readAt());
       }
     }
-    if (op.readAt() != 0 && draft.before == null && deletions.anySince(op.target(), op.readAt())) {
+    boolean lost =
+        level >= FeatureLevel.MENDED && HistoryOpening.isOfWiderHistory(op.readAt(), revision);
+    if (op.readAt() != 0
+        && draft.before == null
+        && deletions.anySince(op.target(), lost ? 0 : op.readAt())) {
       throw new Refusal(
               Code.REVISION,
               "it does not exist, and may have been deleted since it was read at revision "

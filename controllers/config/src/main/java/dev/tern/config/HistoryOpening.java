@@ -26,6 +26,8 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
   /** In the year 2109. Numbers from then still fit a double, and at level 4 a version rule. */
   private static final long LAST_BELIEVED_MILLIS = 1L << 42;
 
+  private static final long LEAST_AFTER_A_JUMP = 10_000_000_000_000L;
+
   /** A chassis controller of 0.4.0 disowns a switch that was registered in a later group. */
   private static final long NARROW_LIMIT = 1L << 48;
 
@@ -68,6 +70,14 @@ public record HistoryOpening(long timeMillis, int level, List<Command> commands,
    */
   private static long strideMillis(int level) {
     return level < FeatureLevel.GUESTS ? 1 << 16 : 1 << 20;
+  }
+
+  /**
+   * Whether a client's group or revision is of a lost history with more digits than this one, whose
+   * newest is given. A restore of an older backup cannot know of such a history.
+   */
+  public static boolean isOfWiderHistory(long number, long newest) {
+    return newest >= LEAST_AFTER_A_JUMP && number / 2 > newest && number < 1L << 53;
   }
 
   static int numbersPerMilli(int level) {

@@ -140,6 +140,17 @@ class HistoryOpeningTest {
   }
 
   @Test
+  void aRevisionOfAWiderHistoryRevivesNothing() {
+    Driver driver = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    recover(driver, NOW, 1);
+    driver.apply(new Command.RaiseLevel(FeatureLevel.MENDED));
+    driver.accept("put network acme/gone");
+    driver.accept("delete network acme/gone");
+    assertThat(driver.refuse("put network acme/gone {revision: " + 1000 * NOW + "}"))
+        .startsWith("412");
+  }
+
+  @Test
   void aRestoreKeepsTheBackupsLevelIfThatCanSkip() {
     for (int level = FeatureLevel.FIRST; level <= FeatureLevel.TOP; level++) {
       HistoryOpening opening = Driver.atLevel(level).machine.openHistory(true, NOW, 0, random);

@@ -142,7 +142,7 @@ record EventRoutes(
 
   private EventCursor start(Call call, String text) {
     if (text.isEmpty()) {
-      long from = call.number("from", history.newest() + 1, 1, Long.MAX_VALUE);
+      long from = history.notLost(call.number("from", history.newest() + 1, 1, Long.MAX_VALUE));
       return new EventCursor(state.cluster(), new EventCursor.Place(from, 0), List.of());
     }
     EventCursor cursor = EventCursor.parse(text);

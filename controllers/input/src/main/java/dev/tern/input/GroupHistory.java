@@ -1,6 +1,7 @@
 package dev.tern.input;
 
 import dev.tern.config.Group;
+import dev.tern.config.HistoryOpening;
 import dev.tern.node.Wire;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -141,6 +142,14 @@ final class GroupHistory {
   /** All that it still has after the group. */
   synchronized List<Entry> after(long group) {
     return from(Math.max(group + 1, oldest), Long.MAX_VALUE, Long.MAX_VALUE);
+  }
+
+  /** Gives a client's group back, or throws a 410 if a restore has left it far ahead. */
+  long notLost(long group) {
+    if (HistoryOpening.isOfWiderHistory(group, newest)) {
+      throw new ApiException(410, "group " + group + " is from before a restore or a recovery");
+    }
+    return group;
   }
 
   /** Says that a group is too old. */

@@ -54,7 +54,7 @@ record GroupRoutes(
   }
 
   private Entry find(long group) {
-    Entry entry = history.find(group);
+    Entry entry = history.find(history.notLost(group));
     if (entry == null) {
       throw group > 0 && group < history.oldest()
           ? history.gone(group)
@@ -75,7 +75,7 @@ record GroupRoutes(
             _ ->
                 poll.until(
                     List.<Entry>of(),
-                    _ -> completedFuture(history.from(from, limit, PAGE_BYTES)),
+                    _ -> completedFuture(history.from(history.notLost(from), limit, PAGE_BYTES)),
                     entries -> !entries.isEmpty(),
                     poll::pause))
         .thenApplyAsync(

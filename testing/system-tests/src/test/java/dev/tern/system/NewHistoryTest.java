@@ -147,7 +147,11 @@ class NewHistoryTest {
             "/v1/groups/" + lost.group,
             "/v1/groups?from=" + (lost.group + 1),
             "/v1/events?from=" + (lost.group + 1),
-            "/v1/events?cursor=" + lost.cursor)) {
+            "/v1/events?cursor=" + lost.cursor,
+            // As a history with more digits would have given out.
+            "/v1/groups/" + 3 * again.group,
+            "/v1/groups?from=" + 3 * again.group,
+            "/v1/events?from=" + 3 * again.group)) {
       assertThat(client.send("GET", path, null, "").status()).as(path).isEqualTo(410);
     }
     return again;
