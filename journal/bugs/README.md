@@ -62,6 +62,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [dead-gateway-never-replaced](dead-gateway-never-replaced.md): A dead gateway was never replaced if its tenants were large
 - [dead-new-tier-pages-nobody](dead-new-tier-pages-nobody.md): In the middle of an upgrade, a dead shard of the new tier paged nobody
 - [deaf-input-admits-everything](deaf-input-admits-everything.md): An input controller that heard no chassis controller admitted changes without limit
+- [deaf-input-silences-alerts](deaf-input-silences-alerts.md): One input controller that heard no chassis controller silenced the alerts on switches
 - [deaf-leader-keeps-dead-gateway](deaf-leader-keeps-dead-gateway.md): A dead gateway was never replaced while the leader heard no chassis controller
 - [decomposed-name-is-not-found](decomposed-name-is-not-found.md): A name was written, and not found at the same URL
 - [delete-by-file-ignores-revision](delete-by-file-ignores-revision.md): `tern delete -f` deleted what had changed since its `revision`
@@ -81,6 +82,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [empty-event-says-all-installed](empty-event-says-all-installed.md): A tenant's event said that everything was installed, while its own change was not
 - [errors-miss-servers-with-narrow-rules](errors-miss-servers-with-narrow-rules.md): ICMP errors did not reach a server whose ingress rule named a protocol or a port
 - [evidence-of-old-disks-is-forgotten](evidence-of-old-disks-is-forgotten.md): A restart of the input controllers erased the evidence that their disks were old
+- [expired-lower-layers-count-as-installing](expired-lower-layers-count-as-installing.md): With expired certificates in the lower layers, the status said `installing: true`
 - [export-cannot-rebuild-tenant](export-cannot-rebuild-tenant.md): An export of a legal state could not make its tenant again
 - [export-rerun-is-refused](export-rerun-is-refused.md): The advised rerun of a large export got 412
 - [export-with-emoji-crashes-apply](export-with-emoji-crashes-apply.md): `apply` crashed on Tern's own export
@@ -183,6 +185,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [open-connection-outlives-retired-authority](open-connection-outlives-retired-authority.md): An open connection under a retired authority kept the switch
 - [outside-address-changes-unseen](outside-address-changes-unseen.md): Public addresses and gateways changed with no revision, event, diff or audit entry
 - [outside-fragments-use-a-ports-allowance](outside-fragments-use-a-ports-allowance.md): Fragments from outside used up a port's allowance with the agent
+- [overload-bench-stops-while-populating](overload-bench-stops-while-populating.md): The overload benchmark could stop before its load, at a 429
 - [overload-refusals-come-late](overload-refusals-come-late.md): In an overload, over one refusal in a hundred took 4.5 s
 - [overload-with-three-kills](overload-with-three-kills.md): Under overload, with a controller of each layer killed, accepted changes took over 10 s
 - [own-floating-ip-unreachable-on-gateway](own-floating-ip-unreachable-on-gateway.md): A guest on its gateway could not reach its own floating IP

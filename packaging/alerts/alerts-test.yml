@@ -51,3 +51,23 @@ tests:
       - eval_time: 8m
         expr: count by (alertname) (ALERTS{alertstate="firing"})
         exp_samples: [{labels: '{alertname="TernNotInstalling"}', value: 1}]
+  # One input controller hears no chassis controller, and so knows of no trouble.
+  - interval: 1m
+    input_series:
+      - {series: 'tern_input_ready{job="tern", instance="input-0"}', values: 1x5}
+      - {series: 'tern_input_ready{job="tern", instance="input-1"}', values: 1x5}
+      - {series: 'tern_input_unserved_chassis_shards{job="tern", instance="input-0"}', values: 0x5}
+      - {series: 'tern_input_unserved_chassis_shards{job="tern", instance="input-1"}', values: 2x5}
+      - {series: 'tern_input_backlog_age_seconds{job="tern", instance="input-0"}', values: 60x5}
+      - {series: 'tern_input_backlog_age_seconds{job="tern", instance="input-1"}', values: 0x5}
+      - {series: 'tern_input_lagging_switches{job="tern", instance="input-0"}', values: 1x5}
+      - {series: 'tern_input_lagging_switches{job="tern", instance="input-1"}', values: 0x5}
+      - {series: 'tern_input_troubled_agents{job="tern", instance="input-0"}', values: 1x5}
+      - {series: 'tern_input_troubled_agents{job="tern", instance="input-1"}', values: 0x5}
+    promql_expr_test:
+      - eval_time: 4m
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="TernNotInstalling"}', value: 1}
+          - {labels: '{alertname="TernSwitchesLagging"}', value: 1}
+          - {labels: '{alertname="TernAgentsInTrouble"}', value: 1}

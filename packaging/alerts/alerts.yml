@@ -13,7 +13,7 @@ groups:
         expr: >
           min(tern_input_unserved_chassis_shards) > 0 or
           min(tern_input_unserved_logical_shards) > 0 or
-          min(tern_input_backlog_age_seconds and tern_input_ready == 1) > 10
+          min((tern_input_backlog_age_seconds and tern_input_ready == 1) unless tern_input_unserved_chassis_shards > 0) > 10
         for: 30s
         labels: {severity: page}
         annotations: {summary: Saved changes are not reaching the chassis controllers.}
@@ -35,14 +35,19 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is running but takes no changes."}
 
+      # An input controller that misses a chassis shard counts too few, so it has a say only if all do.
       - alert: TernSwitchesLagging
-        expr: min(tern_input_lagging_switches and tern_input_ready == 1) > 0
+        expr: >
+          (min((tern_input_lagging_switches and tern_input_ready == 1) unless tern_input_unserved_chassis_shards > 0)
+            or min(tern_input_lagging_switches and tern_input_ready == 1)) > 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "Switches late or in trouble: {{ $value }}."}
 
       - alert: TernAgentsInTrouble
-        expr: min(tern_input_troubled_agents and tern_input_ready == 1) > 0
+        expr: >
+          (min((tern_input_troubled_agents and tern_input_ready == 1) unless tern_input_unserved_chassis_shards > 0)
+            or min(tern_input_troubled_agents and tern_input_ready == 1)) > 0
         labels: {severity: ticket}
         annotations: {summary: "Hypervisors whose agent is missing or reports trouble: {{ $value }}."}
 

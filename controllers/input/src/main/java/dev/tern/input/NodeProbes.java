@@ -83,15 +83,12 @@ final class NodeProbes implements AutoCloseable {
             response ->
                 Optional.of(withWarning(member, response))
                     .filter(_ -> response.statusCode() == 200))
-        .exceptionally(
-            failure ->
-                Tls.outOfDate(failure)
-                    .map(
-                        why ->
-                            Json.MAPPER
-                                .createObjectNode()
-                                .put("state", "unreachable")
-                                .put("detail", why)));
+        .exceptionally(failure -> Tls.outOfDate(failure).map(NodeProbes::unreachable));
+  }
+
+  /** Stands in for the status of a node that gave none, for a known reason. */
+  static JsonNode unreachable(String why) {
+    return Json.MAPPER.createObjectNode().put("state", "unreachable").put("detail", why);
   }
 
   private JsonNode withWarning(Member member, HttpResponse<byte[]> response) {

@@ -162,13 +162,18 @@ record StatusRoutes(
   }
 
   /** Whether some shard of the logical or the chassis layer has no replica that answers. */
-  private boolean lacksShard(Map<String, JsonNode> reports) {
+  static boolean lacksShard(ClusterFile cluster, Map<String, JsonNode> reports) {
     return Stream.of(cluster.logical(), cluster.chassis())
         .anyMatch(
             layer ->
                 cluster
                     .placement(layer)
-                    .lacksShard(node -> reports.containsKey(layer.get(node).name())));
+                    .lacksShard(node -> answers(reports.get(layer.get(node).name()))));
+  }
+
+  /** A node whose certificate has ended has a report that only says so. */
+  private static boolean answers(@Nullable JsonNode report) {
+    return report != null && !report.path("state").asString("").equals("unreachable");
   }
 
   /** In an upgrade the old tier still answers, but takes no switch back. */
@@ -217,7 +222,7 @@ record StatusRoutes(
     cluster.logical().forEach(it -> nodes.add(node(it, "logical", reports.get(it.name()), from)));
     cluster.chassis().forEach(it -> nodes.add(node(it, "chassis", reports.get(it.name()), from)));
     boolean stranded = newerTierHasFailed(heard);
-    boolean lacksShard = stranded || lacksShard(reports);
+    boolean lacksShard = stranded || lacksShard(cluster, reports);
     boolean replaced = lacksShard && anotherTierWorks && !stranded;
     return new Status(
         name,

@@ -152,7 +152,7 @@ final class Courier {
       recordIfComplete(request);
     } else if (!failed && !attempt.turnedAway()) {
       decide(request, attempt);
-    } else if (takesRefusals && request.surelyRefused()) {
+    } else if (takesRefusals && !request.needed && request.surelyRefused()) {
       decide(request, null);
     } else if (attempt.answeredUs() < request.giveUpUs) {
       scheduleRetry(request, attempt);

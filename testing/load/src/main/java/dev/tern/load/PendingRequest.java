@@ -25,6 +25,9 @@ final class PendingRequest {
   long retryAtUs;
   boolean decided;
 
+  /** The load cannot go on without it, so no 429 is final. */
+  boolean needed;
+
   PendingRequest(
       String path,
       @Nullable String key,

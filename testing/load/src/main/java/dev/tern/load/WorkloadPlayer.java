@@ -160,6 +160,7 @@ final class WorkloadPlayer {
               onOutcome.accept(outcome);
               changeDecided(edit, outcome, readPath);
             });
+    request.needed = populating;
     if (open >= MAX_OPEN) {
       record.accept(request.exchange());
       return;

@@ -77,6 +77,19 @@ class CourierTest {
   }
 
   @Test
+  void aClientThatTakesRefusalsStillInsistsOnWhatTheLoadNeeds() throws Exception {
+    URI node = node(attempt -> attempt == 0 ? 429 : 200, new AtomicInteger());
+    var recorded = new CompletableFuture<Exchange>();
+    var access = new ApiAccess(List.of(node), "token", null);
+    var courier = new Courier(access, loops.next(), 1, recorded::complete);
+    courier.takesRefusals = true;
+    PendingRequest request = change("tenant", () -> {});
+    request.needed = true;
+    loops.execute(() -> courier.send(request));
+    assertThat(recorded.get(30, SECONDS).attempts()).extracting(Attempt::status).containsExactly(429, 200);
+  }
+
+  @Test
   void aRetryGoesBeforeChangesThatWereNeverSent() throws Exception {
     var retried = new CompletableFuture<Boolean>();
     var attempts = new AtomicInteger();

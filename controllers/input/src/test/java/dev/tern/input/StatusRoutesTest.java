@@ -1,0 +1,33 @@
+package dev.tern.input;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tern.node.ClusterFile;
+import dev.tern.node.Json;
+import dev.tern.node.Member;
+import dev.tern.node.Sha256;
+import dev.tern.node.Tuning;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class StatusRoutesTest {
+  @Test
+  void aNodeWhoseCertificateHasEndedServesNoShard() {
+    var cluster =
+        new ClusterFile(
+            ClusterFile.FORMAT,
+            Sha256.hex("token"),
+            null,
+            false,
+            List.of(new Member("input", "127.0.0.1", 1000)),
+            List.of(new Member("logical", "127.0.0.1", 1010)),
+            List.of(new Member("chassis", "127.0.0.1", 1020)),
+            new Tuning(Map.of()));
+    JsonNode ready = Json.MAPPER.createObjectNode().put("ready", true);
+    JsonNode ended = NodeProbes.unreachable("its certificate has expired");
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ready))).isFalse();
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ended))).isTrue();
+  }
+}
