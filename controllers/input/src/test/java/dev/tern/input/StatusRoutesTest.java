@@ -27,7 +27,9 @@ class StatusRoutesTest {
             new Tuning(Map.of()));
     JsonNode ready = Json.MAPPER.createObjectNode().put("ready", true);
     JsonNode ended = NodeProbes.unreachable("its certificate has expired");
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ready))).isFalse();
-    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ended))).isTrue();
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ready)))
+        .isFalse();
+    assertThat(StatusRoutes.lacksShard(cluster, Map.of("logical", ready, "chassis", ended)))
+        .isTrue();
   }
 }

@@ -86,7 +86,9 @@ class CourierTest {
     PendingRequest request = change("tenant", () -> {});
     request.needed = true;
     loops.execute(() -> courier.send(request));
-    assertThat(recorded.get(30, SECONDS).attempts()).extracting(Attempt::status).containsExactly(429, 200);
+    assertThat(recorded.get(30, SECONDS).attempts())
+        .extracting(Attempt::status)
+        .containsExactly(429, 200);
   }
 
   @Test
