@@ -13,8 +13,7 @@ Status: fixed
 A look asks about 200 of them, and the cursor says where the next goes on. Older changes go into runs as before. When those are used up, the last one grows, and what it takes in is told again.
 Only changes that have left the history are summed up.
 
-**What no cursor can do** [A bounded cursor](scattered-late-changes-told-twice.md) cannot say which of any number of changes were told. So past the list and the runs of 100 tenants, it must repeat events at every look, or tell a run in order.
-It does the second, as 0.4.0 did from 200 changes on.
+Past the list and the runs, a second event [can still wait](second-events-wait-past-a-full-cursor.md), as it did in 0.4.0 from 200 changes on.
 
 **Test** `EventFeedTest.norDoesOneThatHoldsUpEveryOtherChange`, `norDoesOneThatHoldsUpChangesAtRandom` and `thousandsOfTenantsThatAreHeldUpDelayNoOthersSecondEvents` fail without the longer list.
 `withNoRoomLeftEachChangeStillGetsItsOwnEventAndNoneMoreThanTwo` fails if changes are summed up.

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tern.input.EventCursor.Place;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -236,6 +238,21 @@ class EventFeedTest {
           .allMatch(event -> Integer.parseInt(event) % 3 == part);
     }
     assertThat(EventCursor.parse(cursor).awaited()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("second-events-wait-past-a-full-cursor")
+  void norDoTheyOnceTheListIsFull() {
+    listIsShort = true;
+    IntStream.rangeClosed(1, 900).forEach(held::add);
+    while (created < 900) {
+      addGroup(10);
+    }
+    assertThat(drain()).hasSize(900);
+    held.removeIf(n -> n % 2 == 0);
+    List<String> told = drain();
+    assertThat(told).doesNotHaveDuplicates().allMatch(event -> Integer.parseInt(event) % 2 == 0);
+    KnownBugs.demand(() -> assertThat(told).hasSize(450));
   }
 
   @Test
