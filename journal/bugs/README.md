@@ -19,6 +19,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP
 - [removed-member-is-heard-without-a-majority](removed-member-is-heard-without-a-majority.md): A member that finds no majority listens to a removed member
 - [replaced-tap-keeps-its-number](replaced-tap-keeps-its-number.md): A tap that is replaced before the switch has missed it gets the old one's packets for a moment
+- [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waits for its client after a failover
 - [rolled-back-machine-votes-away-change](rolled-back-machine-votes-away-change.md): A machine that is rolled back with its memory can help to undo a saved change
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
@@ -219,7 +220,6 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [repeated-switch-write-says-installed](repeated-switch-write-says-installed.md): A repeated write of a switch says installed, while other switches still lack the first one
 - [replacing-two-members-hangs](replacing-two-members-hangs.md): Replacing two of three members at once hung for two minutes
 - [replies-through-appliance-dropped](replies-through-appliance-dropped.md): Replies through a one-port appliance were dropped
-- [request-in-mid-migration-stalls-at-failover](request-in-mid-migration-stalls-at-failover.md): The answer to a request from the middle of a migration waited for its client after a failover
 - [rerun-says-installed-unheard](rerun-says-installed-unheard.md): A repeated write said installed while its switch was not heard of, or had been registered again
 - [rerun-says-installed](rerun-says-installed.md): After exit 5, the same command said "installed", though the switch still had the pruned port
 - [rerun-with-nothing-to-send-succeeds-early](rerun-with-nothing-to-send-succeeds-early.md): After exit 5, a rerun that had nothing left to send exited with 0

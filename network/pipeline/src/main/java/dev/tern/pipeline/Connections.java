@@ -56,9 +56,6 @@ final class Connections {
    */
   static final Slice IN_TRANSIT = MatchField.CT_LABEL.slice(Packets.MULTICAST_BIT, 1);
 
-  /** Set for an entry that {@link Migration} may have made too early. */
-  private static final Slice HALF_SEEN = MatchField.CT_LABEL.slice(127, 1);
-
   private static final Slice STAMP = MatchField.ETH_SRC.slice(Packets.MULTICAST_BIT, 1);
   private static final Slice MARKED_OWNER = MatchField.CT_MARK.slice(0, OWNER.slice().bits());
   private static final Slice MARKED_REVERSED = MatchField.CT_MARK.slice(OWNER.slice().bits(), 1);
@@ -100,8 +97,7 @@ final class Connections {
                 // It has the claim of a whole packet, which no fragment may have.
                 Table.CONNECTION.rule(5, fragment.and(Register.FRAGMENTED.is(0))),
                 Table.CONNECTION.rule(4, NOT_VALID.and(unfiltered), Table.PASSED.call()),
-                Table.CONNECTION.rule(
-                    2, NOT_VALID, Register.HALF_SEEN.copyFrom(HALF_SEEN), Table.MISFIT.call()),
+                Table.CONNECTION.rule(2, NOT_VALID),
                 Table.CONNECTION.rule(1, JUDGED.is(1), Table.PASSED.call()),
                 store(allowed.and(Register.STORE.is(1))),
                 Table.VERDICT.rule(1, allowed.with(Fragment.YES), rejoin()),
@@ -159,17 +155,7 @@ final class Connections {
    */
   static Rule byHeaders(
       Match match, int ingress, MatchField remote, MatchField service, VouchedRole claim) {
-    return byHeaders(Table.CONNECTION, match, ingress, remote, service, claim);
-  }
-
-  static Rule byHeaders(
-      Table table,
-      Match match,
-      int ingress,
-      MatchField remote,
-      MatchField service,
-      VouchedRole claim) {
-    return table.rule(
+    return Table.CONNECTION.rule(
         3,
         match,
         claim.make(),
@@ -200,8 +186,7 @@ final class Connections {
             ZONE.slice(),
             Table.TRACKED.id(),
             Action.move(OWNER.slice().field(), MatchField.CT_MARK),
-            Action.move(IDENTITY.slice(), LABEL),
-            Action.move(Register.HALF_SEEN.slice(), HALF_SEEN)));
+            Action.move(IDENTITY.slice(), LABEL)));
   }
 
   private static Rule orient(int inbound, int reply, int reversed) {

@@ -23,11 +23,9 @@ import org.jspecify.annotations.Nullable;
  * round.
  *
  * <p>Until the VM has moved, the second switch sees only one half of each connection, and its
- * tracker would take the rest for invalid. So it remembers no incoming SYN. The VM's SYN-ACK, if
- * the ingress rules allow the connection, passes as a reply that the receiver's switch must prove.
- * A client's later segment is remembered, as {@link Register#HALF_SEEN}. The kernel checks no
- * window of such an entry. Where the user-space tracker's does not fit, the client's segments are
- * judged by their headers, and the VM's end the entry.
+ * tracker would take the rest for invalid. So there, only the VM's own packets make it remember a
+ * TCP connection. Its SYN-ACK, if the ingress rules allow the connection, passes as a reply that
+ * the receiver's switch must prove.
  */
 final class Migration {
   private static final long RELAY_MACS = Packets.GATEWAY_MAC | 0x01_0000;
@@ -37,40 +35,17 @@ final class Migration {
 
   static List<Rule> base() {
     Match arriving = Register.ARRIVING.is(1);
-    Match early =
-        arriving
-            .and(Register.INBOUND.is(1))
-            .and(Register.STORE.is(1))
-            .and(Register.UNKNOWN.is(1))
-            .and(Register.HALF_SEEN.is(0))
-            .and(Register.PROTOCOL.is(Packets.TCP))
-            .withCtState(0, CtState.REPLY);
-    Match misfit = Packets.WHOLE_TCP.and(Register.HALF_SEEN.is(1)).and(Register.STORE.is(0));
     return List.of(
         Table.VERDICT.rule(
-            4,
-            early
-                .and(Packets.segment(Packets.ACK))
-                .and(VouchedRole.OPENER.made())
-                .and(Register.FILTERED.is(1)),
-            Register.HALF_SEEN.set(1),
-            Table.VERDICT.call()),
-        Table.VERDICT.rule(3, early, Register.STORE.set(0), Table.VERDICT.call()),
-        Connections.byHeaders(
-            Table.MISFIT,
-            misfit
+            3,
+            arriving
                 .and(Register.INBOUND.is(1))
-                .and(VouchedRole.mayOpen())
-                .and(Register.ONLY_REPLY.is(0)),
-            1,
-            MatchField.IP_SRC,
-            MatchField.TCP_DST,
-            VouchedRole.OPENER),
-        Table.MISFIT.rule(
-            misfit.and(Register.INBOUND.is(0)),
-            Register.STORE.set(1),
-            Register.HALF_SEEN.set(0),
-            Table.FORGET.call()),
+                .and(Register.STORE.is(1))
+                .and(Register.UNKNOWN.is(1))
+                .and(Register.PROTOCOL.is(Packets.TCP))
+                .withCtState(0, CtState.REPLY),
+            Register.STORE.set(0),
+            Table.VERDICT.call()),
         // This entry has no owner, and so proves nothing. It only shows that the VM is here.
         Table.DOUBT.rule(
             2,

@@ -45,9 +45,7 @@ public enum Register {
   RENUMBERED(MatchField.REG4.slice(19, 1), "It is a ping to which the agent has given another id"),
   NARROWING(MatchField.REG4.slice(20, 1), "It is routed to a network with a smaller MTU"),
   NOTED(MatchField.REG4.slice(21, 1), "The label has the port number that is being judged"),
-  HALF_SEEN(
-      MatchField.REG4.slice(22, 1),
-      "The tracker may have missed the port's half of the connection"),
+  PAIRED(MatchField.REG4.slice(22, 1), "The port that sends it has address pairs"),
   GROUP(MatchField.REG5.all(), "The key of the port's group being tried"),
   REMOTE_GROUP(MatchField.REG6.all(), "The key of the remote port's group being tried"),
   MEASURED_IN(
@@ -144,6 +142,7 @@ public enum Register {
         INBOUND.flag(inbound)
             | FILTERED.flag(port.filtered())
             | ALLOWED.flag(!port.filtered())
+            | PAIRED.flag(!inbound && !port.pairs().isEmpty())
             | ARRIVING.flag(binding.equals(port.migratingTo()))
             | UNTRACKED.flag(!port.filtered() && binding.byNumber());
     return Action.set(FILTERED.slice.field(), flags);

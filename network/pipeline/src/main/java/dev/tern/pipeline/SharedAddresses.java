@@ -64,8 +64,7 @@ final class SharedAddresses {
             Table.FILTER.call()),
         Table.READDRESS.rule(1, Register.DIFFERENT.is(1)),
         // A load balancer may pick one of the ports by its MAC.
-        Table.READDRESS.rule(
-            1, isShared(Register.MAC.slice().field()).and(Register.FORWARDED.is(1))),
+        Table.READDRESS.rule(1, isShared(Register.MAC.slice().field()).and(Register.PAIRED.is(1))),
         new Rule(Table.LOCATE.id(), 0, isShared(ETH_DST), copies),
         Table.HOLDER.rule(
             Register.LOOKING.is(0),

@@ -56,7 +56,6 @@ record Narrator(Names names, Port sender) {
       case INWARD -> "only replies come in at the address of " + router(packet);
       case SOURCE ->
           address(packet) + " lies inside " + router(packet) + ", and cannot come from outside";
-      case MISFIT -> stray(visit);
       case VERDICT, ECHO -> refusal(visit);
       default -> null;
     };
@@ -84,13 +83,10 @@ record Narrator(Names names, Port sender) {
       case ARP -> "probes from 0.0.0.0 are not answered";
       case HOP -> "its TTL runs out at " + router(visit.packet());
       case ROLE -> "its connection was opened the other way round";
-      case CONNECTION -> stray(visit);
+      case CONNECTION ->
+          "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
       default -> null;
     };
-  }
-
-  private String stray(Visit visit) {
-    return "it answers no connection that " + Names.of(filteredPort(visit)) + " knows";
   }
 
   /** What this look-up decided, or null if it is only plumbing. */

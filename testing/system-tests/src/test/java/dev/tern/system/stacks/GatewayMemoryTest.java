@@ -171,6 +171,7 @@ class GatewayMemoryTest extends AtAGateway {
   }
 
   @Test
+  @KnownBug("request-in-mid-migration-stalls-at-failover")
   void aRequestInTheMiddleOfAMigrationIsAnsweredAfterAFailover() {
     Vm vm = site.vm("red", "vm", "10.0.1.2", "hv-0", in("tcp", 24));
     outside.floatTo("vm");
@@ -182,7 +183,22 @@ class GatewayMemoryTest extends AtAGateway {
     vm.port().bind("hv-2");
     outside.open("['hv-2']");
     assertThat(outside.enter(vm, FLOATING, 24, PATIENCE_SECONDS)).isPresent();
-    assertThat(Connection.leaking(List.of(open.backwards()))).hasSize(1);
+    KnownBugs.demand(() -> assertThat(Connection.leaking(List.of(open.backwards()))).hasSize(1));
+  }
+
+  @Test
+  void aRequestAfterAMigrationIsRememberedThoughThereWasAnUploadDuringIt() {
+    Vm vm = site.migrant(site.port("red", "vm", "10.0.1.2", in("tcp", 28)).bind("hv-0"));
+    outside.floatTo("vm");
+    Connection open = outside.enter(vm, FLOATING, 28, PATIENCE_SECONDS).orElseThrow();
+    vm.port().patch("'migrating_to':'hv-2'");
+    vm.prepare("hv-2");
+    assertThat(open.forwards().carries(300_000)).isTrue();
+    vm.switchOver();
+    vm.port().bind("hv-2");
+    assertThat(open.forwards().carries(100)).isTrue();
+    outside.open("['hv-2']");
+    assertThat(open.backwards().carries(100)).isTrue();
   }
 
   /** The destination sees only the client's half, and far more of it than a window. */

@@ -300,13 +300,14 @@ class GuestsTest {
     assertThat(one.overheard()).noneMatch(Frames::isIp);
   }
 
-  @Test
-  void theMacDecidesForASharedNextHopAndForALoadBalancer() {
+  @ParameterizedTest(name = "from {0}")
+  @ValueSource(strings = {"192.168.0.1", "10.0.1.2"})
+  void theMacDecidesForASharedNextHopAndForALoadBalancer(String source) {
     Vm balancer = site.vm("red", "balancer", "10.0.1.2", "hv-0", ALL_OUT);
     balancer.port().patch("'allowed_address_pairs':[{'ip':'0.0.0.0/0'}]");
     Vm one = sharer("one", "10.0.1.3", "hv-1");
     Vm two = sharer("two", "10.0.1.4", "hv-2");
-    End client = new End(balancer.port().mac(), "192.168.0.1", 1);
+    End client = new End(balancer.port().mac(), source, 1);
     List.of(one, two).forEach(Vm::overheard);
     balancer.inject(
         new Datagram(Kind.PING, client, new End(two.port().mac(), SHARED, 1), Datagram.TTL)
