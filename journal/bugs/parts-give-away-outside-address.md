@@ -8,8 +8,11 @@ Status: fixed
 
 **Cause** Outside addresses and ofports are shared among tenants, and `Parts` took the tenants in turn.
 
-**Fix** Tenants that leave no such value out go first, and those that name none go last. The others share one part if they fit, since a change allocates nothing that it names.
-If they do not fit, what names a value goes ahead of the rest, with its tenant's routers and subnets and whatever else it needs.
+**Fix** What names such a value and what leaves one out share one part if they fit, with their whole tenants or else with what they need. They then fare as in one change.
+If they do not fit, tenants that leave none out go first, and of the others, what names a value goes ahead of the rest.
+
+A first fix had only that order. A tester found that it always refused a file in which one tenant gave up the address that another named. That still takes two applies if the two sorts are over 20,000 operations,
+since only the cluster's state tells what a put gives up, and a repeated command must find the same parts.
 
 No order helps a floating IP that names its address and needs a router that does not: the two must share a change. So if what goes ahead itself leaves values out, and is over 20,000 operations, a clash is still possible.
 

@@ -12,7 +12,7 @@ The manual then got a sentence that said so. 0.4.0's had no such exception, and 
 **Fix** A caller has one space of keys, from feature level 6. A revocation under a used key is a 409, as a change that disables a port always was. It never gets a 200 without revoking,
 nobody else's keys or full room can hold it up, and it needs no key. Logged calls of the earlier form have another type, and replay as they did.
 
-**Test** `OperatorsCallsTest.aKeyServesOneRequestOfWhateverSort` and `aKeyIssuesOneTokenAndHoldsUpNoRevocation`. Both fail without the fix. The second demanded the reuse, and was rewritten.
+**Test** `OperatorsCallsTest.aKeyServesOneRequestOfWhateverSort` and `aKeyIssuesOneTokenAndNoOtherCallersKeyHoldsUpARevocation`. Both fail without the fix. The second demanded the reuse, and was rewritten.
 `IdempotencyTest.aCopyThatOutlivesItsTwinsAnswerIsNotApplied` used one key for two requests, and now has two.
 
 **Cost** A program that relied on 0.4.0 ignoring a revocation's key must draw a new one. The changelog says so.

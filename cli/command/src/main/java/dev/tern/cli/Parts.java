@@ -30,7 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <p>Nothing moves across a delete with cascade. Between two of those, the operations on one name
  * stay together and in order; what is written comes after what it refers to, and what ends up
- * deleted comes last. Tenants that leave out {@link SharedValues} come after the others.
+ * deleted comes last. {@link SharedValues} are named no later than any is left out.
  */
 final class Parts {
   private static final int CHANGE_BYTES = (8 << 20) - "{\"ops\":[]}".length();
@@ -145,9 +145,23 @@ final class Parts {
                     .thenComparing(it -> leavesOut(written, it, "ofport")))
             .toList();
     var shared = new SharedValues(written);
-    names.stream().filter(name -> !shared.isLeftOutBy(name.owner())).forEach(add);
+    Set<ResourceName> concerned = new HashSet<>(shared.naming());
+    concerned.addAll(shared.leaving());
+    Set<ResourceName> together = toGoTogether(concerned, written);
+    boolean allFit = fitOnePart(opsOn(together, written).toList());
+    Set<String> heldBack = owners(allFit ? concerned : shared.leaving());
+    if (!allFit) {
+      // Tenants that only name values go first, and of the others, what names one.
+      together =
+          toGoTogether(
+              shared.naming().stream()
+                  .filter(name -> heldBack.contains(name.owner()))
+                  .collect(Collectors.toSet()),
+              written);
+    }
+    names.stream().filter(name -> !heldBack.contains(name.owner())).forEach(add);
     int from = ops.size();
-    names.stream().filter(toGoAhead(written, shared)::contains).forEach(add);
+    names.stream().filter(together::contains).forEach(add);
     if (ops.size() > from && fitOnePart(ops.subList(from, ops.size()))) {
       amid.set(from + 1, ops.size());
       around.set(from);
@@ -166,19 +180,17 @@ final class Parts {
         .forEach(name -> addTogether(stretch.getOrDefault(name, List.of())));
   }
 
+  private static Set<String> owners(Set<ResourceName> names) {
+    return names.stream().map(ResourceName::owner).collect(Collectors.toSet());
+  }
+
   /**
-   * What goes first of the tenants that both name shared values and leave some out. That is all of
-   * them if one part holds it, since one change allocates nothing that it names. Otherwise it is
-   * what names a value, with all that this needs.
+   * What is best saved in one change with some resources, since a change allocates nothing that it
+   * names. That is their whole tenants if one part holds them, and otherwise what they need.
    */
-  private static Set<ResourceName> toGoAhead(
-      Map<ResourceName, List<ObjectNode>> written, SharedValues shared) {
-    Set<String> owners =
-        written.keySet().stream()
-            .filter(shared::isNamedBy)
-            .map(ResourceName::owner)
-            .filter(shared::isLeftOutBy)
-            .collect(Collectors.toSet());
+  private static Set<ResourceName> toGoTogether(
+      Set<ResourceName> some, Map<ResourceName, List<ObjectNode>> written) {
+    Set<String> owners = owners(some);
     Set<ResourceName> whole =
         written.keySet().stream()
             .filter(name -> owners.contains(name.owner()))
@@ -192,7 +204,7 @@ final class Parts {
             whole.stream()
                 .filter(
                     name ->
-                        shared.isNamedBy(name)
+                        some.contains(name)
                             || name.kind() == Kind.SUBNET
                             || name.kind() == Kind.ROUTER)
                 .toList(),

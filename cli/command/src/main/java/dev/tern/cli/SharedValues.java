@@ -29,11 +29,11 @@ final class SharedValues {
   }
 
   private final Set<ResourceName> naming = new HashSet<>();
-  private final Set<String> leaving = new HashSet<>();
+  private final Set<ResourceName> leaving = new HashSet<>();
 
   SharedValues(Map<ResourceName, List<ObjectNode>> written) {
     Map<Value, Set<ResourceName>> named = new EnumMap<>(Value.class);
-    Map<Value, Set<String>> leftOut = new EnumMap<>(Value.class);
+    Map<Value, Set<ResourceName>> leftOut = new EnumMap<>(Value.class);
     written.forEach(
         (name, ops) -> {
           Kind kind = name.kind();
@@ -43,15 +43,15 @@ final class SharedValues {
                 ops, kind == Kind.PORT ? "ofport" : kind == Kind.ROUTER ? "external_ip" : "ip")) {
               named.computeIfAbsent(value, _ -> new HashSet<>()).add(name);
             } else if (give(ops, value.neededWith)) {
-              leftOut.computeIfAbsent(value, _ -> new HashSet<>()).add(name.owner());
+              leftOut.computeIfAbsent(value, _ -> new HashSet<>()).add(name);
             }
           }
         });
     leftOut.forEach(
-        (value, owners) -> {
+        (value, names) -> {
           if (named.containsKey(value)) {
             naming.addAll(named.get(value));
-            leaving.addAll(owners);
+            leaving.addAll(names);
           }
         });
   }
@@ -60,13 +60,13 @@ final class SharedValues {
     return ops.stream().anyMatch(op -> Stream.of(fields).anyMatch(op::hasNonNull));
   }
 
-  /** Whether the resource names a value of a sort that another leaves out. */
-  boolean isNamedBy(ResourceName name) {
-    return naming.contains(name);
+  /** The resources that name a value of a sort that another leaves out. */
+  Set<ResourceName> naming() {
+    return naming;
   }
 
-  /** Whether the tenant leaves out a value of a sort that some resource names. */
-  boolean isLeftOutBy(String tenant) {
-    return leaving.contains(tenant);
+  /** Those others. Such a one may also be giving up the value that is named. */
+  Set<ResourceName> leaving() {
+    return leaving;
   }
 }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.node.ObjectNode;
@@ -50,16 +51,7 @@ class PartsTest {
     for (int i = 1; i <= tenants; i++) {
       tenant("t%03d".formatted(i), ports, i % everyNthNames == 0);
     }
-    var parts = new Parts(ops);
-    assertThat(parts.ops()).hasSameSizeAs(ops);
-    for (int from = 0; from < ops.size(); ) {
-      int to = parts.end(from, Limits.OPERATIONS_PER_CHANGE);
-      for (ObjectNode op : parts.ops().subList(from, to)) {
-        partOf.put(ResourceFinder.nameOf(op), from);
-      }
-      from = to;
-    }
-    assertThat(partOf).hasSameSizeAs(ops);
+    split();
     assertThat(partOf.values().stream().distinct()).hasSizeBetween(2, 4);
     assertThat(last(Kind.FLOATING_IP, "ip")).isLessThanOrEqualTo(first(Kind.ROUTER, "external_ip"));
     assertThat(last(Kind.PORT, "ofport")).isLessThanOrEqualTo(first(Kind.PORT, "ofport"));
@@ -73,6 +65,31 @@ class PartsTest {
         }
       }
     }
+  }
+
+  /** The first may be giving up the very address that the second names. */
+  @ParameterizedTest
+  @CsvSource({"a, z, m", "z, a, m", "a, z, a", "a, z, z"})
+  void whatLeavesAValueOutSharesAPartWithWhatNamesOneIfTheyFit(
+      String leaves, String names, String large) {
+    put(Kind.FLOATING_IP, leaves, "f").put("external_network", "y");
+    put(Kind.FLOATING_IP, names, "f").put("external_network", "x").put("ip", "198.51.100.9");
+    IntStream.range(0, 25_000).forEach(i -> put(Kind.NETWORK, large, "n" + i));
+    split();
+    assertThat(last(Kind.FLOATING_IP, "ip")).isEqualTo(first(Kind.FLOATING_IP, "ip"));
+  }
+
+  private void split() {
+    var parts = new Parts(ops);
+    assertThat(parts.ops()).hasSameSizeAs(ops);
+    for (int from = 0; from < ops.size(); ) {
+      int to = parts.end(from, Limits.OPERATIONS_PER_CHANGE);
+      for (ObjectNode op : parts.ops().subList(from, to)) {
+        partOf.put(ResourceFinder.nameOf(op), from);
+      }
+      from = to;
+    }
+    assertThat(partOf).hasSameSizeAs(ops);
   }
 
   /** The last part that names the field. */

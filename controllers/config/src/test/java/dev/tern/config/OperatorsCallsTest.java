@@ -36,7 +36,7 @@ class OperatorsCallsTest {
   }
 
   @Test
-  void aKeyIssuesOneTokenAndHoldsUpNoRevocation() {
+  void aKeyIssuesOneTokenAndNoOtherCallersKeyHoldsUpARevocation() {
     Caller.Token alice = issue("key", "alice");
     assertThat(Driver.refused(call(Caller.OPERATOR, "key", grant("bob")))).startsWith("409");
     Caller.Token bob = issue(null, "bob");

@@ -118,9 +118,9 @@ class EventFeedTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed) {
-    listIsShort = true;
+  @CsvSource({"1, false", "2, false", "3, false", "1, true", "2, true", "3, true"})
+  void everyLateChangeIsToldAgainHoweverManyThereAre(int seed, boolean inRuns) {
+    listIsShort = inRuns;
     var random = new Random(seed);
     List<String> told = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
@@ -134,7 +134,9 @@ class EventFeedTest {
               Stream.concat(Stream.of("none"), held.stream().map(String::valueOf)).toList());
       told.addAll(events);
     }
-    assertThat(EventCursor.parse(cursor).owed(EventCursor.Debt.FROM)).isNotEmpty();
+    assertThat(
+            EventCursor.parse(cursor).owed(inRuns ? EventCursor.Debt.FROM : EventCursor.Debt.TOLD))
+        .hasSizeGreaterThan(inRuns ? 0 : EventCursor.MOST_AWAITED);
     held.clear();
     IntStream.range(0, 100).forEach(_ -> told.addAll(look(50, later())));
     assertThat(told)
