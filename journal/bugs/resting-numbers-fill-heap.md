@@ -13,4 +13,4 @@ That follows from the accepted changes alone, so members and replays agree. Rest
 
 **Test** `ReleasedOfportsTest.wideChangesTakeBoundedMemoryAndAMemberThatLoadsAnImageAgrees`. It fails without either half.
 
-**Cost** Two more look-ups for each released number.
+**Cost** Two more look-ups for each released number. On a switch that has lagged through 400,000 releases, a new port can meet an unsettled number and get a 503, as it could after 200,000 changes.
