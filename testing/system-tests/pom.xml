@@ -75,6 +75,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <forkCount>${tern.forks}</forkCount>
+          <!-- So that ControllerFaultTest, by far the longest, never starts last. -->
+          <runOrder>alphabetical</runOrder>
         </configuration>
       </plugin>
       <plugin>
