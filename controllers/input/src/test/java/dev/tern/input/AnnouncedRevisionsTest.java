@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The API's side of the state machine's {@code RevisionsTest}: what a read shows changes only with
@@ -124,17 +125,28 @@ class AnnouncedRevisionsTest {
     return items;
   }
 
-  /** No switch confirms anything here, so no change gets a second one. */
+  /** A change that concerns no switch comes to count as installed, and may get a second one. */
   private static List<JsonNode> firstEvents(CheckedApi api, int count) {
-    List<JsonNode> events = new ArrayList<>();
+    Map<Long, JsonNode> first = new HashMap<>();
+    Set<Long> installed = new HashSet<>();
     String from = "from=1";
-    while (events.size() < count) {
+    while (first.size() < count) {
       JsonNode page = api.get("/v1/events?wait=60s&" + from).ok();
       assertThat(page.get("events")).isNotEmpty();
-      page.get("events").forEach(events::add);
+      for (JsonNode event : page.get("events")) {
+        long group = event.get("group").asLong();
+        JsonNode earlier = first.putIfAbsent(group, event);
+        assertThat(installed).doesNotContain(group);
+        if (earlier != null) {
+          assertThat(event).isEqualTo(((ObjectNode) earlier.deepCopy()).put("installed", true));
+        }
+        if (event.get("installed").asBoolean()) {
+          installed.add(group);
+        }
+      }
       from = "cursor=" + page.get("cursor").asString();
     }
-    return events;
+    return List.copyOf(first.values());
   }
 
   private static Map<Long, Told> byGroup(List<JsonNode> entries) {

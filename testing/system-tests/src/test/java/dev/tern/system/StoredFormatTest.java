@@ -114,6 +114,10 @@ class StoredFormatTest {
               .findParents("by_number")
               .forEach(port -> ((ObjectNode) port).remove("by_number"));
         }
+        if (source.equals("backup") && format >= 6) {
+          // Nor does an adoption outlast the restore.
+          expected.findParents("adopt_from").forEach(it -> ((ObjectNode) it).remove("adopt_from"));
+        }
         assertThat(listed).isEqualTo(expected);
         if (format >= 2) {
           for (JsonNode earlier : Json.MAPPER.readTree(stored.resolve("answers.json"))) {
