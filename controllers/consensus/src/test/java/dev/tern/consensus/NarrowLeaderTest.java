@@ -39,4 +39,25 @@ class NarrowLeaderTest {
       assertThat(inTime).isTrue();
     }
   }
+
+  /** So it is with a leader that was deposed, and must pass on its client's long change. */
+  @Test
+  void aFollowerKeepsItsLeaderWhileItSendsALongChange() throws Exception {
+    try (var members = new Members(root, Map.of(), "a", "b", "c")) {
+      var narrow = new AtomicReference<>("");
+      members.slowDown(name -> name.equals(narrow.get()) ? 2_000_000 : 1_000_000_000);
+      members.found();
+      for (String follower : members.followers()) {
+        members.save(follower, "before " + follower);
+        narrow.set(follower);
+        var outcome = members.propose(follower, follower.repeat(3 << 20));
+        for (int look = 0; look < 100; look++) {
+          assertThat(members.log(follower).status().leader()).isNotNull();
+          Thread.sleep(20);
+        }
+        narrow.set("");
+        assertThat(outcome.join()).isInstanceOf(Outcome.Applied.class);
+      }
+    }
+  }
 }

@@ -222,8 +222,8 @@ public final class Installs {
   /**
    * The same, and the time also runs out once the wait is abandoned.
    *
-   * @param leftToAbsent is told once if only shards that are away hold the change up. The caller
-   *     may know that it concerns none of their switches
+   * @param leftToAbsent is told if only shards that are away hold the change up, and again if
+   *     others do. The caller may know that it concerns none of their switches
    */
   public void await(
       AwaitedChange change,

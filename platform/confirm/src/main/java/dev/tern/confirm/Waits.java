@@ -37,7 +37,7 @@ final class Waits implements Tiers.News {
     private final BooleanSupplier abandoned;
     private final Consumer<Pending> answer;
     private final @Nullable Consumer<Pending> leftToAbsent;
-    private boolean toldOfAbsent;
+    private Shards toldOf = Shards.NONE;
     private final List<Obstacle> obstacles = new ArrayList<>(1);
     private boolean answered;
 
@@ -148,10 +148,10 @@ final class Waits implements Tiers.News {
       finish(wait, tiers.pending(wait.change));
       return;
     }
-    if (wait.leftToAbsent != null && !wait.toldOfAbsent) {
+    if (wait.leftToAbsent != null) {
       Pending left = tiers.leftToAbsent(wait.change);
-      if (left != null) {
-        wait.toldOfAbsent = true;
+      if (left != null && !left.undecided().equals(wait.toldOf)) {
+        wait.toldOf = left.undecided();
         wait.leftToAbsent.accept(left);
       }
     }

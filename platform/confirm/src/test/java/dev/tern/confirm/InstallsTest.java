@@ -260,6 +260,18 @@ class InstallsTest {
   }
 
   @Test
+  void andAgainWhenOneOfThoseComesBack() {
+    Replica stalled = new Replica(0, 2).at(8, Map.of());
+    List<Pending> told = new ArrayList<>();
+    installs.await(
+        new AwaitedChange(9, 7), ofSeconds(60).toNanos(), () -> false, _ -> {}, told::add);
+    world.run(ofSeconds(5));
+    stalled.at(9, Map.of());
+    world.run(ofSeconds(1));
+    assertThat(told).extracting(left -> left.undecided(2)).containsExactly(true, false);
+  }
+
+  @Test
   void aSwitchThatANewerReleaseHasTakenIsOrphanedOnceThatIsGone() {
     Replica older = new Replica(0, 1, 4);
     older.reason = LaggingSwitch.NEWER_RULES;

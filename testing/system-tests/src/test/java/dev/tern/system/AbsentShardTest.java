@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tern.client.ApiAccess;
 import dev.tern.launcher.Fault;
 import dev.tern.launcher.Node;
+import dev.tern.launcher.Waiting;
 import dev.tern.node.Json;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,7 @@ import tools.jackson.databind.JsonNode;
 class AbsentShardTest {
   private static final int PORTS = 2000;
 
-  /** Each releases 4,000 numbers. Kept one by one, these would take a third of the heap. */
+  /** Each releases 4,000 numbers, and each switch's seats go round three times. */
   private static final int MOVES = 100;
 
   // Of six shards, the first and the fifth run on the first two chassis controllers.
@@ -38,15 +40,7 @@ class AbsentShardTest {
   @Test
   void noChangeIsRefusedAndOnlyThatShardsNumbersWait() throws Exception {
     try (var cluster = TestCluster.start(dir, 6, "--jvm=-Xmx192m", "--logical=1", "--chassis=3")) {
-      for (String tenant : List.of("t", "u")) {
-        cluster
-            .client()
-            .changeAndWait(
-                List.of(
-                    Map.of("op", "put", "kind", "tenant", "name", tenant),
-                    op("put", tenant, "network", "n"),
-                    op("put", tenant, "subnet", "s", "network", "n", "cidr", "10.0.0.0/16")));
-      }
+      addTenants(cluster);
       cluster.client().changeAndWait(allOn(AWAY.getFirst()));
       List<Node> chassis = cluster.select("chassis-0", "chassis-1");
       cluster.chaos().inflict(Fault.KILL, chassis);
@@ -71,6 +65,43 @@ class AbsentShardTest {
       cluster.chaos().mend(chassis);
       JsonNode answer = cluster.client().changeAndWait(take("u", AWAY.getLast()));
       assertThat(answer.path("installed").asBoolean()).isTrue();
+    }
+  }
+
+  /**
+   * A backup holds each number that rests in 28 bytes, as long as it does. One that is unsettled
+   * takes as many again, or 4 once it is folded, and then no more in the heap either.
+   */
+  @Test
+  void withNoChassisControllerAtAllEachNumberTakesAFewBytes() throws Exception {
+    int hosts = 40;
+    try (var cluster = TestCluster.start(dir, hosts + 1, "--logical=1", "--chassis=1")) {
+      addTenants(cluster);
+      cluster.client().changeAndWait(allOn("hv-0"));
+      cluster.chaos().inflict(Fault.KILL, cluster.select("chassis:all"));
+      long before = backupBytes(cluster);
+      for (int host = 1; host <= hosts; host++) {
+        assertThat(send(cluster, allOn("hv-" + host))).contains(ACCEPTED);
+      }
+      long most = before + 40L * 2 * PORTS * hosts;
+      assertThat(Waiting.until(Duration.ofSeconds(30), () -> backupBytes(cluster) < most)).isTrue();
+      assertThat(send(cluster, take("u", "hv-0"))).contains("another tenant had 1 ");
+    }
+  }
+
+  private static long backupBytes(TestCluster cluster) {
+    return cluster.client().download("/v1/backup").length;
+  }
+
+  private static void addTenants(TestCluster cluster) {
+    for (String tenant : List.of("t", "u")) {
+      cluster
+          .client()
+          .changeAndWait(
+              List.of(
+                  Map.of("op", "put", "kind", "tenant", "name", tenant),
+                  op("put", tenant, "network", "n"),
+                  op("put", tenant, "subnet", "s", "network", "n", "cidr", "10.0.0.0/16")));
     }
   }
 
