@@ -6,6 +6,8 @@ import dev.tern.confirm.Succession;
 import dev.tern.model.ConfigRecord;
 import dev.tern.model.Switch;
 import dev.tern.node.FeatureLevel;
+import dev.tern.node.KnownBug;
+import dev.tern.node.KnownBugs;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,17 @@ class DeletedSwitchesTest {
     assertThat(tombstones()).extracting(Switch::adoptFrom).containsExactly(0L);
     assertThat(((Switch) driver.saved("switch hv-2")).adoptFrom()).isZero();
     assertThat(driver.refuse("delete switch hv-2")).startsWith("409");
+  }
+
+  @Test
+  @KnownBug("older-backup-carries-adoption")
+  void noAdoptionOutlastsTheRestoreOfAnOlderBackup() {
+    Driver older = Driver.atLevel(FeatureLevel.GUESTS).addTenants();
+    older.accept(ADOPT);
+    older.machine.takeId(2);
+    var _ = older.machine.begin(FeatureLevel.GUESTS);
+    long kept = ((Switch) older.saved("switch hv-1")).adoptFrom();
+    KnownBugs.demand(() -> assertThat(kept).isZero());
   }
 
   @Test

@@ -208,6 +208,24 @@ class ReplacementTest {
     assertThat(members.read("d")).containsExactly("before");
   }
 
+  /** The two that stay are no majority of four, and the other two do not list each other. */
+  @Test
+  void aLossOfPowerInTheMiddleOfAReplacementIsOutlasted() throws IOException {
+    String leader = members.leader();
+    String staying = members.followers().getFirst();
+    var oldFile = members.cluster;
+    members.describe(leader, staying, "d");
+    members.start("d");
+    members.log(leader).changeMembers(Set.of("a", "b", "c", "d")).join();
+    List.of("a", "b", "c", "d").forEach(members::read);
+    members.losePower();
+    members.start("d");
+    members.cluster = oldFile;
+    members.start("a", "b", "c");
+    members.awaitReady();
+    assertThat(members.read("d")).containsExactly("before");
+  }
+
   @Test
   void replacingMostMembersAtOnceIsRefusedAndOneAtATimeWorks() {
     String kept = members.leader();

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -93,7 +94,10 @@ public final class Peers {
   /** By process: the tick from which it has asked for a name that no other was heard to use. */
   private final Map<Long, Long> claims = new HashMap<>();
 
+  private final Set<Member> sought = new HashSet<>();
+  private @Nullable ClusterFile file;
   private List<Member> listed = List.of();
+  private List<Member> heard = List.of();
   private Roster own;
   private @Nullable Lives lives;
   private volatile Doubt doubt = Doubt.NONE;
@@ -109,7 +113,8 @@ public final class Peers {
   public Peers(Loop loop, Member self, long process, LongSupplier clusterId, Listener listener) {
     this.loop = loop;
     this.self = self;
-    this.own = new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false);
+    this.own =
+        new Roster(self, List.of(), List.of(), Map.of(), Doubt.NONE, growth, false, List.of());
     this.process = process;
     this.clusterId = clusterId;
     this.listener = listener;
@@ -117,6 +122,7 @@ public final class Peers {
 
   public void start(ClusterFile cluster, Lives lives) {
     this.lives = lives;
+    file = cluster;
     listed = cluster.inputs();
     handles.add(
         Links.serve(
@@ -163,7 +169,16 @@ public final class Peers {
       departed.addAll(everVoters);
     }
     departed.removeAll(names);
+    heard =
+        rosters()
+            .map(Roster::speaker)
+            .distinct()
+            .sorted(Comparator.comparing(Member::name))
+            .toList();
     own = roster(names);
+    if (own.lacksProof()) {
+      seekUnlisted();
+    }
     ticksWithoutMajority = names.isEmpty() || hearsMajority(names) ? 0 : ticksWithoutMajority + 1;
     List<Member> inTouch =
         Stream.concat(Stream.of(own), rosters())
@@ -174,6 +189,20 @@ public final class Peers {
     voters = names.size() > 1 && 2 * inTouch.size() > names.size() ? inTouch : List.of();
   }
 
+  /**
+   * A proof may need everyone whom the disk names. In a replacement, the newcomer and the member
+   * that leaves are missing from each other's cluster files, so the others tell where they are.
+   */
+  private void seekUnlisted() {
+    for (Member peer : rosters().flatMap(roster -> roster.heard().stream()).toList()) {
+      String name = peer.name();
+      if (own.names(name) && !lists(name) && link(name) == null && sought.add(peer)) {
+        var endpoint = Objects.requireNonNull(file).endpoint(peer, Service.RAFT);
+        handles.add(Links.dial(loop, endpoint, () -> new PeerLink(this, false)));
+      }
+    }
+  }
+
   /** Takes the log's end, after {@link #noteVoters}. */
   public void noteLog(LogEnd end) {
     logAsVoter = own.voters().contains(self.name()) ? end : LogEnd.EMPTY;
@@ -182,7 +211,7 @@ public final class Peers {
   private Roster roster(List<String> voterNames) {
     List<String> onFile = listed.stream().map(Member::name).toList();
     return new Roster(
-        self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof());
+        self, voterNames, onFile, lives().known(), doubt, growth, lives().lacksProof(), heard);
   }
 
   Lives lives() {

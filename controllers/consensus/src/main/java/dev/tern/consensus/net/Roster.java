@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param listed the input controllers in its cluster file
  * @param growth what its disk has of one; null from a release that saves none
+ * @param heard the peers with a say that it has a link to
  */
 public record Roster(
     Member speaker,
@@ -22,7 +23,8 @@ public record Roster(
     Map<String, Long> lives,
     Doubt doubt,
     @Nullable Enlargement growth,
-    boolean lacksProof) {
+    boolean lacksProof,
+    List<Member> heard) {
   void write(ByteBuf out) {
     speaker.write(out);
     Wire.writeList(out, voters, Wire::writeString);
@@ -31,7 +33,7 @@ public record Roster(
     Wire.writeString(out.writeLong(doubt.era()), doubt.evidence());
     if (growth != null) {
       growth.write(out);
-      out.writeBoolean(lacksProof);
+      Wire.writeList(out.writeBoolean(lacksProof), heard, (to, peer) -> peer.write(to));
     }
   }
 
@@ -51,8 +53,9 @@ public record Roster(
             readLives(in),
             new Doubt(in.readLong(), Wire.readString(in)),
             in.isReadable() ? Enlargement.read(in) : null,
-            in.isReadable() && in.readBoolean())
-        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false);
+            in.isReadable() && in.readBoolean(),
+            in.isReadable() ? Wire.readList(in, Member::read) : List.of())
+        : new Roster(speaker, voters, List.of(), Map.of(), Doubt.NONE, null, false, List.of());
   }
 
   public static void writeLives(ByteBuf out, Map<String, Long> lives) {
