@@ -16,6 +16,8 @@ Going by its MAC would not do: on the kernel datapath a renamed device keeps tha
 kernel datapath, its OpenFlow description and its row were the same whether it was up or down there. Following it by netlink events was considered and not built: it
 needs a listener on every hypervisor, which would still miss whatever moved while the agent was away.
 The switch asks Linux for a device by its name, and learns its namespace only from the kernel's datapath (`netdev_linux_update_via_netlink` and `netdev_linux_netnsid_update__` in `lib/netdev-linux.c`).
-So `up` does follow a device that keeps its name on that datapath. The rest breaks no promise: 0.4.0's manual says that such a device "counts as up while it exists".
+So on that datapath it does show the state of a device that keeps its name. But it says just the same of one that is down as of one that is up under a new name, and following it would darken those, which 0.4.0 served.
+They last only until the switch next adds a port, or not at all if they are moved and renamed in one step: it then destroys the device and makes another. So following the state on that datapath may be worth its price, and was not built.
+The limit breaks no promise: 0.4.0's manual says that such a device "counts as up while it exists".
 
-**Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, `anInternalDeviceInAnotherNamespaceIsFollowedAsFarAsTheSwitchSeesIt`, and `MapperTest`.
+**Test.** `PluggingTest.aPortIsDownWhileItsInternalDeviceIs`, `anInternalDeviceInAnotherNamespaceCountsAsUp`, and `MapperTest`.

@@ -11,7 +11,10 @@ Status: fixed
 **Fix.** The switch counts announcements for an owner too: its own, and the others'. Each that the agent hears sets both to 0. An owner with none of its own and any of another's
 yields to the next claim, unless only its own guest answers. The counts are read a second after the agent connects, since the datapath reports them late. A new agent claims at once.
 
+At first an owner's own count could stay above 0, and it then never yielded: nothing reset it after an absence, and the datapath can credit an announcement to the rule that replaced its tally.
+The tester of the fix found that. Both counts now start again after they were read, and once more a second after each announcement.
+
 **Test.** `AgentMemoryTest.aFormerOwnerThatKeepsTheAddressStandsByAfterATakeoverThatItsAgentMissed` was expected to fail until then. `anOwnerThatTookItsAddressBackWhileItsAgentWasAwayKeepsIt` has the
-other order, and `aFormerOwnerStandsByAfterATakeoverThatNoAgentHeard` has its 3 s again.
+other order, and `aFormerOwnerStandsByAfterATakeoverThatNoAgentHeard` has its 3 s again. `anAddressFollowsOneTakeoverAfterAnotherThatTheAgentMissed` has the stale count.
 
 **Cost.** Two more rules of the agent's for each owner, written anew at each announcement.

@@ -105,6 +105,10 @@ final class Sharers {
   private final LongSupplier wallClock;
   private final Map<Sharer, Standing> standings = new HashMap<>();
   private final Inquiries inquiries = new Inquiries();
+
+  /** Since when an owner's tallies may have counted an announcement that has been dealt with. */
+  private final Map<Sharer, Long> staleSince = new HashMap<>();
+
   private Tallies tallies = Tallies.NONE;
   private Tallies complete = Tallies.NONE;
   private boolean adopting;
@@ -144,14 +148,16 @@ final class Sharers {
   void connected(long now, Tallies found) {
     tallies = found;
     complete = Tallies.NONE;
+    staleSince.clear();
     standings.replaceAll((_, standing) -> standing.afterAbsence(now));
     standings.forEach((sharer, standing) -> doubt(sharer, standing, now));
     adopting = true;
   }
 
   /** Takes a reading from {@link Tallies#LAG_MILLIS} after it connected, or later. */
-  void counted(Tallies found) {
+  void counted(Tallies found, long now) {
     complete = found;
+    standings.keySet().forEach(sharer -> staleSince.putIfAbsent(sharer, now - Tallies.LAG_MILLIS));
   }
 
   /** Makes the table agree with what is known, after a restart or a restoring of saved rules. */
@@ -321,6 +327,7 @@ final class Sharers {
       Sharer sharer, @Nullable Standing before, boolean own, long now, Outbox out) {
     Claim latest = before == null ? Claim.NONE : before.claim();
     inquiries.close(sharer.subject());
+    staleSince.put(sharer, now);
     if (before != null && before.owns()) {
       recount(sharer, before, before, out);
     }
@@ -351,7 +358,22 @@ final class Sharers {
     }
   }
 
+  /** The datapath may credit an announcement to the tallies that came after it. */
+  private void recountStale(long now, Outbox out) {
+    for (var each : Map.copyOf(staleSince).entrySet()) {
+      Sharer sharer = each.getKey();
+      if (now - each.getValue() >= Tallies.LAG_MILLIS) {
+        staleSince.remove(sharer);
+        Standing standing = standings.get(sharer);
+        if (standing != null && standing.owns() && !overtaken(sharer)) {
+          recount(sharer, standing, standing, out);
+        }
+      }
+    }
+  }
+
   void tick(long now, Outbox out) {
+    recountStale(now, out);
     if (Math.abs(now - checkedAt) < CHECK_MILLIS) {
       return;
     }

@@ -133,6 +133,25 @@ class AgentMemoryTest {
     assertThat(Waiting.until(Duration.ofSeconds(5), () -> receivers(owner).isEmpty())).isFalse();
   }
 
+  @Test
+  void anAddressFollowsOneTakeoverAfterAnotherThatTheAgentMissed() {
+    Vm first = sharer("first", "10.0.1.3", "hv-1");
+    Vm second = sharer("second", "10.0.1.4", "hv-1");
+    List.of(first, second).forEach(AgentMemoryTest::hold);
+    announce(first);
+    awaitOnly(first, second);
+    whileNoAgentListensOnHv1(() -> announce(second));
+    awaitOnly(second, first);
+    Site.await(
+        "the tallies start again",
+        () ->
+            site.shell("hv-1", "ovs-ofctl -O OpenFlow15 dump-flows br-int table=244")
+                .lines()
+                .noneMatch(rule -> rule.contains("priority=2,") && !rule.contains("n_packets=0,")));
+    whileNoAgentListensOnHv1(() -> announce(first));
+    awaitOnly(first, second);
+  }
+
   /** Returns once the next agent has taken up the owner's claim. */
   private static void whileNoAgentListensOnHv1(Runnable work) {
     Site.await("the owner has both its tallies", () -> claimAt("hv-1").contains("priority=1,"));

@@ -11,14 +11,12 @@ import dev.tern.launcher.Folders;
 import dev.tern.launcher.Node;
 import dev.tern.node.KnownBug;
 import dev.tern.node.KnownBugs;
-import dev.tern.node.Pause;
 import dev.tern.system.Cli;
 import dev.tern.system.Rack;
 import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -456,15 +454,14 @@ class PluggingTest {
     }
   }
 
-  /** Open vSwitch looks a device up by its name, and only the kernel tells it where to look. */
-  @ParameterizedTest
-  @ValueSource(strings = {"inner", "eth0"})
-  void anInternalDeviceInAnotherNamespaceIsFollowedAsFarAsTheSwitchSeesIt(String nameThere) {
+  /** The switch says the same of one that is down there as of one that is up under a new name. */
+  @Test
+  void anInternalDeviceInAnotherNamespaceCountsAsUp() {
     database.bind("hv-1");
     String guest = site.shell("hv-1", "unshare --net sleep 600 >/dev/null 2>&1 & echo $!").strip();
     String there = "nsenter --target " + guest + " --net ip link set ";
     String report =
-        "ovs-vsctl get interface inner admin_state link_state link_resets ifindex;"
+        "; sleep 2; ovs-vsctl get interface inner admin_state link_state link_resets ifindex;"
             + "ovs-ofctl -O OpenFlow15 dump-ports-desc br-int inner";
     try {
       site.shell(
@@ -472,21 +469,14 @@ class PluggingTest {
           """
           while [ /proc/%1$s/ns/net -ef /proc/self/ns/net ]; do sleep 0.01; done
           ovs-vsctl add-port br-int inner -- set interface inner type=internal %2$s
-          ip link set inner netns %1$s name %3$s
-          %4$s %3$s up
+          ip link set inner netns %1$s
+          %3$s inner up
           """
-              .formatted(guest, labelled(database.label()), nameThere, there));
+              .formatted(guest, labelled(database.label()), there));
       database.awaitUp();
-      Pause.sleep(Duration.ofSeconds(1));
-      String whileUp = site.shell("hv-1", report);
-      site.shell("hv-1", there + nameThere + " down");
-      if (Rack.KERNEL && nameThere.equals("inner")) {
-        database.awaitDown();
-        site.shell("hv-1", there + nameThere + " up");
-      } else {
-        Pause.sleep(Duration.ofSeconds(1));
-        assertThat(site.shell("hv-1", report)).isEqualTo(whileUp);
-      }
+      String down = site.shell("hv-1", there + "inner down" + report);
+      String renamed = site.shell("hv-1", there + "inner name eth0;" + there + "eth0 up" + report);
+      assertThat(renamed).isEqualTo(down);
       database.awaitUp();
     } finally {
       site.shell("hv-1", "ovs-vsctl --if-exists del-port inner; kill " + guest);
