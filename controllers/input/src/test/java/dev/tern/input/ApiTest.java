@@ -27,6 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** An operator's calls, on three input controllers. */
 @Timeout(120)
@@ -137,7 +138,12 @@ class ApiTest {
                           .api(n % 3)
                           .start("POST", "/v1/changes", change, "Idempotency-Key", key))
               .toList();
-      assertThat(replies.stream().map(reply -> reply.join().ok()).distinct()).hasSize(1);
+      // A retry works "installed" out afresh.
+      assertThat(
+              replies.stream()
+                  .map(reply -> ((ObjectNode) reply.join().ok()).without("installed"))
+                  .distinct())
+          .hasSize(1);
     }
     api.send("DELETE", "/v1/tenants/keys/ports/p0", "", "Idempotency-Key", "key-0").expect(409);
     JsonNode groups = inputs.api(2).get("/v1/groups?from=" + (before + 1)).ok().get("groups");

@@ -57,6 +57,15 @@ class QueuesTest {
       CheckedApi operator = inputs.api(0);
       operator.addTenant("busy");
       operator.addTenant("calm");
+      // Its waits last, since this switch confirms nothing.
+      String node =
+          "'address': 'tcp:127.0.0.1:2', 'datapath_id': '00000000000000bb', 'tunnel_ip': '192.168.0.2'";
+      operator
+          .change(
+              "",
+              put("switch", "hv", node),
+              put("port", "busy/p", "'subnet': 'web', 'switch': 'hv'"))
+          .ok();
       CheckedApi busy = operator.as(operator.issueToken("busy"));
       List<Socket> clients = new ArrayList<>();
       for (int i = 0; i < 3; i++) {
