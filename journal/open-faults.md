@@ -26,8 +26,7 @@ These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
 - On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
-- `UpheavalsTest` once failed on a busy machine for no known cause, and has never passed whole on the kernel datapath. There it last failed at step 35 of 40, just after its gateway's
-  agent had restarted: an allowed SYN-ACK came out one batch late, or twice. The emulated agent may have held it for its next hop.
+- `UpheavalsTest` once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
 
@@ -50,5 +49,7 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 - The controllers' units have never run under systemd.
 - `tools/kernel-test` ran whole once, before 0.5.0's last fixes, and 5 of 211 tests failed. Three outran an emulated agent, which needs a minute to start, and now wait for it.
   One expected a bug that the kernel does not have, and one is `UpheavalsTest`. Since then only `GatewayTest` and the tests of packet sizes have run there, and not on the last rules. Nor was keepalived judged on the kernel datapath.
+- On the kernel datapath, `UpheavalsTest` (100 steps) and `LabellingTest` have since passed, before the last change of rules, and `PluggingTest` after it, but for `anInternalDeviceInAnotherNamespaceCountsAsUp`, which is newer.
+  `AgentMemoryTest` has not run to its end there. Two tests of `SavedRulesTest` failed there, as a new agent did not map within 15 s. They now first wait for it to read its database, and have not run there again.
 - 0.5.0 has run on one machine only.
 - The audit does not try `up`. JRaft itself is never simulated, and neither the gate's simulation nor its model has unsynced names in a folder.
