@@ -15,6 +15,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [old-copies-leave-no-evidence](old-copies-leave-no-evidence.md): Old copies of most disks go unnoticed if nothing else remembers the lost changes
 - [old-founder-leads-alone](old-founder-leads-alone.md): An image of a cluster's first and only member leads alone if no later member reaches it
 - [older-backup-carries-adoption](older-backup-carries-adoption.md): A backup of 0.4.0 or earlier still carries its adoptions
+- [outside-heirs-fragmented-replies-never-arrive](outside-heirs-fragmented-replies-never-arrive.md): Fragmented replies never arrive after a server's address passes from a port to the outside
 - [portless-flow-outlives-its-address](portless-flow-outlives-its-address.md): A GRE or ESP flow through a router's address stays dead after its guest gets another address
 - [power-loss-in-a-growth-awaits-the-newcomer](power-loss-in-a-growth-awaits-the-newcomer.md): After a loss of power in a growth, the members wait for a newcomer that never voted
 - [portless-flows-share-no-outside-address](portless-flows-share-no-outside-address.md): Only one guest of a router reaches an outside host by GRE or ESP

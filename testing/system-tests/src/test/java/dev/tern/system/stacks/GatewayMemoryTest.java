@@ -17,6 +17,7 @@ import dev.tern.system.packets.Datagram;
 import dev.tern.system.packets.Datagram.End;
 import dev.tern.system.packets.Datagram.Kind;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +113,27 @@ class GatewayMemoryTest extends AtAGateway {
     assertThat(flow.ways().reversed()).allMatch(way -> way.carries(100));
     client.port().allow(ALL_IN);
     assertThat(Connection.leaking(flow.ways())).isEmpty();
+  }
+
+  @Test
+  @KnownBug("outside-heirs-fragmented-replies-never-arrive")
+  void aServerThatHasMovedOutsideAnswersInFragments() {
+    Vm vm = reachingOut("hv-0", ALL_OUT);
+    Vm old = site.vm("red", "old", "10.0.2.2", "hv-2", in("udp", 53));
+    assertThat(vm.connect("udp", 4_000, old, 53).backwards().carries(100)).isTrue();
+    old.port().delete();
+    site.install("{'op':'delete','kind':'subnet','tenant':'red','name':'b'}");
+    assertThat(answeredInFragments(vm, 4_001)).as("a new flow").isTrue();
+    boolean answered = answeredInFragments(vm, 4_000);
+    KnownBugs.demand(() -> assertThat(answered).isTrue());
+  }
+
+  private static boolean answeredInFragments(Vm vm, int port) {
+    vm.inject(packet(Kind.UDP, vm.port().end(port), new End(GATEWAY_MAC, "10.0.2.2", 53)).bytes());
+    vm.overheard();
+    Datagram answer = packet(Kind.UDP, Outside.as("10.0.2.2", 53), Outside.router(port));
+    Stream.of(Frames.fragments(answer, 2, 600)).forEach(outside::inject);
+    return vm.overheard().stream().anyMatch(Frames::isIp);
   }
 
   @Test
