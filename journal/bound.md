@@ -61,9 +61,16 @@ The same with `--fault`, at 30,000 a second. Clients leave a silent node for ano
 | `cut` | 68 | 3.7 s | 0.72 s | **failed**, 51 times |
 | `cut` | 74 | 2.5 s | 0.54 s | passed |
 
-All findings were of `bounded-delay`. Those that were read were waits that ended after 13 s with `installed: false`, for a few groups. By their length they lay at the controller that was hit; that was not traced.
+All findings were of `bounded-delay`. Those that were read were waits that ended after 13 s with `installed: false`. They [lay at the controller that was hit](bugs/returning-controller-says-not-installed.md).
 Four earlier runs failed too. With seeds 41 and 42 the clients stayed with the silent node, and a cut delivered changes 15 s late. With 51 and 52 the checker counted a spare copy's 503 against changes that had apparently long had their 404.
-Partial cuts were not tried under overload.
+
+### Before and after that fix
+
+A quarter of the size, on eight cores: `--scale 0.25 --rate 7500 --sample 0.1`, so ten times the usual share of changes wait. Other work ran on the machine's other cores. These are all the runs.
+
+| Code | `--fault` | Seed | Saved a second | Worst, from the accepted sending | 429s | Their p99; worst | The checker |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+ROWS
 
 ### `OverloadTest`
 

@@ -18,4 +18,7 @@ Admission also counted such a shard's rules as owed for 30 s, so that only four 
 
 **Test.** `AbsentShardTest`, `FoldedReleasesTest`, and two cases of `InstallsTest`.
 
+**What is still refused.** As in 0.4.0, a port that would take another tenant's unconfirmed number on such a switch gets a 503 `unsettled`, once that number has rested. Only changes that put a port on that switch meet this.
+The choice of a number cannot go by confirmations, or the log would not replay.
+
 **Cost.** Once folded, a tenant that has left a switch counts as leaving it with the last one. Below level 6 nothing is folded, so there the absent shard's numbers still take 160 bytes each.

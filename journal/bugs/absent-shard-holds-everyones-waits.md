@@ -10,6 +10,8 @@ Status: fixed
 
 **Fix.** The log is asked as soon as only shards that are [away](absent-shard-fills-heap.md) hold a change up. The same goes for events, retries and the ends of migrations.
 
-**Test.** `AbsentShardTest`, and `InstallsTest.aWaitIsToldWhenOnlyAShardThatIsAwayHoldsItUp`.
+The first fix asked only once, so a wait that had met a stall of its own shard still ran out. A second tester found that. It is now asked whenever those shards change.
+
+**Test.** `AbsentShardTest`, `InstallsTest.aWaitIsToldWhenOnlyAShardThatIsAwayHoldsItUp` and the case after it.
 
 **Cost.** A shard counts as away after 3 s, and such a wait is then looked at every 50 ms or more.

@@ -10,4 +10,7 @@ Status: open
 
 **Fix.** None can cover every slowdown, since some saved work is always on its way. A drop to a quarter used to be enough: see [overload-with-three-kills](overload-with-three-kills.md). Until an overload has begun the layers may hold 2.5 s, so there a drop to a third can still do it.
 
+**Failed fix.** Holding less. With 0.4 s the twentyfold drop still passed 10 s in the model, and four cases of `AdmissionTest` failed. With 0.25 s it held, and five failed:
+`atThreeTimesAnyCapacityNearlyAllOfItIsUsedAndRefusalsAreQuick` and `inAnOverloadNoRefusalIsLateWhateverHoldsTheChangeUp`. A steeper drop would break any such figure.
+
 **Test.** `AdmissionTest.soItIsWhenTheySlowDownTwentyfold`, which is expected to fail.
