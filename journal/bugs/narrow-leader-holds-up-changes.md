@@ -12,8 +12,7 @@ That is right when all lines are slow, or [long changes are never saved](../comi
 **Fix.** When one frame from the leader has been arriving for 1.5 s, a follower sends the other followers a ping of 250 KB (`NarrowLeader`). If a majority, with itself, answers within 40 ms, it stops counting the leader's bytes as heartbeats,
 and an ordinary election follows. It does so at most once in two minutes, so a wrong guess costs one election. No message or rule of Raft changes, and older members answer the ping.
 
-On real processes that left the old leader unable to answer its client. Its pings waited behind the long change that it passed on, so it took the new leader for gone, and gave a 504 for each retry.
-Now a leader's pings count as heartbeats while a follower's own frame of over 2 MB is on its way to it.
+On real processes, with the leader sending at 10 Mbit/s, short changes beside one of 8 MB then took 1.9 s at most. [The long one itself](long-change-on-narrow-line-gets-504.md) can still be late.
 
 **Test.** `NarrowLeaderTest`, which was expected to fail. `ReplicatedLogTest.anEntryCrossesSlowLinks` has all lines slow.
 

@@ -547,11 +547,6 @@ final class RaftMember<R> implements ReplicatedLog<R> {
     public void pinged(String peer) {
       electionTimeout.pinged(peer, loop.nanoTime() / 1_000_000);
       handover.pinged(peer);
-      // A leader sends its next heartbeat or pong only once this member's bytes have reached it.
-      PeerLink link = peers.link(peer);
-      if (link != null && link.sendingLongFrame()) {
-        alive(link);
-      }
     }
 
     @Override

@@ -31,9 +31,6 @@ public final class PeerLink implements LinkHandler {
   /** With more than this unanswered, a late answer may only mean a slow line. */
   private static final int CONGESTED_BYTES = 256 << 10;
 
-  /** No batch of short commands is this long. */
-  private static final int LONG_FRAME_BYTES = 2 << 20;
-
   private static final long CONGESTION_LINGERS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** How much longer an answer may take then: the largest entry at 0.6 Mbit/s. */
@@ -59,10 +56,6 @@ public final class PeerLink implements LinkHandler {
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final LongArrayFIFOQueue pingedAtNanos = new LongArrayFIFOQueue();
   private boolean pongs;
-
-  /** How many pongs must come before the last long frame is known to have arrived. */
-  private int pongsUntilThrough;
-
   private boolean closing;
   private @Nullable Link link;
   private long lastCall;
@@ -112,11 +105,6 @@ public final class PeerLink implements LinkHandler {
     return frameAtTick;
   }
 
-  /** Whether this member's pings and answers may be waiting behind a long frame of its own. */
-  public boolean sendingLongFrame() {
-    return pongsUntilThrough > 0;
-  }
-
   /** False while much is queued. Frames that can be done without are then skipped. */
   public boolean hasRoom() {
     return link != null && link.writable();
@@ -130,9 +118,6 @@ public final class PeerLink implements LinkHandler {
           out -> {
             int start = out.writerIndex() - 1;
             body.accept(out);
-            if (pongs && out.writerIndex() - start > LONG_FRAME_BYTES) {
-              pongsUntilThrough = pingedAtNanos.size() + 1;
-            }
             out.writeInt(checksum(out, start, out.writerIndex()));
           });
     }
@@ -290,7 +275,6 @@ public final class PeerLink implements LinkHandler {
       }
       case PONG -> {
         long roundTripNanos = peers.loop.nanoTime() - pingedAtNanos.dequeueLong();
-        pongsUntilThrough = Math.max(0, pongsUntilThrough - 1);
         if (hasSay) {
           peers.listener.answered(
               this, roundTripNanos, new Pong(frame.readBoolean(), frame.readLong()));
