@@ -48,8 +48,9 @@ None of this was worked on for 0.5.0. [bound](bound.md) has its runs at and abov
 
 - Guests were namespaces and taps, never libvirt or QEMU. Nor were vhost-user, or Open vSwitch before 3.0, tried.
 - The controllers' units have never run under systemd.
-- `tools/kernel-test` ran whole once, before 0.5.0's last fixes, and 5 of 211 tests failed. Three outran an emulated agent, which needs a minute to start, and now wait for it.
-  One expected a bug that the kernel does not have, and one is `UpheavalsTest`. Since then only `GatewayTest` and the tests of packet sizes have run there, and not on the last rules. Nor was keepalived judged on the kernel datapath.
+- `tools/kernel-test` has not run whole on 0.5.0's last rules. On them, `GatewayMemoryTest` (but for its newest expected failure), `GuestsTest`, `IcmpTest`, `LiveMigrationTest`, `NoisyNeighbourTest`, `OddPacketTest`,
+  `RestoreTest`, `RestoredNumbersTest`, `SavedNumbersTest`, `SequencesTest` and `TrafficTest` passed there. `ForwardingTest` and `GatewayTest` passed one change of rules earlier, and
+  `ConnectionsTest`, `SwitchCachesTest` and the tests of `WayOutTest` two. The newest tests of `SwitchCachesTest`, SCTP's among them, have not run to their end there. `UpkeepTest` last passed before `IcmpErrors` was written. Keepalived was never judged there.
 - On the kernel datapath, `UpheavalsTest` (100 steps) and `LabellingTest` have since passed, before the last change of rules, and `PluggingTest` after it, but for `anInternalDeviceInAnotherNamespaceCountsAsUp`, which is newer.
   `AgentMemoryTest` has not run to its end there. Two tests of `SavedRulesTest` failed there, as a new agent did not map within 15 s. They now first wait for it to read its database, and have not run there again.
 - 0.5.0 has run on one machine only.

@@ -14,4 +14,4 @@ worked between an egress rule and an ingress rule. The label has room for one pa
 
 **Remedy.** Use the kernel datapath or a later Open vSwitch, or let the guest listen only on SCTP ports that its peers may reach.
 
-**Test.** `SwitchCachesTest.anSctpServerOpensNoAssociationToItsClient`, which is expected to fail. `onTheKernelAnSctpServerOpensNoAssociationToItsClient` demands the same of the kernel.
+**Test.** `SwitchCachesTest.anSctpServerOpensNoAssociationToItsClient`, which is expected to fail. `onTheKernelAnSctpServerOpensNoAssociationToItsClient` demands the same of the kernel, and has not been seen to pass yet.
