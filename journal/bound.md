@@ -70,7 +70,30 @@ A quarter of the size, on eight cores: `--scale 0.25 --rate 7500 --sample 0.1`, 
 
 | Code | `--fault` | Seed | Saved a second | Worst, from the accepted sending | 429s | Their p99; worst | The checker |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-ROWS
+| `f7db756e` | `cut` | 101 | 2,383 | 3.0 s | 320,252 | 0.73; 1.5 s | **failed**, 25 times |
+| `f7db756e` | `kill` | 102 | 2,425 | 3.3 s | 243,912 | 0.71; 0.9 s | passed |
+| `f7db756e` | `cut-in` | 103 | 3,516 | 2.5 s | 236,774 | 0.78; 1.1 s | **failed**, 56 times |
+| `f7db756e` | `cut-out` | 104 | 3,251 | 3.2 s | 262,710 | 0.77; 15.0 s | **failed**, 24 times |
+| `f7db756e` | `cut-switches` | 105 | 1,991 | 3.4 s | 371,435 | 0.70; 2.5 s | passed |
+| `e3bb3ccf` | `cut` | 111 | 4,099 | 2.3 s | 195,780 | 0.76; 15.6 s | passed |
+| `e3bb3ccf` | `cut-in` | 112 | 4,451 | 3.1 s | 166,230 | 0.77; 1.3 s | passed |
+| `e3bb3ccf` | `pause` | 113 | 1,955 | 2.6 s | 404,932 | 0.65; 1.6 s | passed |
+| `e3bb3ccf` | `cut-out` | 114 | | | | | [never began](bugs/overload-bench-stops-while-populating.md) |
+| `e3bb3ccf` | `kill` | 115 | 2,019 | 2.5 s | 273,641 | 0.76; 1.4 s | passed |
+| `e3bb3ccf` | `cut-switches` | 116 | 1,879 | 3.0 s | 384,676 | 0.75; 4.8 s | passed |
+| `e3bb3ccf` | `cut` | 117 | 1,956 | 2.5 s | 390,366 | 0.74; 14.6 s | passed |
+| `e3bb3ccf` | `pause` | 118 | 2,577 | 2.2 s | 322,009 | 0.77; 1.7 s | passed |
+| `e3bb3ccf` | `kill` | 119 | 2,396 | 2.8 s | 243,114 | 0.74; 2.1 s | passed |
+| `e3bb3ccf` | `cut` | 120 | 2,198 | 2.2 s | 344,224 | 0.73; 15.0 s | passed |
+| `e3bb3ccf` | `pause` | 121 | 3,256 | 2.8 s | 276,597 | 0.76; 1.4 s | passed |
+| `e3bb3ccf` | `kill` | 122 | 2,807 | 3.5 s | 220,063 | 0.77; 2.8 s | passed |
+| `77cf59ee` | `cut-out` | 123 | 1,850 | 2.4 s | 413,695 | 0.72; 15.3 s | passed |
+
+Each partial cut ran once after the fix. Some refusals passed the stated 4.5 s. With seed 123, 926 took 14 to 15 s: they were asked of the controller that was cut off, as the cut began.
+Another 450 took 5 to 6 s, most of them at one controller in the cold first seconds of the load. The other runs' late refusals were not traced.
+
+With both controllers of two shards killed for 30 s, at 2,000 changes a second, no change was refused. The checker found only the delays that such a fault must cause.
+The twelve scripts that first showed faults of the bound passed at `77cf59ee`. In the one for floating IPs, 120 of 300 changes took up to 13.1 s, which it does not judge.
 
 ### `OverloadTest`
 
@@ -91,6 +114,18 @@ Before [its fix](bugs/overload-refusals-come-late.md), its cases took 0.70 and 4
 
 A tester had seen changes go unanswered for 30 s, with 8,000 switches, a kill in each layer, and clients that gave up after 0.3 s. That harness is lost.
 The load generator, patched to hang up after 0.3 s, saved every change in two such runs, within 0.34 and 0.44 s. Few of its changes lived to be given up, and it bounds its connections, so this does not settle what happened then.
+
+New clients in Python then did as the tester's had, with `wait=installed` and no limit on connections. They shared eight cores with a cluster that had just started. The kills came after 20 s.
+
+| Code | Switches; changes a second | Not answered in time within 30 s | The clients' own lag | A patient client's worst |
+| --- | --- | --- | --- | --- |
+| `77cf59ee` | 2,000; 1,000 | 41,393 of 45,000 | 29 s | 17.5 s |
+| 0.3.0 | 2,000; 1,000 | 38,231 of 45,000 | 29 s | 16.1 s |
+| `77cf59ee` | 1,000; 300 | 11,938 of 13,500 | 24 s | 10.3 s |
+| 0.3.0 | 1,000; 300 | 12,005 of 13,500 | 23 s | 9.6 s |
+
+Such clients swamp themselves, also against 0.3.0: their retries multiply until their own loops run many seconds late. But changes from before the kills failed too, so these runs say nothing of a kill in a warm cluster.
+The patient client passed 10 s, on cores that the others had filled. A run with the clients on cores of their own is still to be made.
 
 ## Tests that were changed
 

@@ -26,7 +26,8 @@ This page adds what has no such test: limits that follow from the design, misses
 These have no test yet.
 
 - On badly starved cores the 10 s can break, as in three of four short audits. [One cause](bugs/wide-change-starves-on-unsettled.md) has been fixed since.
-- On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s.
+- On a gateway that ran 3% of the time, half of 300 changes took 10.0 to 10.1 s, and in another run 120 took up to 13.1 s.
+- Under overload [some 429s come later than 4.5 s](bound.md#before-and-after-that-fix). Beside [impatient clients](bound.md#impatient-clients) on the same cores, a patient one waited up to 17.5 s.
 - `UpheavalsTest` once failed on a busy machine for no known cause. Its failure on the kernel datapath [most likely](bugs/new-agent-forgets-next-hops.md) had one that is fixed.
 - Once, a restarted switch's table never equalled the copy that a test had taken before. The copy may have lacked the agent's rules. In 96 restarts, many in mid-fill, no switch stayed unfilled.
 - A gateway is not replaced for a fault beyond its uplink's live link. One that is cut off from the controllers, but alive, still answers ARP.
