@@ -8,6 +8,9 @@ Status: open
 that port gets the packets as well as the new one. If the announcing guest's own switch had no rules, its port goes on standing by. That lasts until the next announcement.
 All these ports list the address, so nothing crosses tenants.
 
+The tester of the last fixes also killed both agents within about 20 ms of an announcement. Both guests still got the packets 6 s later in five runs of six, and in none of four
+if the kill came after 0.3 s. That case has no test, and its cause is not known.
+
 **Cause.** Both guests answer when they are asked. So do keepalived's master and backup just after a partition, and there the later announcer is the one that steps back.
 
 **Fix.** [Asking the guests](rejoined-port-never-stands-by.md) mended this for guests that give the address up, as with keepalived. [Counting announcements](owner-keeps-address-its-agent-missed.md) mended it where
