@@ -226,6 +226,36 @@ class ReplacementTest {
     assertThat(members.read("d")).containsExactly("before");
   }
 
+  /** The one that leaves was down, and the newcomer had saved no entry yet. */
+  @Test
+  @KnownBug("ends-of-a-replacement-can-miss-each-other")
+  void theEndsOfAReplacementMeetThoughNeitherDiskNamesTheOther() throws IOException {
+    String leader = members.leader();
+    String staying = members.followers().getFirst();
+    String leaving = members.followers().getLast();
+    members.read(leaving);
+    Path copy = root.resolve("copy");
+    copyFolder(members.data(leaving), copy);
+    var oldFile = members.cluster;
+    members.describe(leader, staying, "d");
+    members.start("d");
+    members.log(leader).changeMembers(Set.of("a", "b", "c", "d")).join();
+    members.read(staying);
+    members.losePower();
+    members.wipe("d");
+    members.wipe(leaving);
+    Files.move(copy, members.data(leaving));
+    members.start("d");
+    members.cluster = oldFile;
+    members.start("a", "b", "c");
+    ReplicatedLog<Integer> log = members.log(leaving);
+    members.await(
+        "it to serve, or to wait for d alone",
+        () -> log.ready() || String.valueOf(log.status().waitingFor()).endsWith("hears from d"));
+    Pause.sleep(Duration.ofSeconds(2));
+    KnownBugs.demand(() -> assertThat(log.ready()).isTrue());
+  }
+
   @Test
   void replacingMostMembersAtOnceIsRefusedAndOneAtATimeWorks() {
     String kept = members.leader();
