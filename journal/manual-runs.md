@@ -6,10 +6,10 @@ binds and revokes a port, and reboots every controller. Each run had three or fo
 | Procedure | Calm | With `--kill` |
 | --- | --- | --- |
 | deploy | `c86b7cc2` | never: the script starts its kills afterwards |
-| certificates | stopped for time twice, after `renew` (`c86b7cc2`) and after `add` (`f7db756e`) | `c86b7cc2` |
+| certificates | stopped for time twice, after `sign` (`c86b7cc2`) and after `add` (`f7db756e`) | `c86b7cc2` |
 | resize | `c86b7cc2` | `c86b7cc2`, within the upgrade |
 | upgrade from 0.4.0, going back once | `fd1d42e1` | `c86b7cc2` |
-| upgrade from 0.3.0 | `49c6d7f2` | stopped for time, among the input controllers, with no fault so far |
+| upgrade from 0.3.0 | `49c6d7f2` | the upgrade passed at `c86b7cc2`; stopped for time before the checks that follow it |
 | replace | `fd1d42e1`, of a leader of 0.4.0 | before `f7db756e` |
 | grow | `c86b7cc2` | `fd1d42e1` |
 | twin | before `f7db756e` | before `f7db756e` |
