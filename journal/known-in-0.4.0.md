@@ -58,5 +58,5 @@ Each is fixed, no bug, or open. A limit is open by design, and [open-faults](ope
 | K86, K93, K98 | A large failover, a subnet's move and ports known only by number cost guests time | Limits in the manual. The move's 40 s [now hold](bugs/subnet-move-outlasts-40-seconds.md) |
 | K94, K95, K106 | Connections stall when their trackers forget | Open, [at a failover](bugs/failover-forgets-source-nat.md) and [at both ends](bugs/connection-stalls-when-both-ends-forget.md) |
 | K99 | `apply` stopped halfway | [It can be repeated](bugs/in-parts-repeat-applies-twice.md) with its key |
-| K100 | A stale picture, and figures with no checker | Open |
+| K100 | A stale picture, and figures with no checker | The picture is redrawn. The figures on real switches still have no checker, and say so |
 | K107, K108 | Loosened simulations | [The gate's](restart-gate.md) is strict again, and [a cluster with no budget](bugs/first-changes-meet-no-budget.md) is tried. [`BusyTwinsTest`](bound.md#tests-that-were-changed) is still looser |
