@@ -28,6 +28,7 @@ Each open one has a test that is [expected to fail](../../docs/testing.md#expect
 - [saved-flows-go-back](saved-flows-go-back.md): `ovs-ctl restart` undoes a change that arrived after it saved the rules
 - [sctp-ports-pass-as-one-flow](sctp-ports-pass-as-one-flow.md): On Open vSwitch 3.1's user-space datapath, an SCTP peer reaches all of a guest's SCTP ports
 - [second-events-wait-past-a-full-cursor](second-events-wait-past-a-full-cursor.md): With many thousands of changes of over 100 tenants held up, a second event can wait for another tenant's switch
+- [shared-address-misses-migrated-holder](shared-address-misses-migrated-holder.md): A shared address does not always follow a guest that took it and migrated while its agent was down
 - [sudden-slowdown-passes-the-bound](sudden-slowdown-passes-the-bound.md): A cluster at its capacity that suddenly slows to under a seventh can pass 10 s for what it has accepted
 - [unfiltered-fragments-correct-no-guess](unfiltered-fragments-correct-no-guess.md): After a server's migration, its fragmented answers stay dark if the questions are fragments from an unfiltered appliance
 - [unheard-announcement-is-not-followed](unheard-announcement-is-not-followed.md): A missed announcement is not followed if both guests keep the shared address

@@ -196,6 +196,7 @@ class AgentMemoryTest {
 
   /** It has no standing where it comes to, and the claim that is repeated is the other port's. */
   @Test
+  @KnownBug(value = "shared-address-misses-migrated-holder", sometimes = true)
   void aHolderThatNoAgentHeardOrTalliedKeepsTheAddressWhereItMigratesTo() {
     Vm former = sharer("former", "10.0.1.3", "hv-1");
     Vm next = site.vm("red", "next", "10.0.1.4", "hv-1", ALL_IN, ALL_OUT);
@@ -208,7 +209,7 @@ class AgentMemoryTest {
           announce(next);
           next.migrate("hv-2");
         });
-    awaitOnly(next, former);
+    KnownBugs.demand(() -> awaitOnly(next, former));
   }
 
   @Test
